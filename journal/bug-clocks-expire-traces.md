@@ -14,7 +14,7 @@ by the later, and what is old expires by the earlier. Each change in the log car
 **Not taken.** Refusing to lead with a wrong clock: of two servers, neither can tell whose is wrong. Counting age by uptime: a home runs only for seconds at a time.
 
 **What no rule can tell.** A cluster on one machine has one clock. A start with that clock a year ahead is, bit for bit, a start a year later.
-With two voters, a clock that is ahead makes new data and tokens last longer, and one that is behind puts expiry off.
+With two voters, a clock that is ahead makes new data last longer, and one that is behind puts expiry off. [No expiring token is made](bug-clock-ahead-prolongs-tokens.md) meanwhile.
 
 **Tests.** `scenarios::clocks` in `crates/control`.
 

@@ -16,6 +16,9 @@ exited with 0. A confirmed trace was gone. By reading, the same went for a survi
 - The newest log counted as empty or short if it could not be decoded, and so did a log that was set aside, after a failed listing. Both now stop the recovery.
 - Logs that are set aside are numbered upwards, so a clock that was set back cannot make an older one pass for the last.
 
+**Failed at first.** `RIPPLECAST_URL` counted as the operator's list, so a paused voter that it lacked was still dropped, as another tester (a model) showed.
+Now only addresses on the command line give up a silent server (`recover_drops_no_silent_server_...`).
+
 **Not taken.** A flag for the servers to give up: the list of addresses already says that.
 
 **Tests.** `scenarios::founding::recover_takes_a_running_survivor_...`, `recover_waits_for_a_slow_survivor_...` and `recover_goes_on_without_a_named_server_...`

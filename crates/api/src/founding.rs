@@ -35,6 +35,9 @@ pub struct FoundingRequest {
     /// Lets the earlier cluster's tokens work in the recovered one. Only for one that cannot return.
     #[serde(default)]
     pub keep_tokens: bool,
+    /// For `recover`: nobody has said that `servers` are all that survive, so one that is only silent is not left out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub others_may_survive: bool,
     /// For `init --from` alone: the backup whose restore has begun from the cluster's first moment.
     pub restore: Option<String>,
 }

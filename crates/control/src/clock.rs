@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
-use ripplecast_common::Timestamp;
+use ripplecast_common::{ApiError, Timestamp};
 use ripplecast_net::{Lane, NetError, Request};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,18 @@ pub struct Time {
     pub latest: Timestamp,
     /// False while only one of several voters' clocks is known.
     pub is_witnessed: bool,
+}
+
+impl Time {
+    /// The end of a `lifetime` that must be neither cut short nor drawn out.
+    pub fn end_of(self, lifetime: Duration) -> Result<Timestamp, ApiError> {
+        let Self { earliest, latest, .. } = self;
+        if latest <= earliest.after(PERIOD + lifetime / 100) {
+            return Ok(latest.after(lifetime));
+        }
+        let cause = format!("the voters' clocks disagree on whether it is {earliest} or {latest}");
+        Err(ApiError::conflict(cause).cure("set them right, and try again"))
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -44,6 +44,13 @@ impl Client {
         self.found("/v1/cluster/recover", FoundingRequest { keep_tokens, ..Default::default() })
     }
 
+    /// The same for a client whose servers were not chosen as the survivors.
+    pub fn recover_all(&self, keep_tokens: bool) -> Result<Founded, ApiError> {
+        let request =
+            FoundingRequest { keep_tokens, others_may_survive: true, ..Default::default() };
+        self.found("/v1/cluster/recover", request)
+    }
+
     /// The first server that answers does the work.
     fn found(&self, path: &str, request: FoundingRequest) -> Result<Founded, ApiError> {
         let (servers, mut failure) = (self.servers().to_vec(), None);

@@ -139,7 +139,10 @@ pub fn recover(servers: &Servers, keep_tokens: bool, output: Output) -> anyhow::
         });
     }
     let client = Client::new(&servers.config()?)?;
-    let founded = client.recover(keep_tokens)?;
+    let founded = match servers.addresses.is_empty() {
+        true => client.recover_all(keep_tokens)?,
+        false => client.recover(keep_tokens)?,
+    };
     servers.note_token(&founded);
     output.show(&founded, |text, founded| {
         describe(text, founded);

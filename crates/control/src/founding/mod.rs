@@ -50,6 +50,8 @@ impl std::fmt::Debug for Salter {
 pub struct Plan {
     /// The server that gets the call takes part in any case.
     pub addresses: Vec<String>,
+    /// Unless it is set, the operator has given up the servers at other addresses that are silent.
+    pub others_may_survive: bool,
     pub salter: Salter,
     /// Whether the tokens of the earlier cluster go on working.
     pub keeps_tokens: bool,
@@ -76,7 +78,7 @@ impl Control {
 
     /// Founds a cluster on what is left of one that has no majority, from the newest of their logs.
     pub async fn recover(&self, plan: Plan) -> Result<Founded, ApiError> {
-        self.0.found(survey::survivors(&self.0, &plan.addresses).await?, plan).await
+        self.0.found(survey::survivors(&self.0, &plan).await?, plan).await
     }
 }
 

@@ -13,6 +13,7 @@ use ripplecast_net::{Lane, NetError, Request};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use super::Plan;
 use crate::discovery::Purpose;
 use crate::gate::Card;
 use crate::identity::{Contact, FolderOrigin};
@@ -179,12 +180,13 @@ pub(super) async fn empty_servers(
 }
 
 /// The servers at these addresses, and all others of their history that they know of and that answer.
-pub(super) async fn survivors(node: &Node, addresses: &[String]) -> Result<Vec<Found>, ApiError> {
-    let (mut servers, mut closed, mut silent) = (Vec::new(), Vec::new(), Vec::new());
+pub(super) async fn survivors(node: &Node, plan: &Plan) -> Result<Vec<Found>, ApiError> {
+    let addresses = &plan.addresses;
+    let (mut servers, mut doubtful, mut silent) = (Vec::new(), Vec::new(), Vec::new());
     for answer in ask_with_self(node, addresses).await {
         match answer {
             Ok(found) => servers.push(found),
-            Err(Absence::Closed(address)) => closed.push(address),
+            Err(Absence::Closed(address)) => doubtful.push(address),
             Err(Absence::Silent(address)) => silent.push(address),
             Err(absence) => return Err(absence.into()),
         }
@@ -206,16 +208,21 @@ pub(super) async fn survivors(node: &Node, addresses: &[String]) -> Result<Vec<F
                 )
                 .cure("start one that does; `ripplecast cluster init` founds an empty cluster"));
             }
-            if silent.is_empty() && (closed.is_empty() || hold_all_confirmed(node, &servers).await)
+            if silent.is_empty()
+                && (doubtful.is_empty() || hold_all_confirmed(node, &servers).await)
             {
                 return Ok(servers);
             }
-            return Err(left_unanswered(&[closed, silent].concat(), &servers));
+            return Err(left_unanswered(&[doubtful, silent].concat(), &servers));
         }
         for answer in join_all(next.into_iter().map(|it| ask(node, it))).await {
             let found = match answer {
                 Ok(found) => found,
                 Err(slow @ Absence::Slow(_)) => return Err(slow.into()),
+                Err(Absence::Silent(address)) if plan.others_may_survive => {
+                    doubtful.push(address);
+                    continue;
+                }
                 // The operator has not named it.
                 Err(Absence::Closed(_) | Absence::Silent(_) | Absence::Unfit(_)) => continue,
             };

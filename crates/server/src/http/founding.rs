@@ -134,6 +134,7 @@ impl Server {
                 addresses,
                 salter: self.access.salter(recovers),
                 keeps_tokens: recovers && request.keep_tokens,
+                others_may_survive: request.others_may_survive,
                 restores,
             };
             let new = match recovers {

@@ -72,7 +72,7 @@ async fn make(
         return Err(ApiError::invalid(format!("a token has at most {MAX_GROUPS} groups")).into());
     }
     let (now, lifetime) = (server.control.time(), request.expires.as_deref().map(parse_lifetime));
-    let expires_at = lifetime.transpose()?.map(|lifetime| now.latest.after(lifetime));
+    let expires_at = lifetime.transpose()?.map(|lifetime| now.end_of(lifetime)).transpose()?;
     let inherits_groups = request.upload.is_some() && request.groups.is_empty();
     let groups = match inherits_groups {
         true if user == by.user => by.groups.clone(),

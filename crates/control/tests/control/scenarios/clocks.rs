@@ -94,3 +94,15 @@ fn a_server_that_is_alone_follows_its_clock_once_that_is_set() {
         assert_eq!(are_kept(world, run).await, [true; 2]);
     });
 }
+
+#[test]
+fn a_tokens_end_is_true_or_refused() {
+    for machines in [&[0, 1][..], &[0, 1, 2]] {
+        on_each_seed(machines, async |world| {
+            world.clock_errors_ms.lock().insert(1, YEAR_MS);
+            sleep(ms(3000)).await;
+            let end = world.get(0).unwrap().time().end_of(ms(DAY_MS));
+            assert_eq!(end.ok(), (world.size() > 2).then(|| world.clock(0).0().after(ms(DAY_MS))));
+        });
+    }
+}

@@ -159,6 +159,19 @@ fn recover_goes_on_without_a_named_server_only_on_the_operators_word() {
 }
 
 #[test]
+fn recover_drops_no_silent_server_for_a_list_that_the_operator_did_not_choose() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        strand_the_newest_log(world).await;
+        world.isolate(1);
+        let (called, plan) =
+            (world.get(0).unwrap(), Plan { others_may_survive: true, ..Plan::default() });
+        assert!(called.recover(plan.clone()).await.unwrap_err().cause.contains(&address(1)));
+        world.network.heal();
+        assert_eq!(called.recover(plan).await.unwrap().source, Some(address(1)));
+    });
+}
+
+#[test]
 fn a_recovery_that_is_cut_short_loses_nothing_and_can_be_repeated() {
     for after_ms in (0..60).step_by(3) {
         on_each_seed(&[0, 1, 2], async |world| {
