@@ -110,9 +110,14 @@ impl Bounds {
 
 impl Entry<'_> {
     /// Whether a loss that lies mostly in it only just passes the ranks' scatter, as some cell of many does by chance.
+    /// One that its rank has again and again is no chance.
     pub fn is_marginal(self, table: &LossTable, lost_ns: i64) -> bool {
         let share = (MARGIN * table.bound.share).min(DEVIATIONS * MOST_SCATTER);
-        matches!(self, Self::Delay(delay) if delay.steps() == 1)
+        let is_rare = |delay: &Delay| {
+            let alike = table.delays_of(delay.rank).iter().filter(|it| it.column == delay.column);
+            (alike.take(FEWEST).map(Delay::steps).sum::<u32>() as usize) < FEWEST
+        };
+        matches!(self, Self::Delay(delay) if is_rare(delay))
             && (lost_ns as f64) < share * self.reference_ns() as f64
     }
 }

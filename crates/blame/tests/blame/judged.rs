@@ -38,8 +38,10 @@ const MISSED_BY_REPLAY_ALONE: &str = "\
     41000033,41000035,41000066,41001323,41002278,41002312,41002693,41002696,41003087,\
     41003287,41003514,41003641,41004146,41004315,41004470,41004534,41004556,\
     41004607,41005768,41005813,42001799,41006061,42002090,42002742,8300034,50001425";
-/// Losses after the last mark, two models whose calls share a count, and regions of one or two ranks.
-const SLIGHT_OR_LATE: &str = "41004565,41006422,41006933,42002741,50000111,50000877,50001773";
+/// Losses after the last mark, two models whose calls share a count, regions of one or two ranks,
+/// and slight stalls that recur.
+const SLIGHT_OR_LATE: &str =
+    "41004565,41006422,41006933,42002741,50000111,50000877,50001773,61000387";
 /// A queue at a farm's master, cells that pass the scatter by chance, and late polls beside a slow rank.
 const LED_WITH_INNOCENT: &str = "52002792,52001254,52000743,52003213";
 /// These were once missed too, and now end in "cannot tell".
