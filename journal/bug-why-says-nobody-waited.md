@@ -8,7 +8,7 @@ The same sentence came for a detour of `--jitter` before a global sum, whose pat
 step, and for those held by a message that was already under way (the judge's seed 41005813).
 
 **Fix.** Every wait that the delay made longer is a candidate: first those with half of it, then the largest part in the step, then the first of
-a later step. Failing those, the chain is the first call that the origin held up. The sentence is printed only if the wave was followed and
+a later step. Failing those, the chain is the first call that the origin held up, or else a rank that stalled with it (seed 61000264). The sentence is printed only if the wave was followed and
 hit no rank, and it states its bound of a tenth. A chain that cannot be traced, as for some detours, is called that.
 
 **Tests.** `denials::a_delay_that_comes_in_many_iterations_has_a_chain` and `a_detour_before_a_global_sum_has_a_chain`. The judge now compares the

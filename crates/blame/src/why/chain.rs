@@ -57,7 +57,15 @@ pub(super) fn trace(run: &Run, why: &mut Why, target: &Target, finding: &Finding
         }
     }
     let hops = hops.filter(|hops| !hops.is_empty()).unwrap_or_else(|| Vec::from_iter(first_hop));
-    let last = &last_before(run, &hops, last)?;
+    let of_companion = match (&hops[..], first_hop) {
+        ([only], Some(hop))
+            if only.is(&hop) && hop.hop.is_some_and(|it| it.cause != last.rank()) =>
+        {
+            work_before(run, &hop, last)?
+        }
+        _ => None,
+    };
+    let last = &of_companion.map_or_else(|| last_before(run, &hops, last), Ok)?;
     if !finding.is_undecided() || !hops.is_empty() {
         why.chain = chain(run, &hops, last, !finding.is_undecided());
     }
@@ -83,7 +91,25 @@ fn last_before(run: &Run, hops: &[Piece], largest: &Piece) -> Result<Piece> {
             .chain(done)
             .max_by_key(|piece| (piece.column() == largest.column(), piece.end_ns));
     }
-    Ok(last.unwrap_or(*largest))
+    Ok(if last.is_some() { last } else { work_before(run, first, largest)? }.unwrap_or(*largest))
+}
+
+/// What the rank that released a wait did last: in the origin's region, if it has not waited since.
+fn work_before(run: &Run, wait: &Piece, origin: &Piece) -> Result<Option<Piece>> {
+    let anchor = if wait.start_ns > wait.entered_ns {
+        Anchor::Wait(wait.place)
+    } else {
+        Anchor::End(wait.place)
+    };
+    let (mut path, mut last) = (Path::new(run, anchor)?, None);
+    let cause = path.back_to(0)?.and_then(|own| own.hop).map(|hop| hop.cause);
+    while let Some(piece) = path.back_to(0)?.filter(|it| Some(it.rank()) == cause) {
+        if piece.column() == origin.column() {
+            return Ok(Some(piece));
+        }
+        last = last.or(Some(piece));
+    }
+    Ok(last)
 }
 
 /// The chain of a wait that has no origin ends at the rank that held it up longest.

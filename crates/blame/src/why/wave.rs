@@ -116,10 +116,14 @@ impl<'a> Wave<'a> {
         [Ok(wait)].into_iter().chain(pieces).collect::<Result<_>>().map(Some)
     }
 
-    /// The first call that the origin's own rank held up, if only by a message that was already under way.
+    /// The first call that the origin's own rank held up, if only by a message that was already under way. Failing
+    /// that, the first that a companion did.
     pub fn first_hop(&self) -> Result<Option<Piece>> {
-        let direct = self.hits.iter().filter(|hit| hit.cause == Some(self.origin.rank()));
-        let first = direct.min_by_key(|hit| (hit.released_ns, hit.rank));
+        let is_own = |hit: &Hit| hit.cause == Some(self.origin.rank());
+        let direct = self.hits.iter().filter(|hit| {
+            is_own(hit) || hit.cause.is_some_and(|it| self.origin.companions.contains(&it))
+        });
+        let first = direct.min_by_key(|hit| (!is_own(hit), hit.released_ns, hit.rank));
         first.map(|hit| self.piece_of(hit, |call| self.origin.released(call))).transpose()
     }
 

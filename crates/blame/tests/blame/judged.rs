@@ -351,3 +351,11 @@ fn a_host_whose_regions_are_slower_at_different_times_is_not_excluded() {
 fn under_estimated_clocks_a_chain_does_not_claim_who_passed_a_collective_on() {
     assert_outcomes("52001329", |all| all[0].1 == Outcome::Right);
 }
+
+/// In the first two only a companion of the origin holds anybody up. The third's server stalls again and again.
+#[test]
+fn a_chain_ends_at_the_work_that_released_it() {
+    assert_outcomes("61000264,110001098,110001289", |all| {
+        all.iter().all(|it| it.1 == Outcome::Right)
+    });
+}

@@ -21,7 +21,9 @@ impl Checker<'_> {
         let origins: Vec<_> = chain.iter().filter(|entry| entry["is_origin"] == true).collect();
         let is_whole = chain.len() as i64 == int(&why["chain_length"]) && !chain.is_empty();
         if is_whole && why["origin"].is_object() {
-            let ends_there = origins.len() == 1 && origins[0]["rank"] == why["origin"]["rank"];
+            let mut stalled =
+                list(&why["origin"]["companion_ranks"]).iter().chain([&why["origin"]["rank"]]);
+            let ends_there = origins.len() == 1 && stalled.any(|rank| origins[0]["rank"] == *rank);
             self.hold(Claim::Hop, ends_there, || "the chain does not end at the origin".into());
         }
     }
