@@ -151,7 +151,9 @@ impl Mixed {
 
     /// The same program on the same machine, with other faults.
     pub fn with_faults<'a>(&'a self, faults: impl IntoIterator<Item = &'a Fault>) -> Execution {
-        execute(&self.case.program, &self.case.machine, faults)
+        let mut execution = execute(&self.case.program, &self.case.machine, faults);
+        execution.table.host_prefix = self.execution.table.host_prefix;
+        execution
     }
 
     /// What really removing the faults with these bits gives back.
