@@ -17,3 +17,8 @@
 ## A spool
 
 [Its own entry](bug-collect-erases-only-copy.md) tells of `slurm collect`.
+
+## `access setup`
+
+One failed stat made it replace the secret, or the authority and its only key. Now only "not found" is absence, a link that leads nowhere is not, and a key that is still there is kept even without its certificate.
+`failed_looks::access_setup_keeps_the_secret_and_the_authority_whichever_call_fails` fails each of its stats, opens and renames in turn. It costs three more stats. [OTF2 archives](bug-otf2-io-error-changes-the-trace.md) had the same fault.

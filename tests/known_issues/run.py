@@ -2,7 +2,7 @@
 
 A script is `AREA/BUG.py` or `AREA/BUG.CASE.py`, named as its bug is in the README and the journal.
 It exits with 1 for its bug's own symptom, 0 if the promise holds, and 2 for anything else.
-Only 1 passes. A script with the line `DEPENDS_ON_TIMING = True` runs only if it is named.
+Only 1 passes. A script with the line `DEPENDS_ON_TIMING = True` can fail only if it is named.
 """
 
 import os
@@ -47,18 +47,18 @@ def passes(script, binary):
     return status == SHOWS_BUG
 
 
-def is_wanted(script, names):
-    if names:
-        return script.stem.split(".")[0] in names
-    return not re.search("^DEPENDS_ON_TIMING = True$", script.read_text(), re.MULTILINE)
+def depends_on_timing(script):
+    return re.search("^DEPENDS_ON_TIMING = True$", script.read_text(), re.MULTILINE)
 
 
 def main():
     binary, names = Path(sys.argv[1]).resolve(), sys.argv[2:]
     scripts = [it for it in sorted(HERE.glob("*/*.py")) if it.stem != "kit"]
-    scripts = [it for it in scripts if is_wanted(it, names)]
+    scripts = [it for it in scripts if not names or it.stem.split(".")[0] in names]
     with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) // 6)) as pool:
         outcomes = list(pool.map(lambda script: passes(script, binary), scripts))
+    pairs = zip(scripts, outcomes, strict=True)
+    outcomes = [shown for it, shown in pairs if shown or names or not depends_on_timing(it)]
     print(f"known-issues: {sum(outcomes)} passed, {outcomes.count(False)} failed")
     sys.exit(not all(outcomes))
 
