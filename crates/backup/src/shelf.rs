@@ -75,8 +75,10 @@ impl<'a> Shelf<'a> {
 
     fn read<T>(&self, name: Name, check: impl Fn(Bytes) -> Option<T>) -> Read<T> {
         let mut read = Err(Flaw::Missing);
-        for (key, _) in self.copies(name) {
-            read = self.repository.get(*key)?.and_then(|it| check(it).ok_or(Flaw::Damaged));
+        let written = self.written.lock().range(Key::from(name)..).next().copied();
+        let written = written.filter(|key| key.name == name);
+        for key in written.into_iter().chain(self.copies(name).map(|(key, _)| *key)) {
+            read = self.repository.get(key)?.and_then(|it| check(it).ok_or(Flaw::Damaged));
             if read.is_ok() {
                 break;
             }
@@ -101,5 +103,22 @@ impl<'a> Shelf<'a> {
     /// Its members, still encoded.
     pub fn read_archive(&self, archive: &Archive) -> Read<Bytes> {
         self.read_hashed(archive.object(), archive.hash.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backup_reads_back_what_it_has_written_since_its_listing() {
+        let folder = tempfile::tempdir().unwrap();
+        let repository =
+            Repository::open(folder.path().to_str().unwrap(), &crate::S3::from_env(), true)
+                .unwrap();
+        let shelf = Shelf::list(&repository, BTreeSet::new()).unwrap();
+        let (bytes, hash) = (Bytes::from_static(b"runs"), ChunkHash::of(b"runs"));
+        shelf.put(Name::Index(hash), bytes.clone()).unwrap();
+        assert_eq!(shelf.read_hashed(Name::Index(hash), hash).unwrap().ok(), Some(bytes));
     }
 }

@@ -23,12 +23,14 @@ const NO_SETUP_TOKEN: u64 = 1;
 pub(crate) fn unused_mark(folder: &Path) -> io::Result<String> {
     let (secret, boot) =
         (folder.join(SECRET_FILE).metadata()?, kernel().map_or(0, |it| it.boot_id));
+    // A change of mode moves the `ctime`, so that serves only where files have no time of birth.
+    let born = secret.created().ok().and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
     Ok(format!(
         "{} {boot:x} {} {} {}",
         host_name(),
         secret.dev(),
         secret.ino(),
-        secret.ctime_nsec()
+        born.map_or(secret.ctime_nsec(), |it| it.subsec_nanos().into())
     ))
 }
 
@@ -86,4 +88,16 @@ fn take_setup_token(folder: &Path) -> io::Result<bool> {
     let is_original = std::fs::read_to_string(&file)?.trim() == unused_mark(folder)?;
     std::fs::remove_file(file)?;
     std::fs::File::open(folder)?.sync_all().map(|()| is_original)
+}
+
+#[test]
+fn a_change_of_mode_does_not_make_a_folder_a_copy() {
+    let folder = tempfile::tempdir().unwrap();
+    crate::access::set_up(folder.path(), &[]).unwrap();
+    let (secret, before) = (folder.path().join(SECRET_FILE), unused_mark(folder.path()).unwrap());
+    // Times of files go by the kernel's ticks.
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    std::fs::set_permissions(&secret, std::os::unix::fs::PermissionsExt::from_mode(0o400)).unwrap();
+    let has_birth = secret.metadata().unwrap().created().is_ok();
+    assert_eq!(unused_mark(folder.path()).unwrap() == before, has_birth);
 }

@@ -16,6 +16,8 @@ use super::{Catalogue, Trace};
 
 /// More than lost voters can have used, of versions in each second between two reigns and of runs.
 const SKIPPED: u64 = 1_000_000;
+/// Only a recovery takes the version this far, since it goes on from the time of day.
+const RECOVERED: u64 = 1_000_000_000 * SKIPPED;
 /// How many numbers a skip of runs chooses from. A first one gives names of seven digits.
 const SPREAD: u64 = 8 * SKIPPED;
 /// No skip begins beyond this, so that a run's number and its tag always fit into an id.
@@ -90,10 +92,14 @@ impl Catalogue {
         self.skip_runs();
     }
 
-    /// False for a version that only another history can have had.
+    /// False for a version that may be another history's alone.
     pub(crate) fn has_had_version(&self, version: u64) -> bool {
         let skips = &self.additions.skipped_versions;
-        version <= self.version && !skips.iter().any(|skipped| skipped.contains(&version))
+        // Recoveries under 0.5.0 noted no skips, so nothing tells whose the versions after them are.
+        let unnoted = RECOVERED..skips.first().map_or(u64::MAX, |first| first.start);
+        version <= self.version
+            && !unnoted.contains(&version)
+            && !skips.iter().any(|skipped| skipped.contains(&version))
     }
 
     /// Whether the two gave the same first tag to a trace or run.
@@ -150,4 +156,13 @@ impl Catalogue {
             Owner::Summary(id) => self.trace_is_deleted(TraceId(id)),
         }
     }
+}
+
+#[test]
+fn no_version_after_a_recovery_that_noted_no_skip_counts_as_this_historys() {
+    let recovered_at = |unix_s: u64| unix_s * SKIPPED;
+    let catalogue = Catalogue { version: recovered_at(1_800_000_060), ..Catalogue::default() };
+    assert!(
+        catalogue.has_had_version(9) && !catalogue.has_had_version(recovered_at(1_800_000_030))
+    );
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use ripplecast_common::ApiError;
+use ripplecast_net::Release;
 use ripplecast_store::{Owner, Store, StoreError};
 
 use super::orders::{Act, Done};
@@ -18,6 +19,18 @@ fn note_name(cluster: ClusterId) -> String {
     format!("adopted-by-{cluster}")
 }
 
+/// The first protocol whose servers note their adoption.
+const RETRACTING_PROTOCOL: u8 = 6;
+
+fn check_retracts(release: Release) -> Result<(), ApiError> {
+    if release.protocol >= RETRACTING_PROTOCOL {
+        return Ok(());
+    }
+    let cause =
+        format!("one of these servers runs {release}, whose chunks could replace this cluster's");
+    Err(ApiError::conflict(cause).cure("upgrade them, and then adopt them"))
+}
+
 impl Control {
     /// Moves servers of another cluster or history into this one, with their packs. They restart.
     ///
@@ -28,7 +41,10 @@ impl Control {
         let voters = catalogue.voters.iter().filter_map(|id| catalogue.members.get(id));
         let voters = Vec::from_iter(voters.map(|voter| voter.contact()));
         let strays = survey::strays(node, addresses, is_forced).await?;
-        let (ticket, _) = node.hold(&strays).await?;
+        let (ticket, held) = node.hold(&strays).await?;
+        if let Err(error) = held.iter().try_for_each(|it| check_retracts(it.entrant.release)) {
+            return Err(node.release(&strays, ticket, error).await);
+        }
         if let Err(error) = node.check_are_kin(&catalogue, &strays, ticket).await {
             return Err(node.release(&strays, ticket, error).await);
         }
@@ -105,4 +121,12 @@ impl Node {
         ))
         .cure("export what you need from it, and then start it on an empty folder with --join"))
     }
+}
+
+#[test]
+fn a_server_that_would_keep_its_votes_is_not_adopted() {
+    assert!(check_retracts(Release::this()).is_ok());
+    assert!(
+        check_retracts(Release { number: [0, 5, 0], oldest_protocol: 5, protocol: 5 }).is_err()
+    );
 }

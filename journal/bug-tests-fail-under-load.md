@@ -15,3 +15,6 @@ predictions were 231 to 257 ms and measurements 248 to 324 ms, which is too few 
 **Another failure** showed meanwhile, in `record::lines::a_long_block_is_placed_by_samples_as_far_as_the_host_allows_and_a_write_has_its_bytes`.
 Its write also takes page faults, and `why` then may split the one call into two causes, and say "no single origin". On two busy cores that
 happened in 1 of 8 runs of 0.5.0, and 2 of 8 with the new recorder. A rank's only write was no entry of the loss table, which is [fixed](bug-no-fault-beside-a-loss.md).
+
+**`relay::a_relay_goes_on_without_servers_that_are_paused_or_killed`** did not fail in 32 tries under load. Its plan was the same each time, but only 3 to 12 of 17 sweeps counted a baton,
+since tasks outrun them, and the test demanded 2. So that cause is inferred. The test now tells a relay by its one partition on several servers.
