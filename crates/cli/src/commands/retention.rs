@@ -20,7 +20,7 @@ const DAY_NS: i64 = 24 * 3600 * 1_000_000_000;
   ripplecast retention --events 90d --what-ifs 14d --quota 2TB
   ripplecast retention --user ana --quota 10TB")]
 pub struct Retention {
-    /// How long after its upload a trace loses its events and runs, or `never`
+    /// How long after its first build a trace loses its events and runs, or `never`
     #[arg(long, value_name = "TIME")]
     events: Option<String>,
     /// How long after it was first asked for a what-if is deleted, or `never`

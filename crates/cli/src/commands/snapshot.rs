@@ -10,7 +10,7 @@ use crate::session::Session;
 
 /// Keep the steps that a running job has finished, as a trace of their own
 ///
-/// Every command takes the snapshot's name. It never changes, and stays until it is deleted, whatever
+/// Every command takes the snapshot's name. It never changes, and stays until it is deleted or expires, whatever
 /// becomes of the job's trace. No event is copied.
 #[derive(Debug, Args)]
 #[command(after_help = "Examples:
