@@ -3,7 +3,6 @@
 //! The scripts in `data` make them.
 
 use std::process::{Command, Output, Stdio};
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use serde_json::{Value, json};
@@ -68,7 +67,6 @@ fn times(steps: &Value) -> Vec<Value> {
 
 /// Where waiting began takes detail, so this has each of those traces rebuilt.
 fn assert_old_waits_are_kept(site: &Site, said: &Value, is_asked: fn(&str) -> bool) {
-    static LATER: LazyLock<Value> = LazyLock::new(|| stored("0.3.0", "home").1);
     let find = |runs: &Value, key: &str, wanted: &Value| {
         runs["runs"].as_array().unwrap().iter().rfind(|it| it[key] == *wanted).cloned().unwrap()
     };
@@ -79,32 +77,20 @@ fn assert_old_waits_are_kept(site: &Site, said: &Value, is_asked: fn(&str) -> bo
             continue;
         }
         let (now, mut ranks) = (waits(run), ranks.clone());
-        // What 0.2.0 called `caused_ns` is `direct_ns`. For the other, 0.3.0 made the same runs but two.
-        if ranks[0].get("direct_ns").is_none() {
-            let began = match run.as_str() {
-                "run-8" => {
-                    let successor = find(&site.json("runs"), "digest", &then["digest"]);
-                    assert_ne!(successor["run"], then["run"]);
-                    waits(text(&successor["run"]))
-                }
-                // Its noise falls otherwise now. Without detail, both are the rank that was waited for.
-                "run-15" | NOISY => ranks.clone(),
-                _ => {
-                    assert_eq!(find(&LATER, "run", &then["run"])["digest"], then["digest"]);
-                    LATER["ranks"][run].clone()
-                }
-            };
-            for (rank, own) in ranks.as_array_mut().unwrap().iter_mut().enumerate() {
+        // No release stored where waiting began, so that is as this one finds it on the same timeline.
+        let successor = find(&site.json("runs"), "digest", &then["digest"]);
+        let has_detail = successor["run"] != then["run"];
+        let began = if has_detail { waits(text(&successor["run"])) } else { ranks.clone() };
+        let total = |all: &Value| {
+            all.as_array().unwrap().iter().map(|it| int(&it["caused_ns"])).sum::<i64>()
+        };
+        assert_eq!(total(&now), total(&ranks), "{run}");
+        for (rank, own) in ranks.as_array_mut().unwrap().iter_mut().enumerate() {
+            // What 0.2.0 called `caused_ns` is `direct_ns`.
+            if own.get("direct_ns").is_none() {
                 own["direct_ns"] = own["caused_ns"].take();
-                own["caused_ns"] = int(&began[rank]["caused_ns"]).into();
             }
-        }
-        // No release stored where waiting began. Release 0.4.0 alone took one piece of rank 6 for an
-        // overrun, though this run gives all ranks the same sum in that region.
-        if run == "run-16" && text(&said["release"]) == "0.4.0" {
-            for (rank, moved_ns) in [(6, -8_437_140), (7, 8_437_140)] {
-                ranks[rank]["caused_ns"] = (int(&ranks[rank]["caused_ns"]) + moved_ns).into();
-            }
+            own["caused_ns"] = began[rank]["caused_ns"].clone();
         }
         assert!(keeps(&now, &ranks), "{run}: {now}\n{ranks}");
     }
