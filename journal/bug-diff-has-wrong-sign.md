@@ -18,7 +18,7 @@ unless the runs made within 10% as many calls. And what happens once was divided
 - `like_steps.rs` pairs the runs' models by their regions, and takes one model's steps in both. If the models' steps changed by different factors, it takes one that made as many in both, or refuses.
 - Found steps of different numbers are alike only if a step holds as many pieces of work. If the whole runs do, those are compared.
   Otherwise the traces are twins: 32 steps of 3 iterations against 4 of 12 are also 96 steps against 48 with other output. `diff` then refuses, and names `restep`. Steps that a user chose are taken at their word.
-- `once.rs` counts a long step that both runs have at the same place, and that does not recur, with start-up and shut-down.
+- `once.rs` gives a long step that both runs have at the same place the same weight in both. A first version left it out, and so [hid slower output](bug-diff-hides-slower-output.md).
 
 Each group's steps follow the summary's first layout, where 0.5.0 does not look, so both releases read each other's summaries. One without them is treated as found steps are, if it shows a second model.
 

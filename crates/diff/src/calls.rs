@@ -45,8 +45,9 @@ pub fn align(runs: &mut [TraceSummary; 2]) {
                     RankTime { rank, pieces, steady_ns: own.steady_ns.max(pieces as i64), ..own }
                 });
                 let (region, steps) = (calls.region.clone(), counted.steps.clone());
-                let once_share = known.map_or(0., |series| series.once_share);
-                Series { region, kind, ranks: ranks.collect(), steps, once_share }
+                let mut once = known.map(|series| series.once).unwrap_or_default();
+                once.pieces = counted.once.pieces;
+                Series { region, kind, ranks: ranks.collect(), steps, once }
             })
         };
         run.series.iter().filter(|it| it.kind == Kind::Calls).flat_map(of_calls).collect_vec()

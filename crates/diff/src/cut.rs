@@ -123,10 +123,11 @@ pub fn most_ns(run: &TraceSummary, cuts: &[Cut]) -> f64 {
 pub fn share_in_steps(run: &TraceSummary, cuts: &[Cut], replayed: &TraceSummary) -> f64 {
     let (mut own_ns, mut all_ns) = (0., 0.);
     for cut in cuts {
-        let series = replayed.series(&cut.series).filter(|_| cut.taken != Taken::Delays);
+        let once = replayed.series(&cut.series).map(|it| it.once).unwrap_or_default();
+        let share = if cut.taken == Taken::Delays { once.delays } else { once.steady };
         let ns = most_ns(run, std::slice::from_ref(cut));
         own_ns += ns;
-        all_ns += ns / (1. - series.map_or(0., |it| it.once_share)).max(1. / MILLION);
+        all_ns += ns / (1. - share).max(1. / MILLION);
     }
     if all_ns > 0. { own_ns / all_ns } else { 1. }
 }

@@ -50,9 +50,9 @@ impl PerStep {
         Self { steady_ns: self.all_ns(), ..self.without_delays() }
     }
 
-    fn new(time: &RankTime, steps: f64) -> Self {
+    fn new(time: &RankTime, steps: f64, kept_pieces: f64) -> Self {
         Self {
-            pieces: time.pieces as f64 / steps,
+            pieces: kept_pieces * time.pieces as f64 / steps,
             steady_ns: time.steady_ns as f64 / steps,
             steady_error_ns: time.steady_error_ns as f64 / steps,
             deviation_ns: time.steady_error_ns as f64 / steps.sqrt(),
@@ -167,6 +167,7 @@ struct Both<'a> {
 
 impl Both<'_> {
     fn pairs(&self) -> Vec<Pair> {
+        let kept_pieces = self.series.map(|series| series.map_or(1., |it| 1. - it.once.pieces));
         let times = SIDES.map(|side| {
             let steps = self.runs[side].step_count();
             let ranks = self.series[side].into_iter().flat_map(|series| &series.ranks);
@@ -175,11 +176,13 @@ impl Both<'_> {
                 self.runs[side].ranks[time.rank as usize].role == Role::Stepping
                     || time.pieces as f64 >= steps.min(FEWEST as f64)
             });
-            ranks.map(|time| (time.rank, PerStep::new(time, steps))).collect_vec()
+            ranks
+                .map(|time| (time.rank, PerStep::new(time, steps, kept_pieces[side])))
+                .collect_vec()
         });
         let visit_pieces = SIDES.map(|side| {
             let pieces = self.steps(side).iter().map(|step| step.pieces).sum::<u64>();
-            pieces as f64 / self.runs[side].step_count()
+            kept_pieces[side] * pieces as f64 / self.runs[side].step_count()
         });
         let travels = |side: usize| {
             2. * median(times[side].iter().map(|time| time.1.pieces)) < visit_pieces[side]

@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use itertools::Itertools;
-use ripplecast_trace::host;
+use ripplecast_sim::loss::thresholds::FEWEST;
+use ripplecast_trace::{NodeId, host};
 use ripplecast_wire::{Diagnosis, Finding, FindingKind};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,8 @@ use crate::summary::Kind;
 
 /// A longer number at the end of a name counts as text.
 const MOST_DIGITS: usize = 9;
+/// Ranks that kept up for so many steps at first do not just have more work.
+const SOUND_STEPS: u32 = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobHosts<'a> {
@@ -40,6 +43,8 @@ pub(crate) struct Addition<'a> {
     pub traits: Vec<Traits<'a>>,
     /// For each hurt.
     pub domains: Vec<&'a str>,
+    /// For each hurt, the step in which its host turned slow, if it had kept up until then.
+    pub onsets: Vec<Option<u32>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -143,6 +148,30 @@ pub(crate) fn lists<'a>(
     all.chunk_by(|host, next| host.0 == next.0).map(list).unzip()
 }
 
+fn is_lasting(finding: &&Finding) -> bool {
+    matches!(finding.kind, FindingKind::Slow | FindingKind::Recurring)
+}
+
+fn onset(run: &TraceSummary, diagnosis: &Diagnosis, host: &str) -> Option<u32> {
+    let lasting = diagnosis.findings.iter().filter(is_lasting);
+    let own = lasting.filter(|it| it.hosts.iter().any(|it| it == host));
+    let first = own.min_by_key(|it| it.first_step).filter(|it| it.kind == FindingKind::Slow)?;
+    let start = run.series.iter().filter_map(|it| Some(it.steps.first()?.step)).min()?;
+    Some(first.first_step?.0).filter(|step| step.saturating_sub(start) >= SOUND_STEPS)
+}
+
+/// Whether a stall is file calls that no other host makes, and that have no usual length to exceed.
+fn is_programs_output(run: &TraceSummary, finding: &Finding) -> bool {
+    let key = (finding.region_path.clone().unwrap_or_default(), Kind::Files);
+    run.series(&key).filter(|_| finding.cause.is_none()).is_some_and(|series| {
+        let node = |rank| NodeId(run.nodes[run.node_of(rank) as usize].0);
+        series.steps.len() < FEWEST
+            && series.ranks.iter().all(|it| finding.nodes.contains(&node(it.rank)))
+            && 2 * series.ranks.iter().map(|it| it.delay_ns + it.outside.delay_ns).sum::<i64>()
+                > finding.gain_ns.0
+    })
+}
+
 /// The numbers of the nodes whose ranks were held against as many on other nodes, and were not slow with most.
 fn judged_nodes(run: &TraceSummary, diagnosis: &Diagnosis) -> BTreeSet<u32> {
     let mut judged = BTreeSet::new();
@@ -152,7 +181,6 @@ fn judged_nodes(run: &TraceSummary, diagnosis: &Diagnosis) -> BTreeSet<u32> {
         let all = nodes.values().sum::<usize>();
         judged.extend(nodes.into_iter().filter(|&(_, own)| 2 * own <= all).map(|it| it.0));
     }
-    let is_lasting = |it: &&Finding| matches!(it.kind, FindingKind::Slow | FindingKind::Recurring);
     for node in diagnosis.findings.iter().filter(is_lasting).flat_map(|it| &it.nodes) {
         judged.remove(&node.0);
     }
@@ -171,6 +199,7 @@ impl<'a> JobHosts<'a> {
         let cost_ns = |finding: &Finding| {
             let all_ns = match finding.kind {
                 FindingKind::Hang => hang?.for_ns,
+                FindingKind::Stall if is_programs_output(run, finding) => return None,
                 FindingKind::Stall | FindingKind::Recurring | FindingKind::Slow => {
                     finding.farm_gain_ns.unwrap_or(finding.gain_ns)
                 }
@@ -210,6 +239,7 @@ impl<'a> JobHosts<'a> {
                 .last()
                 .map_or(0, |it| first_ranks[&run.nodes[it.node as usize].0]),
             traits,
+            onsets: hurt.keys().map(|whole| onset(run, diagnosis, whole)).collect(),
             domains: hurt.keys().map(|whole| host::split(whole).1).collect(),
         };
         Self { seen, hurt: hurt.into_values().collect(), addition }
@@ -249,6 +279,7 @@ impl<'a> JobHosts<'a> {
             hosts.addition.ranks = size;
             hosts.addition.traits =
                 vec![Traits { domain: "", is_judged: size > 1 }; hosts.seen.len()];
+            hosts.addition.onsets = vec![None; hosts.hurt.len()];
             hosts.addition.domains = vec![""; hosts.hurt.len()];
         }
         Ok(hosts)

@@ -93,7 +93,7 @@ impl TraceSummary {
                 kind: Kind::of(column.kind),
                 ranks,
                 steps: steps.remove(&column).unwrap_or_default(),
-                once_share: 0.,
+                once: Default::default(),
             }));
         let ranks = Vec::from_iter((0..).zip(&plan.rank_node).map(|(rank, &node)| {
             let peers = table.peers_of(RankId(rank));

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use ripplecast_trace::Nanos;
 use ripplecast_trace::host::names_a_machine;
 use ripplecast_trace::words::{count, counted, time};
@@ -35,12 +35,23 @@ struct Hosts<'a> {
     all: BTreeMap<String, Host<'a>>,
 }
 
+/// The domains that a lower-case one is short for, as `lab` is for `lab.example.org`.
+fn longer<'d>(
+    domains: &'d BTreeSet<String>,
+    domain: &str,
+) -> impl Iterator<Item = &'d str> + use<'d> {
+    domains.range(format!("{domain}.")..format!("{domain}/")).map(String::as_str)
+}
+
 impl<'a> Hosts<'a> {
     fn named(&mut self, name: &str, domain: &str) -> &mut Host<'a> {
-        let has_namesake = self.domains.get(&name.to_lowercase()).is_some_and(|it| it.len() > 1);
-        let name = match has_namesake && !domain.is_empty() {
-            true => format!("{name}.{domain}"),
-            false => name.to_owned(),
+        let namesakes = self.domains.get(&name.to_lowercase()).filter(|it| it.len() > 1);
+        let name = match namesakes.filter(|_| !domain.is_empty()) {
+            Some(all) => {
+                let whole = longer(all, &domain.to_lowercase()).exactly_one().unwrap_or(domain);
+                format!("{name}.{whole}")
+            }
+            None => name.to_owned(),
         };
         let host = self.all.entry(name.to_lowercase()).or_default();
         // Of several spellings, that in lower case is shown.
@@ -56,9 +67,9 @@ impl<'a> HostTally<'a> {
             let edges = list.numbers().flat_map(|it| [(it.start, job, true), (it.end, job, false)]);
             self.edges.entry((list.family, traits)).or_default().extend(edges);
         }
-        for (&hurt, domain) in hosts.hurt.iter().zip(&addition.domains) {
+        for (&hurt, domain, &onset) in izip!(&hosts.hurt, &addition.domains, &addition.onsets) {
             let spot = hosts.spot(hurt.place.rank);
-            self.incidents.push((Incident { job, trace, hurt, spot }, domain));
+            self.incidents.push((Incident { job, trace, hurt, spot, onset }, domain));
         }
         for size in [None, Some(addition.ranks)] {
             *self.kinds_of_job.entry((addition.program, size)).or_default() += 1;
@@ -87,6 +98,9 @@ impl<'a> HostTally<'a> {
                 hosts.domains.entry(name.to_lowercase()).or_default().insert(domain.to_lowercase());
             }
         });
+        for all in hosts.domains.values_mut().filter(|all| all.len() > 1) {
+            *all = all.iter().filter(|it| longer(all, it).next().is_none()).cloned().collect();
+        }
         for &(incident, domain) in &self.incidents {
             let known = &mut hosts.named(incident.hurt.host, domain).incidents;
             match known.last_mut().filter(|last| last.job == incident.job) {

@@ -1,4 +1,4 @@
-//! Takes what both runs do once out of their steps, where they have other numbers of steps.
+//! Gives what both runs do equally often the same weight in their mean steps: that of the longer run.
 //!
 //! A slow first step or a last restart file would otherwise weigh more in the shorter run.
 
@@ -48,8 +48,6 @@ fn are_alike([old_ns, new_ns]: [i64; 2]) -> bool {
 /// A step in which a series' median rank has far more than usual.
 #[derive(Clone, Copy, PartialEq)]
 struct Peak {
-    /// In the series' steps.
-    at: usize,
     position: Position,
     ns: i64,
     pieces: u64,
@@ -63,15 +61,15 @@ fn peaks(numberings: &[Vec<u32>], series: &Series, least_ns: i64) -> Vec<Peak> {
     let scatter_ns = median(usual.clone().map(|it| (it.ns as f64 - usual_ns).abs()));
     let usual_pieces = median(usual.map(|it| it.pieces as f64)) as u64;
     let least_ns = least_ns.max((2. * RANK_ERRORS * scatter_ns) as i64);
-    let all = series.steps.iter().enumerate().filter_map(|(at, step)| {
+    let all = series.steps.iter().filter_map(|step| {
         let ns = Some(step.ns - usual_ns as i64).filter(|&ns| ns > least_ns)?;
         let position = position(numberings, series, step.step)?;
-        Some(Peak { at, position, ns, pieces: step.pieces.saturating_sub(usual_pieces) })
+        Some(Peak { position, ns, pieces: step.pieces.saturating_sub(usual_pieces) })
     });
     all.collect()
 }
 
-/// The peaks that both runs have in the same step, and that are no part of a rhythm.
+/// The peaks that both runs have in the same step, and that neither has more of.
 fn single(all: &[Vec<Peak>; 2]) -> [Vec<Peak>; 2] {
     let twin = |own: &Peak| {
         let last = all[NEW].last().filter(|it| is_last(it.position) && is_last(own.position));
@@ -80,7 +78,8 @@ fn single(all: &[Vec<Peak>; 2]) -> [Vec<Peak>; 2] {
         let twin = last.or(same.map(|at| &all[NEW][at]))?;
         (is_at_an_end || are_alike([own.ns, twin.ns])).then_some([*own, *twin])
     };
-    let pairs = all[OLD].iter().rev().filter_map(twin).unique_by(|pair| pair[NEW].at).collect_vec();
+    let pairs =
+        all[OLD].iter().rev().filter_map(twin).unique_by(|pair| pair[NEW].position).collect_vec();
     let steps = pairs.iter().flatten().map(|it| it.position.1).min().unwrap_or(0);
     if pairs.len() > (steps / STEP_PARTS).max(1) {
         return Default::default();
@@ -91,34 +90,24 @@ fn single(all: &[Vec<Peak>; 2]) -> [Vec<Peak>; 2] {
             alike.any(|it| pairs.iter().all(|pair| pair[side] != *it))
         })
     };
-    let single = pairs.iter().filter(|pair| !recurs(pair)).map(|&pair| {
-        // Of one that grew or shrank much, the difference stays.
-        let [old_ns, new_ns] = pair.map(|peak| peak.ns);
-        let common = |peak| Peak { ns: old_ns.min(new_ns), pieces: 0, ..peak };
-        if are_alike([old_ns, new_ns]) { pair } else { pair.map(common) }
-    });
-    single.map(<(_, _)>::from).unzip().into()
+    pairs.iter().copied().filter(|pair| !recurs(pair)).map(<(_, _)>::from).unzip().into()
 }
 
-/// Takes peaks out of a series, and their share out of each rank's sums.
-fn take_out(series: &mut Series, peaks: &[Peak]) {
-    let sums = |series: &Series| {
-        let each = series.steps.iter().map(|it| [it.ns as f64, it.pieces as f64]);
-        each.fold([0.; 2], |sum, it| [sum[0] + it[0], sum[1] + it[1]])
-    };
-    let before = sums(series);
-    for peak in peaks {
-        let step = &mut series.steps[peak.at];
-        (step.ns, step.pieces) = (step.ns - peak.ns, step.pieces - peak.pieces);
-        step.longest_ns = step.longest_ns.min(step.ns);
-    }
-    series.steps.retain(|step| step.pieces > 0);
-    let [kept, kept_pieces] = [0, 1].map(|at| sums(series)[at] / before[at]);
-    series.once_share = 1. - kept * (1. - series.once_share);
+/// Takes a share of some peaks out of each rank's sums.
+fn take_out(series: &mut Series, peaks: &[Peak], share: f64) {
+    let all_ns = series.steps.iter().map(|it| it.ns).sum::<i64>();
+    let all_pieces = series.steps.iter().map(|it| it.pieces).sum::<u64>();
+    let kept = 1. - share * peaks.iter().map(|it| it.ns).sum::<i64>() as f64 / all_ns as f64;
+    series.once.steady = 1. - kept * (1. - series.once.steady);
+    series.once.pieces =
+        share * peaks.iter().map(|it| it.pieces).sum::<u64>() as f64 / all_pieces.max(1) as f64;
     for time in &mut series.ranks {
-        time.pieces = (time.pieces as f64 * kept_pieces).round() as u64;
-        time.steady_ns = (time.steady_ns as f64 * kept) as i64;
+        time.steady_ns = part(time.steady_ns, kept);
     }
+}
+
+fn part(ns: i64, share: f64) -> i64 {
+    (ns as f64 * share) as i64
 }
 
 /// Where a rank's only delay in a series lies.
@@ -148,12 +137,16 @@ pub fn set_aside(runs: &mut [TraceSummary; 2]) {
     }
     let shorter_ns = runs.iter().map(|run| run.steps_ns.iter().sum::<i64>()).min().unwrap_or(0);
     let least_ns = (LISTED_PART_SHARE * shorter_ns as f64) as i64;
+    let most_steps = runs[OLD].step_count().max(runs[NEW].step_count());
+    let shares = runs.each_ref().map(|run| 1. - run.step_count() / most_steps);
     let numberings = runs.each_ref().map(numberings);
     let mut taken_ns = [BTreeMap::<Position, i64>::new(), BTreeMap::new()];
     let [old, new] = runs.each_mut().map(|run| run.series.iter_mut());
     let both = old.merge_join_by(new, |a, b| (&a.region, a.kind).cmp(&(&b.region, b.kind)));
     for both in both.filter_map(|it| it.both()).map(<[_; 2]>::from) {
         let mut delays_ns = [BTreeMap::<Position, i64>::new(), BTreeMap::new()];
+        let all_delays_ns =
+            SIDES.map(|it| both[it].ranks.iter().map(|it| it.delay_ns).sum::<i64>());
         for at in 0..both[OLD].ranks.len() {
             let rank = both[OLD].ranks[at].rank;
             let Ok(other) = both[NEW].ranks.binary_search_by_key(&rank, |it| it.rank) else {
@@ -167,35 +160,39 @@ pub fn set_aside(runs: &mut [TraceSummary; 2]) {
                 && are_alike(times.map(|time| time.delay_ns))
             {
                 for (side, at, position) in [(OLD, at, old), (NEW, other, new)] {
+                    let Series { ranks, once, .. } = &mut *both[side];
+                    let RankTime { delay_ns, delay_error_ns, stretch_ns, steady_ns, .. } =
+                        &mut ranks[at];
+                    let out_ns = part(*delay_ns, shares[side]);
                     let most_ns = delays_ns[side].entry(position).or_default();
-                    *most_ns = times[side].delay_ns.max(*most_ns);
-                    let RankTime { delay_ns, steady_ns, .. } = times[side];
-                    let share = delay_ns as f64 / (delay_ns + steady_ns) as f64;
-                    both[side].once_share = share.max(both[side].once_share);
-                    both[side].ranks[at] =
-                        RankTime { delay_ns: 0, delay_error_ns: 0, stretch_ns: 0, ..times[side] };
+                    *most_ns = out_ns.max(*most_ns);
+                    once.steady =
+                        once.steady.max(*delay_ns as f64 / (*delay_ns + *steady_ns) as f64);
+                    once.delays += out_ns as f64 / all_delays_ns[side] as f64;
+                    for ns in [delay_ns, delay_error_ns, stretch_ns] {
+                        *ns -= part(*ns, shares[side]);
+                    }
                 }
             }
         }
         let single = single(&SIDES.map(|side| peaks(&numberings[side], both[side], least_ns)));
         for side in SIDES {
-            let peaks = single[side].iter().map(|peak| (peak.position, peak.ns));
+            let peaks =
+                single[side].iter().map(|peak| (peak.position, part(peak.ns, shares[side])));
             for (position, ns) in peaks.chain(std::mem::take(&mut delays_ns[side])) {
                 *taken_ns[side].entry(position).or_default() += ns;
             }
             if !single[side].is_empty() {
-                take_out(both[side], &single[side]);
+                take_out(both[side], &single[side], shares[side]);
             }
         }
     }
-    runs.iter_mut().for_each(TraceSummary::keep_to_steps);
-    let [old_ns, new_ns] = SIDES.map(|side| shorten(&mut runs[side], &taken_ns[side]));
-    if old_ns.max(new_ns) > 0 {
+    let out_ns = SIDES.map(|side| shorten(&mut runs[side], &taken_ns[side])).into_iter().sum();
+    if out_ns > 0 {
         runs[NEW].notes.push(format!(
-            "What both runs do once, such as a long first or last step, took {} against {}. Since they have \
-             other numbers of steps, it counts with start-up and shut-down, and not in the mean step.",
-            time(Nanos(new_ns)),
-            time(Nanos(old_ns))
+            "What both runs do equally often, such as a long first or last step, is spread over as many \
+             steps in both. So the mean step of the run with fewer steps leaves out {} of that run.",
+            time(Nanos(out_ns))
         ));
     }
 }

@@ -9,7 +9,7 @@ use crate::stats::median;
 use crate::summary::{Kind, Series, TraceSummary};
 use crate::{NEW, OLD, SIDES};
 
-/// A region with a new name of its own must take as long as before, to within this factor.
+/// A region with a new name or place of its own must take as long as before, to within this factor.
 const LIKE_RATIO: f64 = 1.25;
 /// How many pairs the note names.
 const NAMED: usize = 3;
@@ -76,6 +76,21 @@ impl<'a> Pairing<'a> {
     }
 }
 
+/// Whether two paths that end alike differ by a parent that was renamed, added or removed.
+fn parent_changed(paths: &[BTreeSet<&str>; 2], pair: [&str; 2]) -> bool {
+    let common = pair[OLD].rsplit('/').zip(pair[NEW].rsplit('/')).take_while(|it| it.0 == it.1);
+    let end = common.map(|it| it.0).join("/").len();
+    // Each is empty or ends in a slash.
+    let parents = pair.map(|path| &path[..path.len() - end]);
+    let is_own = SIDES.map(|side| {
+        let next = paths[1 - side].range(parents[side]..).next();
+        !next.is_some_and(|path| path.starts_with(parents[side]))
+    });
+    SIDES.into_iter().any(|side| {
+        is_own[side] && (is_own[1 - side] || parents[side].starts_with(parents[1 - side]))
+    })
+}
+
 fn renamed(runs: &[TraceSummary; 2]) -> BTreeMap<String, String> {
     let paths = runs.each_ref().map(|run| {
         BTreeSet::from_iter(run.series.iter().map(|it| &*it.region).filter(|it| !it.is_empty()))
@@ -83,17 +98,21 @@ fn renamed(runs: &[TraceSummary; 2]) -> BTreeMap<String, String> {
     let left = SIDES.map(|side| &paths[side] - &paths[1 - side]);
     let depth = left.iter().flatten().map(|path| path.split('/').count()).max().unwrap_or(0);
     let mut pairing = Pairing { left, pairs: BTreeMap::new() };
-    for names in (1..=depth).rev() {
-        pairing.by(|_, path| path.rsplit('/').take(names).collect_vec(), |_| true);
-    }
     let profiles = SIDES.map(|side| {
         BTreeMap::from_iter(pairing.left[side].iter().map(|&it| (it, Profile::of(&runs[side], it))))
     });
+    let are_alike = |pair: [&str; 2]| {
+        factor(SIDES.map(|it| profiles[it][pair[it]].compute_ns)).abs() < libm::log(LIKE_RATIO)
+    };
+    for names in (1..=depth).rev() {
+        pairing.by(
+            |_, path| path.rsplit('/').take(names).collect_vec(),
+            |pair| parent_changed(&paths, pair) || are_alike(pair),
+        );
+    }
     pairing.by(
         |side, path| (path.rsplit_once('/').map(|it| it.0), &profiles[side][path].pieces),
-        |paths| {
-            factor(SIDES.map(|it| profiles[it][paths[it]].compute_ns)).abs() < libm::log(LIKE_RATIO)
-        },
+        are_alike,
     );
     pairing.pairs.into_iter().map(|(old, new)| (old.to_owned(), new.to_owned())).collect()
 }

@@ -91,9 +91,18 @@ pub(crate) struct Series {
     pub ranks: Vec<RankTime>,
     /// The median rank in each step that has any, among the peers that have it most often.
     pub steps: Vec<StepTime>,
-    /// The share of its time in the steps that was [set aside](crate::once).
     #[serde(skip)]
-    pub once_share: f64,
+    pub once: OnceShares,
+}
+
+/// The shares of a series in the steps that were [set aside](crate::once).
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct OnceShares {
+    /// Of the time that a replay at another pace changes.
+    pub steady: f64,
+    pub delays: f64,
+    /// The ranks' sums still have these.
+    pub pieces: f64,
 }
 
 /// Sums over all steps. An error is a sum's standard deviation.

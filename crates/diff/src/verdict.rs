@@ -18,6 +18,8 @@ pub struct Incident<'a> {
     pub trace: &'a str,
     pub hurt: Hurt<'a>,
     pub spot: Spot,
+    /// The step in which the host turned slow, if it had kept up until then.
+    pub onset: Option<u32>,
 }
 
 /// One host, however its jobs spell it.
@@ -32,6 +34,12 @@ pub struct Host<'a> {
     pub incidents: Vec<Incident<'a>>,
 }
 
+impl<'a> Host<'a> {
+    fn sick(&self) -> impl Iterator<Item = &Incident<'a>> {
+        self.incidents.iter().filter(|it| it.hurt.is_sick)
+    }
+}
+
 /// How many jobs there were of each [kind](Spot::kind_of_job).
 pub type KindsOfJob = FxHashMap<(u64, Option<u32>), usize>;
 
@@ -42,6 +50,8 @@ pub struct Fleet<'a> {
     kinds_of_job: KindsOfJob,
     /// For each spot, the jobs in which its host was sick.
     sick_spots: FxHashMap<Spot, usize>,
+    /// For each spot, the hosts that were sick with it.
+    sick_hosts: FxHashMap<Spot, usize>,
     loads: FxHashSet<Place<'a>>,
     /// Other bad hosts must not raise the rate that a host is held to, so each counts for what chance could do.
     most_hurts: usize,
@@ -79,12 +89,14 @@ fn loads<'a>(hosts: &[Host<'a>]) -> FxHashSet<Place<'a>> {
 impl<'a> Fleet<'a> {
     pub fn new(hosts: &[Host<'a>], kinds_of_job: KindsOfJob) -> Self {
         let incidents = hosts.iter().flat_map(|host| &host.incidents);
-        let sick_spots = incidents.clone().filter(|it| it.hurt.is_sick).map(|it| it.spot).counts();
+        let sick_spots = hosts.iter().flat_map(Host::sick).map(|it| it.spot).counts();
+        let sick_hosts = hosts.iter().flat_map(|host| host.sick().map(|it| it.spot).unique());
         let mut fleet = Self {
             hosts: hosts.len() as f64,
             judged_jobs: hosts.iter().map(|host| u64::from(host.judged_jobs)).sum(),
             kinds_of_job,
             sick_spots: sick_spots.into_iter().collect(),
+            sick_hosts: sick_hosts.counts().into_iter().collect(),
             loads: loads(hosts),
             most_hurts: 1 + 3 * incidents.count() / hosts.len().max(1),
             by_chance: [0; 2],
@@ -96,19 +108,24 @@ impl<'a> Fleet<'a> {
 
     /// Those of its incidents that its ranks' own work does not account for.
     fn own<'h>(&self, host: &'h Host<'a>) -> Vec<&'h Incident<'a>> {
-        let sick = host.incidents.iter().filter(|it| it.hurt.is_sick);
-        let spots = sick.map(|it| it.spot).counts();
-        let is_load = |spot: &Spot| {
-            let own = spots[spot];
-            let [jobs, sick] = [self.kinds_of_job[&spot.kind_of_job()], self.sick_spots[spot]];
+        let spots = host.sick().map(|it| (it.spot, it.onset)).into_group_map();
+        let is_load = |spot: &&Spot| {
+            let (own, onsets) = (spots[*spot].len(), spots[*spot].iter().flatten());
+            let [jobs, sick] = [self.kinds_of_job[&spot.kind_of_job()], self.sick_spots[*spot]];
             match jobs.saturating_sub(own) {
-                // No other host had these ranks, so it goes by how this one did with others.
+                // No other host had these ranks, so it goes by how this one did with them at first, or with others.
+                0 if 2 * onsets.clone().count() > own => false,
                 0 => spots.len() == 1 && 2 * own <= (host.judged_jobs - host.clean_jobs) as usize,
+                // A program's load sets in at one step. If the steps change, one other host may be sick too.
+                _ if self.sick_hosts[*spot] <= 2 && 2 * onsets.unique().count() > own.max(2) => {
+                    false
+                }
                 elsewhere => 2 * (sick - own) >= elsewhere,
             }
         };
+        let heavy = FxHashSet::from_iter(spots.keys().filter(is_load));
         let is_own = |it: &&Incident| match it.hurt.is_sick {
-            true => !is_load(&it.spot),
+            true => !heavy.contains(&it.spot),
             false => !self.loads.contains(&it.hurt.place),
         };
         host.incidents.iter().filter(is_own).collect()

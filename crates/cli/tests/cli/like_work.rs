@@ -142,3 +142,41 @@ fn more_output_is_neither_slower_output_nor_a_stall() {
     assert_eq!(finding["cause"], "iterations", "{serial}");
     assert!(20 * int(&serial["unexplained_ns"]).abs() < int(&serial["extra_ns"]), "{serial}");
 }
+
+#[test]
+fn rare_work_that_got_slower_counts_whatever_the_numbers_of_steps() {
+    let site = Site::embedded();
+    let cases = [("MPI_File_write", 10, 105), ("compute", 60, 101), ("MPI_File_write", 60, 400)];
+    for (case, (op, every, most)) in cases.into_iter().enumerate() {
+        for [old, new] in [[100, most], [most, 100]] {
+            for (name, steps, ms) in [("old", old, 4_000.), ("new", new, 7_000.)] {
+                import(&site, &format!("{name}{case}-{old}"), [8, steps], host, |_, step| {
+                    let is_due = step % every == 0 && step <= 100;
+                    let save = is_due.then_some((Some(step), op, "save", ms));
+                    model(step, 1.).into_iter().chain(save).collect()
+                });
+            }
+            let diff = site.json(&format!("diff old{case}-{old} new{case}-{old}"));
+            let run_ms = |ms: f64| 50. * f64::from(most) + ms * f64::from(100 / every);
+            assert_change(&diff, run_ms(7_000.) / run_ms(4_000.));
+            assert!(
+                ["save", "75% longer"].iter().all(|it| first_text(&diff).contains(it)),
+                "{diff}"
+            );
+            assert!(20 * int(&diff["unexplained_ns"]).abs() < int(&diff["extra_ns"]), "{diff}");
+        }
+    }
+}
+
+#[test]
+fn namesakes_under_parents_that_both_runs_have_are_other_work() {
+    let site = Site::embedded();
+    for (name, solve) in [("old", ("run/ice/solve", 10.)), ("new", ("run/chem/solve", 40.))] {
+        import(&site, name, [8, 24], host, |_, step| {
+            let regions = [("run/ice/melt", 10.), ("run/chem/mix", 10.), solve];
+            regions.map(|(region, ms)| (Some(step), "compute", region, ms)).into()
+        });
+    }
+    let diff = site.json("diff old new");
+    assert!(first_text(&diff).contains("new work"), "{diff}");
+}

@@ -58,6 +58,8 @@ fn hosts_are_told_apart_by_domains_and_not_by_case_or_numbers() {
     for (patterns, sick) in [
         (["cn#.alpha", "cn#.beta"], json!([])),
         (["cn#.alpha", "cn#"], json!(["cn5"])),
+        (["cn#.lab", "cn#.lab.example.org"], json!(["cn5"])),
+        (["cn#.lab", "cn#.lab2"], json!([])),
         (["NID#", "nid#"], json!(["nid5"])),
         (["#", "#"], json!([])),
     ] {
@@ -105,4 +107,43 @@ fn a_clean_answer_says_what_was_not_looked_at() {
     let site = Site::embedded();
     job(&site, "sound", u32::MAX, |node| format!("cn{node}"));
     assert!(site.json("nodes")["answer"].as_str().unwrap().contains("links were not looked at"));
+}
+
+#[test]
+fn earlier_sound_jobs_do_not_clear_a_host_that_turns_slow() {
+    let site = Site::embedded();
+    for (number, ranks) in [32, 32, 32, 32, 24, 24, 24].into_iter().enumerate() {
+        let is_slow = |rank, step| ranks == 24 && rank / 4 == 1 && step > 10;
+        let work = |rank, step| model(step, if is_slow(rank, step) { 1.5 } else { 1. });
+        import(&site, &format!("j{number}"), [ranks, 30], |rank| format!("cn{}", rank / 4), work);
+    }
+    assert_eq!(excluded(&site, "nodes"), json!(["cn1"]));
+}
+
+#[test]
+fn two_hosts_that_turn_slow_with_the_same_ranks_are_sick_unless_at_one_step() {
+    for (shift, sick) in [(1, json!(["cn0", "cn1"])), (0, json!([]))] {
+        let site = Site::embedded();
+        for job in 0..6 {
+            let host = |rank| format!("cn{}", if rank < 4 { job % 2 } else { 2 + rank / 4 });
+            let is_slow = |rank, step| rank < 4 && step > 10 + shift * job;
+            let work = |rank, step| model(step, if is_slow(rank, step) { 1.5 } else { 1. });
+            import(&site, &format!("j{job}"), [16, 40], host, work);
+        }
+        assert_eq!(excluded(&site, "nodes"), sick);
+    }
+}
+
+#[test]
+fn a_host_is_charged_with_a_write_that_stalls_and_not_with_the_only_one() {
+    for (usual_ms, jobs_hurt) in [(None, 0), (Some(1.), 1)] {
+        let site = Site::embedded();
+        let work = |rank, step| {
+            let ms = if (rank, step) == (0, 40) { Some(200.) } else { usual_ms };
+            let write = ms.map(|ms| (Some(step), "MPI_File_write", "result", ms));
+            model(step, 1.).into_iter().chain(write).collect()
+        };
+        import(&site, "job", [16, 40], |rank| format!("cn{}", rank / 4), work);
+        assert_eq!(site.json("nodes")["nodes"][0]["jobs_hurt"], jobs_hurt);
+    }
 }
