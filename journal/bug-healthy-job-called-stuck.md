@@ -24,4 +24,4 @@ The step's times travel as two counters that name no rank, so chunks keep their 
 `watch::pulse` in `crates/server` has the faults of uploads and servers.
 
 **Cost.** A job that is killed with its agents while it moves is `silent`, where it was `stuck`. A hang is called stuck only once it has reached all ranks.
-A job without marks in which a monitor rank goes on has a `pause`, and is never stuck. The agent reads one more file in /proc for each report. No time was measured.
+A job without marks in which a monitor rank goes on has a `pause`, unless [its hang is proven](bug-deadlock-beside-monitor-is-running.md). The agent reads one more file in /proc for each report. No time was measured.

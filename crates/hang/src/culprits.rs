@@ -19,6 +19,8 @@ pub struct Culprits {
     pub is_at_new_place: bool,
     /// Whether it cannot end: a deadlock, or a wait for a rank that has ended.
     pub is_final: bool,
+    /// Whether it is final, and its ranks surely block on each other, so that no other can free them.
+    pub is_proven: bool,
     /// Whether nobody waits, and some rank computes.
     pub is_work: bool,
     pub awaits_silent: bool,
@@ -122,7 +124,11 @@ impl Search<'_> {
         let is_final = hang.is_deadlock
             || ranks.has_ended(first)
             || is_hopeless && graph.waits(first) && !ranks.may_work(first);
+        let blocks = |rank| ranks.state(rank) == RankState::InCall && !ranks.may_work(rank);
         Some(Culprits {
+            is_proven: is_final
+                && !hang.chain.is_empty()
+                && hang.chain.iter().all(|link| link.is_certain && blocks(link.place.rank)),
             is_at_new_place: !is_final
                 && !self.speaker(first).is_some_and(|it| ranks.has_been_here(it)),
             hang,

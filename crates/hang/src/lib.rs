@@ -98,9 +98,10 @@ fn weigh(ranks: &Ranks, progress: &Progress, found: Culprits, life: Life) -> Ver
     let advancing = progress.advancing();
     let is_partial = !advancing.is_empty() || progress.is_mostly_unheard(found.awaits_silent);
     let least = if found.is_at_new_place { LEAST_AT_NEW_PLACE } else { LEAST_RUNNING };
-    let is_stuck =
-        !is_usual && !is_partial && hang.for_ns >= least && progress.still_for() >= LEAST_RUNNING;
-    let steps_advance = progress.has_steps && !advancing.is_empty();
+    let stands = !is_partial && progress.still_for() >= LEAST_RUNNING
+        || found.is_proven && progress.half_stand(&advancing, LEAST_RUNNING);
+    let is_stuck = !is_usual && hang.for_ns >= least && stands;
+    let steps_advance = advancing.iter().any(|&rank| progress.steps_in_time(rank));
     let has_hung = life == Life::Ended && found.is_unprecedented && (is_final || !steps_advance);
     if at_work {
         hang = words::all_at_work(ranks, hang);

@@ -35,7 +35,7 @@ impl<'a> Progress<'a> {
         self.ranks.stride(rank).is_some_and(|it| it.lasted >= LEAST.max(it.longest + it.longest))
     }
 
-    /// The ranks that nothing holds up, and whose steps come in time if they mark any.
+    /// The ranks that nothing holds up. One whose step is overdue may be in a phase without marks.
     pub fn advancing(&self) -> Vec<RankId> {
         let ranks = self.ranks;
         let moves = |it| ranks.lasted(it) < LEAST || ranks.is_as_ever(it) || !ranks.is_current(it);
@@ -44,8 +44,19 @@ impl<'a> Progress<'a> {
             RankState::Silent => silent_may_move,
             _ => !ranks.has_ended(rank) && moves(rank),
         });
-        let all = self.witnesses.iter().copied();
-        all.filter(|&rank| goes_on.has(rank) && !self.is_overdue(rank)).collect()
+        self.witnesses.iter().copied().filter(|&rank| goes_on.has(rank)).collect()
+    }
+
+    pub fn steps_in_time(&self, rank: RankId) -> bool {
+        self.has_steps && !self.is_overdue(rank)
+    }
+
+    /// Whether at least half are known to have stood for so long.
+    pub fn half_stand(&self, advancing: &[RankId], least: Nanos) -> bool {
+        let stands =
+            |it: &&RankId| advancing.binary_search(it).is_err() && self.ranks.lasted(**it) >= least;
+        let standing = self.witnesses.iter().filter(stands).count();
+        standing > 0 && 2 * standing >= self.witnesses.len() + self.unheard
     }
 
     /// Whether the ranks that are heard from are too few to speak for the job. They do if they mark
@@ -57,12 +68,13 @@ impl<'a> Progress<'a> {
 
     /// For how long none of them has got on.
     pub fn still_for(&self) -> Nanos {
-        let ranks = self.ranks;
-        let own = |&rank: &RankId| match ranks.stride(rank).filter(|_| self.is_overdue(rank)) {
-            Some(stride) => stride.lasted,
-            None => ranks.lasted(rank),
-        };
-        self.witnesses.iter().map(own).min().unwrap_or_default()
+        self.witnesses.iter().map(|&rank| self.ranks.lasted(rank)).min().unwrap_or_default()
+    }
+
+    /// For how long no step has begun, if all are overdue.
+    fn overdue_for(&self) -> Option<Nanos> {
+        let stride = |rank| self.ranks.stride(rank).filter(|_| self.is_overdue(rank));
+        self.witnesses.iter().map(|&rank| Some(stride(rank)?.lasted)).min()?
     }
 
     /// Whether all compute, but for any that would take a message from whoever sends one.
@@ -79,7 +91,7 @@ impl<'a> Progress<'a> {
         let waiters =
             Vec::from_iter(self.waiters.iter().copied().filter(|&it| ranks.is_unusual(it)));
         let for_ns = match self.has_steps {
-            true => all.iter().all(|&rank| self.is_overdue(rank)).then(|| self.still_for())?,
+            true => self.overdue_for()?,
             false if 2 * waiters.len() < all.len() => return None,
             false => waiters.iter().map(|&rank| ranks.lasted(rank)).min()?,
         };

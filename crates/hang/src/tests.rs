@@ -292,6 +292,29 @@ fn a_monitor_does_not_hide_that_the_steps_have_stopped() {
 }
 
 #[test]
+fn a_proven_hang_of_half_the_job_is_stuck_whatever_the_rest_does() {
+    let [a, b] = [message(1, 0), message(0, 1)].map(|it| needing([it]));
+    let job = [a.clone(), b.clone(), outside(1)];
+    assert!(running(job.clone()).hang.unwrap().is_deadlock);
+    assert!(running(job.map(|it| stepping(it.lasted.0 / MS, it))).hang.unwrap().is_deadlock);
+    assert_eq!(running([a.clone(), finalized(), outside(1)]).hang.unwrap().ranks, [RankId(1)]);
+    let polls = RankReport { doing: Doing::Polling, ..b.clone() };
+    assert_eq!(running([a.clone(), polls, outside(1)]).hang, None);
+    let most_go_on = running([a, b, outside(1), outside(1), outside(1)]);
+    assert!(most_go_on.is_partial && most_go_on.pause.unwrap().waits.is_deadlock);
+}
+
+#[test]
+fn a_moving_phase_without_marks_is_not_stuck_beside_a_servers_long_write() {
+    for call_ms in [1, 4_000] {
+        let sums = RankReport { longest_here: Some(Nanos(call_ms * MS)), ..outside(call_ms) };
+        let model = stepping(45_000, sums);
+        let verdict = running([needing([message(1, 0)]), outside(10_000), model.clone(), model]);
+        assert!(verdict.hang.is_none() && verdict.is_partial, "{verdict:?}");
+    }
+}
+
+#[test]
 fn ranks_whose_partners_are_unknown_are_shown_and_nobody_is_blamed() {
     for bystander in [finalized(), asleep(outside(10_000))] {
         let hang = hang([needing([]), needing([Need::UNKNOWN]), bystander]).unwrap();
