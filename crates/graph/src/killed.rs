@@ -10,6 +10,9 @@ use crate::driver::Looks;
 use crate::trim::{self, Trim};
 use crate::{BuildError, Input, Survey, SurveySpec, clock, remnant};
 
+/// A rank that reports for so long after its last event has stood still.
+const STANDSTILL_NS: i64 = 2_000_000_000;
+
 /// Gives `spec` its trims, and surveys what is left. `all` is the survey without them, and all the
 /// ranks that are `cut_off`, ascending, have finished `step`.
 pub(crate) async fn to_complete_steps(
@@ -33,6 +36,9 @@ pub(crate) async fn to_complete_steps(
         rank.cut_off = is_known || rank.last_step.is_some() && !rank.left_last_step;
         rank.reported_ns = if is_known { rank.reported_ns } else { Some(i64::MAX) };
     }
+    if spec.reading.rule.is_some() {
+        end_at_standstill(&mut all);
+    }
     let (input, mut own) = (&Input { undeclared: Vec::new(), ..input.clone() }, spec.clone());
     own.reading.is_running = true;
     let by_time = match trim::to_one_time(workers, &mut own, &all, input).await {
@@ -46,6 +52,19 @@ pub(crate) async fn to_complete_steps(
             workers.look(spec).await
         }
         whole => whole,
+    }
+}
+
+/// Found steps are all whole, so a rank that hung within one seems to have left its loop, and would
+/// not end the others' steps. If most ranks stood so, nothing is heard after the last came to stand.
+fn end_at_standstill(all: &mut Survey) {
+    let stepping = all.ranks.iter_mut().filter(|rank| rank.cut_off && rank.last_step.is_some());
+    let (stood, went_on): (Vec<_>, Vec<_>) = stepping.partition(|rank| {
+        rank.left_last_step && rank.reported_ns >= Some(rank.end_ns.saturating_add(STANDSTILL_NS))
+    });
+    if stood.len() > went_on.len() {
+        let since_ns = stood.iter().map(|rank| rank.end_ns).max();
+        stood.into_iter().for_each(|rank| rank.reported_ns = since_ns);
     }
 }
 

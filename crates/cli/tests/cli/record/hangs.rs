@@ -37,12 +37,12 @@ fn agent_of(site: &Site, rank: u32) -> String {
 }
 
 /// The diagnosis of programs/hangs.c. None if the MPI is not installed.
-fn killed(site: Site, mpi: &str, how: &str, kill: Kill) -> Option<Value> {
-    build(&site, mpi, "hangs").then_some(())?;
+fn killed(site: &Site, mpi: &str, how: &str, kill: Kill) -> Option<Value> {
+    build(site, mpi, "hangs").then_some(())?;
     // The launcher does not see a rank die, as Slurm by default does not mind it.
-    script(&site, "rank", "./hangs $1; exec sleep 600");
+    script(site, "rank", "./hangs $1; exec sleep 600");
     let program = if ["dies", "forks"].contains(&how) { "./rank" } else { "./hangs" };
-    script(&site, "job", &format!("echo $$ > launcher; exec {} {program} {how}", launcher(mpi, 4)));
+    script(site, "job", &format!("echo $$ > launcher; exec {} {program} {how}", launcher(mpi, 4)));
     let mut record = site.command("record --name t --partial --spool spool -- ./job");
     let mut record = record.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
     let read = |name: &str| fs::read_to_string(site.path(name)).unwrap_or_default();
@@ -110,7 +110,7 @@ fn a_rank_outside_mpi_is_named_however_the_others_wait_and_however_the_job_is_ki
     ];
     for cases in cases.chunks(3) {
         side_by_side(cases, |&(mpi, how, kill, links)| {
-            let Some(diagnosis) = killed(Site::embedded(), mpi, how, kill) else { return };
+            let Some(diagnosis) = killed(&Site::embedded(), mpi, how, kill) else { return };
             let hang = hang_of(&diagnosis, &[2], false);
             let place = &hang["places"][0];
             let found =
@@ -138,7 +138,9 @@ fn a_deadlock_is_given_with_its_cycle_even_before_the_first_step() {
         ),
     ];
     side_by_side(&cases, |&(how, ranks, cycle)| {
-        let Some(diagnosis) = killed(Site::embedded(), "openmpi", how, Kill::Ranks) else { return };
+        let Some(diagnosis) = killed(&Site::embedded(), "openmpi", how, Kill::Ranks) else {
+            return;
+        };
         assert_eq!(chain(&hang_of(&diagnosis, ranks, true)), cycle);
     });
 }
@@ -152,7 +154,7 @@ fn a_rank_that_has_died_or_finalized_or_been_stopped_is_named() {
         ("stopped", Kill::Ranks, json!(["outside_mpi", "stopped"])),
     ];
     side_by_side(&cases, |(how, kill, expected)| {
-        let Some(diagnosis) = killed(Site::embedded(), "openmpi", how, *kill) else { return };
+        let Some(diagnosis) = killed(&Site::embedded(), "openmpi", how, *kill) else { return };
         let place = &hang_of(&diagnosis, &[2], false)["places"][0];
         let cause = if expected[0] == "died" { &Value::Null } else { &place["cause"] };
         assert_eq!(&json!([place["state"], cause]), expected);
@@ -163,7 +165,8 @@ fn a_rank_that_has_died_or_finalized_or_been_stopped_is_named() {
 fn a_rank_that_has_left_is_named_whichever_call_waits_for_it() {
     for mpi in ["openmpi", "mpich"] {
         side_by_side(&["freed", "group", "leaders", "epoch"], |how| {
-            let Some(diagnosis) = killed(Site::embedded(), mpi, how, Kill::RanksAndLauncher) else {
+            let Some(diagnosis) = killed(&Site::embedded(), mpi, how, Kill::RanksAndLauncher)
+            else {
                 return;
             };
             hang_of(&diagnosis, &[2], false);
@@ -174,7 +177,7 @@ fn a_rank_that_has_left_is_named_whichever_call_waits_for_it() {
 #[test]
 fn on_a_cluster_a_hung_job_has_a_hang_and_a_healthy_one_that_was_killed_has_none() {
     side_by_side(&["requests", "healthy"], |&how| {
-        let Some(diagnosis) = killed(Site::cluster(3), "openmpi", how, Kill::Terminate) else {
+        let Some(diagnosis) = killed(&Site::cluster(3), "openmpi", how, Kill::Terminate) else {
             return;
         };
         match how {
@@ -220,4 +223,14 @@ fn the_reports_of_many_ranks_are_gathered_from_a_cluster() {
         json!([first["kind"], first["ranks"], hang["links"]]),
         json!(["hang", [417], RANKS - 1])
     );
+}
+
+#[test]
+fn what_a_monitor_does_during_a_hang_is_left_out_of_a_job_without_marks() {
+    let site = Site::embedded();
+    let Some(diagnosis) = killed(&site, "openmpi", "monitor", Kill::Terminate) else { return };
+    assert_eq!(diagnosis["hang"]["ranks"], json!([0, 1]));
+    site.text("export t --output t.csv");
+    let table = fs::read_to_string(site.path("t.csv")).unwrap();
+    assert!(table.contains(",allreduce,") && !table.contains(",0,77,"), "{table}");
 }

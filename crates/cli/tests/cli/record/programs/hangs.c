@@ -50,12 +50,32 @@ static void *listen_for_ever(void *unused) {
 
 static void sum(MPI_Comm comm) { MPI_Allreduce(&out, &in, 1, MPI_INT, MPI_SUM, comm); }
 
+/* Without marks. Rank 3 goes on sending, with tag 77 once the others have stood for five beats. */
+static void deadlock_beside_monitor(void) {
+    MPI_Comm model;
+    MPI_Comm_split(WORLD, rank == 3, 0, &model);
+    for (int late = 0; rank == 3; late += !access("stuck-0", F_OK) && !access("stuck-1", F_OK) && !access("stuck-2", F_OK)) {
+        usleep(200000);
+        MPI_Send(&out, 1, MPI_INT, 0, late > 5 ? 77 : 6, WORLD);
+        if (late == 6) about_to_stand();
+    }
+    for (int step = 0;; step++) {
+        usleep(20000);
+        int found = rank == 0;
+        while (found && (MPI_Iprobe(3, 6, WORLD, &found, MPI_STATUS_IGNORE), found)) RECV(3, 6);
+        if (step == 60) about_to_stand();
+        if (step == 60 && rank < 2) RECV(1 - rank, 9);
+        sum(model);
+    }
+}
+
 int main(int argc, char **argv) {
     const char *how = argv[1];
     int provided;
     MPI_Init_thread(&argc, &argv, IS("threads") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &provided);
     MPI_Comm_rank(WORLD, &rank);
     left = (rank + 3) % 4, right = (rank + 1) % 4;
+    if (IS("monitor")) deadlock_beside_monitor();
     if (IS("at_once")) about_to_stand(), RECV(left, 7);
     MPI_Comm pair;
     MPI_Comm_split(WORLD, rank / 2, 0, &pair);
