@@ -44,12 +44,23 @@ impl Mention {
 pub(super) struct Mentions {
     blind: FxHashMap<u64, Mention>,
     cancelled: FxHashSet<u64>,
+    /// Those of `blind` that no call has completed since they were started.
+    pending_files: FxHashSet<u64>,
+    pending_others: FxHashSet<u64>,
 }
 
 impl Mentions {
     /// A wait or a test that completes only file requests is a file call itself. Its parts, which
-    /// are not settled yet, would no longer show that.
-    pub fn op_of(&self, op: Op, parts: &[Part], is_open: impl Fn(u64) -> bool) -> Op {
+    /// are not settled yet, would no longer show that. So is a test that fails while no other is open.
+    pub fn op_of(
+        &self,
+        op: Op,
+        parts: &[Part],
+        is_open: impl Fn(u64) -> bool,
+        any_open: bool,
+    ) -> Op {
+        let only_files =
+            !self.pending_files.is_empty() && self.pending_others.is_empty() && !any_open;
         let is_of_file = |own| !is_open(own) && self.blind.get(&own) == Some(&Mention::File);
         let ends_file =
             |it: &Part| it.kind == PartKind::Complete && it.request.is_some_and(is_of_file);
@@ -57,6 +68,7 @@ impl Mentions {
             Op::Wait | Op::Test if !parts.is_empty() && parts.iter().all(ends_file) => {
                 Op::Unmodelled(Unmodelled::FileIo)
             }
+            Op::Test if parts.is_empty() && only_files => Op::Unmodelled(Unmodelled::FileIo),
             _ => op,
         }
     }
@@ -65,7 +77,17 @@ impl Mentions {
     pub fn settle(&mut self, part: &mut Part, is_open: impl Fn(u64) -> bool) -> bool {
         let Some(request) = part.request else { return true };
         let freed = Part { kind: PartKind::Freed, ..Part::complete(request) };
-        match Mention::of(part) {
+        let mention = Mention::of(part);
+        match mention {
+            Some(Mention::File) => _ = self.pending_files.insert(request),
+            Some(Mention::Blind) => _ = self.pending_others.insert(request),
+            Some(Mention::Cancel) => {}
+            Some(Mention::Free) | None => {
+                self.pending_files.remove(&request);
+                self.pending_others.remove(&request);
+            }
+        }
+        match mention {
             Some(own @ (Mention::Blind | Mention::File)) => _ = self.blind.insert(request, own),
             Some(Mention::Cancel) => self.cancelled.extend(is_open(request).then_some(request)),
             Some(Mention::Free) => {

@@ -103,7 +103,7 @@ impl Checker {
             None => self.check_step(row)?,
         }
         let is_open = |request| self.open.contains_key(&request) || self.probes.is_open(request);
-        row.op = self.mentions.op_of(row.op, parts, is_open);
+        row.op = self.mentions.op_of(row.op, parts, is_open, !self.open.is_empty());
         parts.retain_mut(|part| self.mentions.settle(part, is_open));
         self.probes.number(parts);
         parts.iter().for_each(|part| self.sizes.note(rank, part));

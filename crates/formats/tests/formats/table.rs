@@ -494,3 +494,18 @@ fn partial_takes_a_table_that_is_cut_anywhere_in_its_last_cell() {
     }
     assert_refused(table(format!("{rows}send:pe")), &["line 3", "cut off", "--partial"]);
 }
+
+#[test]
+fn a_failed_test_is_a_file_call_while_only_file_requests_are_open() {
+    let tests_left = |calls: &[&str]| {
+        let mut text = "rank,step,start_ns,end_ns,op,request,peer,bytes\n".to_owned();
+        for (at, call) in calls.iter().enumerate() {
+            writeln!(text, "0,0,{},{},{call}", 1000 * at, 1000 * (at + 1)).unwrap();
+        }
+        table(&text).unwrap().csv().matches(",test,").count()
+    };
+    let [write, fails, ends] = ["MPI_File_iwrite,1,,", "MPI_Test,,,", "MPI_Test,1,,"];
+    assert_eq!(tests_left(&[write, fails, fails, ends]), 0);
+    assert_eq!(tests_left(&[write, ends, fails]), 1);
+    assert_eq!(tests_left(&[write, "irecv,2,0,8", fails, "send,,0,8", "wait,2,,", ends]), 1);
+}
