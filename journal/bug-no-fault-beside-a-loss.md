@@ -4,7 +4,7 @@
 
 | Showed | Cause | Fix |
 |---|---|---|
-| All ranks 2.5 times slower from step 41 of 400 | The usual level needed an eighth of the steps, so a loss became usual by lasting | A level that eight of the first 63 steps keep stays usual. Later in the run it must be 1.5 times as fast, since a machine's pace wanders. A few ranks' slow calls were "ordinary" by the same eighth |
+| All ranks 2.5 times slower from step 41 of 400 | The usual level needed an eighth of the steps, so a loss became usual by lasting | A level that eight of the first 63 steps keep stays usual. [At the end of the run](bug-quick-spell-becomes-usual.md) it must be 1.5 times as fast, since a machine's pace wanders. A few ranks' slow calls were "ordinary" by the same eighth |
 | One node slow from step 61 of 700 was slow "throughout", and blamed for step 10 | A level had no steps | Its lulls at either end give them |
 | All output servers turned slow | Ranks without steps were compared only with their peers | Servers are also held to their own other pieces, unless the long ones have a rhythm |
 | One rank's only write, of 200 ms, was no loss and no origin | Only rare compute was compared with the peers that have none | So are rare file calls |

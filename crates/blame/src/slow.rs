@@ -1,15 +1,26 @@
 //! Ranks that take longer than the others throughout, as causes of `why` and `stalls`.
 
 use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 
 use ripplecast_sim::loss::thresholds::LEAST_SHARE;
 use ripplecast_sim::loss::{LossTable, PeerGroup, TimeKind};
-use ripplecast_tile::RegionId;
-use ripplecast_trace::{Nanos, RankId};
+use ripplecast_tile::{Phase, RegionId};
+use ripplecast_trace::{Nanos, RankId, Step};
 
 use crate::answer::{Cause, CauseKind};
+use crate::ranges::joined;
 use crate::stats::median_ns;
 use crate::{Summary, evidence};
+
+/// The phases that lie in any of some stretches, as ascending ranges.
+pub(crate) fn in_any(
+    stretches: impl Iterator<Item = RangeInclusive<Phase>>,
+) -> Vec<RangeInclusive<u32>> {
+    let mut all = Vec::from_iter(stretches.map(|it| it.start().0..=it.end().0));
+    all.sort_by_key(|it| *it.start());
+    joined(all.into_iter())
+}
 
 impl Summary {
     pub(crate) fn cause(
@@ -35,23 +46,46 @@ impl Summary {
         }
     }
 
-    /// The ranks that stand out throughout, slowest first, each with its excess in one step.
-    pub(crate) fn always_slow(&self, table: &LossTable) -> Vec<Cause> {
+    /// The ranks that stand out in most of the run, and in a step if one is given. They come
+    /// slowest first, each with its excess in one step.
+    pub(crate) fn always_slow(&self, table: &LossTable, step: Option<Step>) -> Vec<Cause> {
         let slow = table.slow_ranks();
-        let cause =
-            |&rank: &RankId| Some(Cause { ranks: slow.len() as u32, ..self.level(table, rank)? });
+        let cause = |&rank: &RankId| {
+            Some(Cause { ranks: slow.len() as u32, ..self.level(table, rank, step)? })
+        };
         let mut all = Vec::from_iter(slow.iter().filter_map(cause));
-        if all.is_empty() {
+        if slow.iter().all(|&rank| table.levels_of(rank).is_empty()) {
             all.extend(self.lone_bottleneck(table));
         }
         all.sort_by_key(|cause| Reverse(cause.excess_ns));
         all
     }
 
-    /// What a rank's levels add to one step.
-    pub(crate) fn level(&self, table: &LossTable, rank: RankId) -> Option<Cause> {
-        let levels = table.levels_of(rank);
-        let most = levels.iter().max_by_key(|level| level.excess_ns)?;
+    /// What a rank's levels add to one step. If that is given, only those count that hold in it.
+    pub(crate) fn level(
+        &self,
+        table: &LossTable,
+        rank: RankId,
+        step: Option<Step>,
+    ) -> Option<Cause> {
+        // The first and the last step of some phases, unless they are all of the rank's.
+        let ends = |phases: &[RangeInclusive<u32>]| {
+            let count = phases.iter().map(|it| it.clone().count()).sum::<usize>();
+            let ends = [*phases.first()?.start(), *phases.last()?.end()];
+            let [first, last] = ends.map(|at| self.plan.step_of(Phase(at)));
+            (count < self.plan.group_of(rank).steps.len()).then_some([first?, last?])
+        };
+        let holds = |phases: &RangeInclusive<Phase>| {
+            let both = step.zip(ends(&[phases.start().0..=phases.end().0]));
+            both.is_none_or(|(step, [first, last])| (first..=last).contains(&step))
+        };
+        let mut held = table.levelled_steps(&self.plan, rank);
+        held.iter_mut().for_each(|it| it.1.retain(holds));
+        held.retain(|it| !it.1.is_empty());
+        let levels = Vec::from_iter(held.iter().map(|it| it.0));
+        let most = *levels.iter().max_by_key(|level| level.excess_ns)?;
+        held.retain(|it| step.is_none() || it.0.column == most.column);
+        let slow_steps = ends(&in_any(held.into_iter().flat_map(|it| it.1)));
         let steps = match table.peers_of(rank).has_steps {
             true => table
                 .phases_of(&self.plan, most)
@@ -69,14 +103,6 @@ impl Summary {
         let sums_ns =
             [levels.iter().map(|it| it.spent.ns).sum(), levels.iter().map(|it| it.excess_ns).sum()];
         let a_step_ns = sums_ns.map(|ns: i64| (ns as f64 / steps.max(1.)) as i64);
-        let (first, last) = table.levelled_steps(&self.plan, rank).into_inner();
-        let is_part = last.index() - first.index() + 1 < self.plan.group_of(rank).steps.len();
-        let slow_steps = self
-            .plan
-            .step_of(first)
-            .zip(self.plan.step_of(last))
-            .filter(|_| is_part)
-            .map(Into::into);
         Some(Cause {
             slow_steps,
             evidence: levels

@@ -232,7 +232,7 @@ impl Run {
             summary.list(query, listing.items.clone(), self.paths_at_once(), |what| {
                 listing.explain(what)
             })?;
-        found.slow_ranks = summary.always_slow(&table);
+        found.slow_ranks = summary.always_slow(&table, None);
         let when = if found.slow_ranks.iter().any(|it| it.slow_steps.is_none()) {
             "Throughout"
         } else {

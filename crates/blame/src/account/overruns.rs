@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use itertools::Itertools;
 use ripplecast_sim::Wait;
 use ripplecast_sim::loss::{LossTable, TimeKind};
 use ripplecast_tile::{GraphPlan, Phase, RegionId, WindowId};
@@ -40,18 +41,22 @@ impl Overrun {
                 excess_ns: delay.excess_ns,
                 longest_ns: delay.longest_ns,
             });
-        let lone = table.slowdowns.iter().filter_map(|slowdown| {
-            let (phase, windows) =
-                (slowdown.phase, summary.windows_of(&(slowdown.phase..=slowdown.phase)));
-            Some(Self {
-                rank: Entry::of_slowdown(table, slowdown).rank()?,
+        let in_step = |(rank, phase, region, excess_ns): (RankId, Phase, RegionId, i64)| {
+            let windows = summary.windows_of(&(phase..=phase));
+            let windows = [windows.start, windows.end - 1].map(WindowId);
+            Self {
+                rank,
                 phase,
                 last_phase: phase,
-                region: slowdown.column.region,
-                windows: [windows.start, windows.end - 1].map(WindowId),
-                excess_ns: slowdown.excess_ns,
-                longest_ns: slowdown.excess_ns,
-            })
+                region,
+                windows,
+                excess_ns,
+                longest_ns: excess_ns,
+            }
+        };
+        let lone = table.slowdowns.iter().filter_map(|it| {
+            let rank = Entry::of_slowdown(table, it).rank()?;
+            Some(in_step((rank, it.phase, it.column.region, it.excess_ns)))
         });
         let lasting = |rank, phases: RangeInclusive<Phase>, region, excess_ns| Self {
             rank,
@@ -66,12 +71,18 @@ impl Overrun {
             table.delays.iter().filter(|it| it.steps() > 1 && !it.column.kind.is_call());
         let stretches =
             stretches.map(|it| lasting(it.rank, it.phases.clone(), it.column.region, it.step_ns()));
-        let levels =
-            table.levels.iter().filter(|it| it.column.kind == TimeKind::Compute).map(|it| {
-                let phases = table.levelled_steps(&summary.plan, it.rank);
-                lasting(it.rank, phases, it.column.region, table.level_in_a_step_ns(it))
+        let ranks = table.levels.iter().map(|it| it.rank).dedup();
+        let levels = ranks
+            .flat_map(|rank| table.levelled_steps(&summary.plan, rank))
+            .filter(|it| it.0.column.kind == TimeKind::Compute)
+            .flat_map(|(it, stretches)| {
+                let ns = table.level_in_a_step_ns(it);
+                stretches
+                    .into_iter()
+                    .map(move |phases| lasting(it.rank, phases, it.column.region, ns))
             });
-        delays.chain(lone).chain(stretches).chain(levels).collect()
+        let errands = table.errands(&summary.plan).into_iter().map(in_step);
+        delays.chain(lone).chain(errands).chain(stretches).chain(levels).collect()
     }
 
     pub fn phases(&self) -> RangeInclusive<Phase> {

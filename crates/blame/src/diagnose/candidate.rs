@@ -303,12 +303,18 @@ impl Case<'_> {
             .filter(|it| has(it.0.column.region))
             .flat_map(|it| it.1.iter().cloned());
         let levels = selected.levels.iter().filter(|it| has(it.0.column.region));
-        let levels = levels.unique_by(|(level, phases)| {
-            (self.table.peers_index(level.rank), level.column, phases)
+        let levels = levels.filter_map(|(level, phases)| {
+            let mut all = self.table.levelled_steps(self.plan, level.rank).into_iter();
+            Some((level, phases, all.find(|it| it.0.column == level.column)?.1))
         });
-        let levels = levels.flat_map(|(level, phases)| {
+        let levels = levels.unique_by(|(level, phases, held)| {
+            (self.table.peers_index(level.rank), level.column, *phases, held.clone())
+        });
+        let levels = levels.flat_map(|(level, phases, held)| {
             let run = self.table.phases_beneath(self.plan, level).into_iter();
-            run.filter(|phase| phases.iter().any(|it| it.contains(phase)))
+            run.filter(move |phase| {
+                [phases, &held].iter().all(|own| own.iter().any(|it| it.contains(phase)))
+            })
         });
         let slowdowns =
             selected.slowdowns.iter().flat_map(|set| &set.1).filter(|it| has(it.column.region));

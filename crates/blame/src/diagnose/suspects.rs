@@ -22,6 +22,7 @@ use super::thresholds::{
     WIDEST_LINE,
 };
 use crate::ranges::joined;
+use crate::slow::in_any;
 
 /// No more suspects are told apart. The smaller ones are folded, and lose nothing by that.
 const MOST_SUSPECTS: usize = 256;
@@ -400,11 +401,17 @@ impl Case<'_> {
             };
             for set in ranks.chunk_by(goes_on) {
                 let ranks = set.iter().copied().sorted().collect_vec();
-                let each = set.iter().map(|&rank| self.table.levelled_steps(self.plan, rank));
-                let all = each
-                    .reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end()))
-                    .expect("a set has a rank");
-                let Some(phases) = self.judged(&all) else { continue };
+                let each = set.iter().flat_map(|&rank| self.table.levelled_steps(self.plan, rank));
+                let all = in_any(each.flat_map(|it| it.1));
+                let judged = all
+                    .iter()
+                    .filter_map(|it| self.judged(&(Phase(*it.start())..=Phase(*it.end()))))
+                    .collect_vec();
+                let [steps, judged_steps] = [&all, &judged]
+                    .map(|own| own.iter().map(|it| it.clone().count()).sum::<usize>());
+                if judged_steps == 0 {
+                    continue;
+                }
                 // A level holds beneath the rank's delays too.
                 let lost_ns = self.table.levels_of(set[0]).iter().map(|level| {
                     let delays = self
@@ -417,9 +424,9 @@ impl Case<'_> {
                         * (1. + beneath_ns as f64 / level.reference.ns.max(1) as f64)
                 });
                 let lost_ns = lost_ns.sum::<f64>() as i64;
-                let step_ns = (lost_ns / i64::from(all.end().0 - all.start().0 + 1)).max(1);
+                let step_ns = (lost_ns / steps as i64).max(1);
                 let is_part = |it: &mut Suspect| {
-                    let share = f64::from(it.line.steps) / phases.clone().count() as f64;
+                    let share = f64::from(it.line.steps) / judged_steps as f64;
                     let is_like = share > 0.5 && are_alike(it.line.step_ns(), step_ns, OTHER_KIND);
                     let is_all_through = share >= DENSE_SHARE || share > 0.5 && !it.is_stretch;
                     it.entries == Entries::Delays(Some(Stage::Steps))
@@ -430,7 +437,8 @@ impl Case<'_> {
                 };
                 let parts = lines.extract_if(.., is_part).map(|line| *line.sizes_ns.end() + 1);
                 let entries = Entries::Levels { with_delays_ns: parts.max().unwrap_or(0) };
-                found.push(Suspect::new(entries, ranks, Line::new(vec![Span { phases, step_ns }])));
+                let spans = judged.into_iter().map(|phases| Span { phases, step_ns });
+                found.push(Suspect::new(entries, ranks, Line::new(spans.collect())));
             }
         }
         found

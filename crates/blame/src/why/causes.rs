@@ -369,7 +369,7 @@ impl<'a> Search<'a> {
         let is_notable = self.target.wait.is_none() && all_ns >= self.bounds.notable_ns;
         let (rank, _) = levels.next().filter(|_| is_notable)?;
         let cause =
-            Cause { kind: CauseKind::Imbalance, ..self.run.summary.level(self.table, rank)? };
+            Cause { kind: CauseKind::Imbalance, ..self.run.summary.level(self.table, rank, None)? };
         Some((cause, all_ns as f64 >= WIDE_GAP * self.target.duration_ns() as f64))
     }
 

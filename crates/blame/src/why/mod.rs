@@ -362,18 +362,17 @@ impl<'a> Search<'a> {
             causes = [delays, shared].concat();
             causes.sort_by_key(|cause| Reverse(cause.excess_ns));
         }
-        let mut slow = self.run.summary.always_slow(self.table);
-        let is_slow_in = |cause: &Cause, step: usize| {
-            cause.slow_steps.is_none_or(|[first, last]| {
-                (first..=last).contains(&self.run.summary.group().steps[step])
-            })
-        };
-        slow.retain(|cause| is_slow_in(cause, self.target.step));
+        let summary = &self.run.summary;
+        let step_at = |step: usize| Some(summary.group().steps[step]);
+        let mut slow = summary.always_slow(self.table, step_at(self.target.step));
         let ranks = slow.len() as u32;
         slow.iter_mut().for_each(|cause| cause.ranks = ranks);
         // A level that the usual step lacks is what made this one long, though the table has no delay for it.
         let is_new = |cause: &Cause| {
-            self.run.summary.lengths.usual_step.is_some_and(|usual| !is_slow_in(cause, usual))
+            cause.slow_steps.and(summary.lengths.usual_step).is_some_and(|usual| {
+                let then = summary.level(self.table, cause.rank, step_at(usual));
+                then.is_none_or(|it| it.region_path != cause.region_path)
+            })
         };
         if slow
             .iter()

@@ -126,6 +126,46 @@ fn a_rank_that_turns_slow_early_is_not_slow_throughout() {
 }
 
 #[test]
+fn a_few_light_steps_do_not_make_the_others_slow() {
+    for (steps, light) in
+        [(400, 200..208), (400, 200..230), (2_000, 200..210), (2_000, 1_990..2_000)]
+    {
+        let built = lockstep([4, steps], |_, step| {
+            vec![("work", if light.contains(&step) { 6. } else { 10. })]
+        });
+        assert_eq!(diagnosis(&built).findings, []);
+        assert_eq!(built.why(100).verdict, Verdict::Healthy);
+    }
+}
+
+#[test]
+fn a_later_fault_does_not_hide_an_earlier_one_of_its_rank() {
+    let built = lockstep([8, 700], |rank, step| {
+        vec![
+            ("dyn", if rank == 3 && step >= 60 { 30. } else { 20. }),
+            ("phys", if rank == 3 { 33. } else { 30. }),
+        ]
+    });
+    assert_eq!(faults(&diagnosis(&built)), [(FindingKind::Slow, vec![3], [0, 699])]);
+    assert_eq!(faults(&judged(&built, 0, 49)), [(FindingKind::Slow, vec![3], [0, 49])]);
+    for (step, region, ms) in [(10, "phys", 3), (200, "dyn", 13)] {
+        let cause = &built.why(step).causes[0];
+        assert_eq!((cause.rank, &cause.region[..]), (RankId(3), region));
+        assert_near(cause.excess_ns.0, ms * MS, MS / 2);
+    }
+}
+
+#[test]
+fn a_slow_rank_is_not_blamed_for_a_spell_in_which_it_kept_up() {
+    let built = lockstep([8, 700], |rank, step| {
+        vec![("work", if rank == 5 && !(300..360).contains(&step) { 15. } else { 10. })]
+    });
+    assert_eq!(diagnosis(&built).findings[0].steps, [[0, 299], [360, 699]]);
+    assert_eq!(built.why(330).verdict, Verdict::Healthy);
+    assert_eq!(built.why(400).causes[0].slow_steps, Some([360, 699].map(Step)));
+}
+
+#[test]
 fn stalls_of_some_steps_are_findings_however_long_the_run_is() {
     for hit in [&[8_112][..], &[100, 5_000, 8_112]] {
         let found = loaded(

@@ -7,6 +7,7 @@ use ripplecast_synth::{Pattern, Spec};
 use ripplecast_trace::{ChunkBody, Nanos, RankId};
 
 use crate::job::Job;
+use crate::statements::lockstep;
 use crate::support::{Built, MS, US, assert_near};
 
 fn waits(built: &Built, steps: Option<&str>) -> Waits {
@@ -317,5 +318,19 @@ fn a_ranks_second_stall_is_not_charged_to_the_region_of_its_first() {
             let physics = found.regions.iter().find(|own| own.region == "physics");
             assert_near(physics.map_or(0, |own| own.caused_ns.0), 15 * second_ns, 15 * MS);
         }
+    }
+}
+
+#[test]
+fn one_ranks_rare_output_is_charged_though_other_work_follows_it() {
+    // The longer output takes rank 0 out of the others' peers.
+    for ms in [240, 960] {
+        let built = lockstep([16, 240], |rank, step| {
+            let output = (rank == 0 && step % 24 == 23).then_some(("output", ms as f64));
+            output.into_iter().chain([("dyn", 20.), ("phys", 30.)]).collect()
+        });
+        let found = waits(&built, None);
+        let output = found.regions.iter().find(|own| own.region == "output");
+        assert_near(output.map_or(0, |own| own.caused_ns.0), 150 * ms * MS, 300 * MS);
     }
 }

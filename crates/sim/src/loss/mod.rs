@@ -40,6 +40,7 @@ mod select;
 mod select_nth;
 mod sinks;
 mod sorted_ratios;
+mod spells;
 mod stats;
 mod table;
 pub mod thresholds;

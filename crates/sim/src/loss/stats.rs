@@ -4,7 +4,7 @@ use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
 
 use super::select_nth::nth;
-use super::thresholds::{DEVIATIONS, ERRORS, FEWEST, QUICK_SPELL, SPIKE, USUAL_PARTS};
+use super::thresholds::{DEVIATIONS, ERRORS, FEWEST, RECOVERY, RECOVERY_PARTS, SPIKE, USUAL_PARTS};
 use crate::vector::in_lanes;
 
 /// A histogram keeps so many leading bits of a value, so a median is at most 0.05% too low.
@@ -156,19 +156,23 @@ pub fn quiet_scatter(values: &[f64]) -> f64 {
 }
 
 /// The usual one of positive values that are in order of time. It is their [`kept_level`], unless they open
-/// with a lower one or have a far lower one for a spell. So a loss does not become usual by lasting.
+/// with a lower one or close with a far lower one. So a loss does not become usual by lasting, and
+/// neither does a light spell that the job enters and leaves again.
 pub fn usual_level(values: &[f64], reach: f64) -> f64 {
     // An eighth of it is eight values.
     const SPELL: usize = USUAL_PARTS * USUAL_PARTS - 1;
     let usual = kept_level(values, reach);
     let Some(last @ 1..) = values.len().checked_sub(SPELL) else { return usual };
-    let lower = (0..last).step_by(SPELL / 2).chain([last]).filter_map(|first| {
-        let most = usual / (1. + reach).max(if first == 0 { 1. } else { QUICK_SPELL });
-        let spell = &values[first..first + SPELL];
-        let is_kept = spell.iter().filter(|&&value| value < most).count() >= USUAL_PARTS;
+    // The level of a spell, if so many of some values are so many times as low as the usual one.
+    let lower = |spell: &[f64], (fewest, among): (usize, &[f64]), times: f64| {
+        let most = usual / (1. + reach).max(times);
+        let is_kept = among.iter().filter(|&&value| value < most).count() >= fewest;
         is_kept.then(|| kept_level(spell, reach)).filter(|&level| level < most)
-    });
-    lower.fold(usual, f64::min)
+    };
+    let opening = lower(&values[..SPELL], (USUAL_PARTS, &values[..SPELL]), 1.);
+    let fewest = USUAL_PARTS.max(values.len() / RECOVERY_PARTS);
+    let closing = lower(&values[last..], (fewest, &values[values.len() - 2 * fewest..]), RECOVERY);
+    opening.into_iter().chain(closing).fold(usual, f64::min)
 }
 
 /// The lowest level that positive values keep for an eighth of their number, which is one of them.

@@ -25,7 +25,7 @@ use super::packing::numbers;
 use super::peers::PeerGroup;
 use super::rank_sums::RankSums;
 use super::references::{Median, Medians, SeriesKey, in_steps, is_rare, median_in, packed_medians};
-use super::thresholds::{DEVIATIONS, FEWEST, LEAST_SHARE, RARE_STEPS, SPIKE, USUAL_PARTS};
+use super::thresholds::{DEVIATIONS, LEAST_SHARE, RARE_STEPS, SPIKE, USUAL_PARTS};
 use super::totals::{BundleTotals, Totals};
 use super::usual;
 use crate::scenario::select::disjoint;
@@ -51,7 +51,7 @@ pub struct LossTable {
     /// Ascending: the regions in which ranks poll. A loop that pauses ends some time after its message
     /// came, and that time is in its calls.
     pub polled: Vec<RegionId>,
-    slow: Vec<RankId>,
+    pub(super) slow: Vec<RankId>,
     pub(super) paused: Paused,
     pub(super) shape: Shape,
     pub(super) hints: Hints,
@@ -640,44 +640,6 @@ impl LossTable {
         let series = self.medians_of(level.rank, level.column);
         let pieces = series.get(series.len() / 2).map_or(1, |median| median.amount.pieces);
         (level.excess_ns as f64 * pieces as f64 / level.reference.pieces.max(1) as f64) as i64
-    }
-
-    /// A rank's steps, without those at either end in which it kept its peers' pace despite its level.
-    /// For a rank without steps it is the whole run.
-    pub fn levelled_steps(&self, plan: &GraphPlan, rank: RankId) -> RangeInclusive<Phase> {
-        let group = plan.group_of(rank);
-        if !self.peers_of(rank).has_steps {
-            return group.phases();
-        }
-        let (first, last) = (group.phase_at(0), group.phase_at(group.steps.len() - 1));
-        let Some(level) = self
-            .levels_of(rank)
-            .iter()
-            .max_by_key(|it| it.excess_ns)
-            .filter(|it| it.lulls.len() >= FEWEST)
-        else {
-            return first..=last;
-        };
-        let share = level.excess_ns as f64 / level.spent.ns.max(1) as f64;
-        let kept_up = level
-            .lulls
-            .iter()
-            .filter(|lull| 2. * (lull.level_ns as f64) < share * lull.spent.ns as f64);
-        let kept_up = BTreeSet::from_iter(kept_up.map(|lull| lull.phase));
-        // Scatter hides some lulls, so they need only outnumber the other steps.
-        let beyond = |phases: &[Phase]| {
-            let leads = phases.iter().scan(0, |lead, phase| {
-                *lead += if kept_up.contains(phase) { 1 } else { -1 };
-                Some(*lead)
-            });
-            let (lead, count) = leads.zip(1usize..).max()?;
-            phases.get(count).copied().filter(|_| lead >= FEWEST as i32)
-        };
-        let mut phases = self.phases_beneath(plan, level);
-        let first = beyond(&phases).unwrap_or(first);
-        phases.retain(|&phase| phase >= first);
-        phases.reverse();
-        first..=beyond(&phases).unwrap_or(last)
     }
 
     /// The ranks whose levels stand out from the spread of their peers' paces, ascending.

@@ -31,9 +31,11 @@ pub const FEWEST: usize = 3;
 /// The usual level is the lowest that is kept for one step in so many, or else for so many steps if
 /// those are [`SPIKE`] times as fast.
 pub const USUAL_PARTS: usize = 8;
-/// Eight steps close together are enough if the job opens with them, and anywhere if they are so many times as
+/// Eight steps are also enough if the job opens with them. A job has recovered if it ends so many times as
 /// fast. A machine's pace wanders by less.
-pub const QUICK_SPELL: f64 = 1.5;
+pub const RECOVERY: f64 = 1.5;
+/// It must keep that pace for one step in so many. Fewer are only light last steps.
+pub const RECOVERY_PARTS: usize = 32;
 /// Ranks are peers if this share of their work, and of their collectives, is alike. A rank at the edge
 /// of the grid, or one that also writes the log, is still a peer.
 pub const SAME_WORK: f64 = 0.75;

@@ -1,0 +1,110 @@
+//! The steps in which a rank has more to do than the others, where no delay says so.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use itertools::Itertools;
+use ripplecast_tile::{GraphPlan, Phase, RegionId};
+use ripplecast_trace::RankId;
+
+use super::column::TimeKind;
+use super::entries::Level;
+use super::references::in_steps;
+use super::table::LossTable;
+use super::thresholds::{FEWEST, LEAST_SHARE, USUAL_PARTS};
+
+impl LossTable {
+    /// Each of a rank's levels, with the ascending stretches of steps in which it holds. A level that would not
+    /// stand out by itself has those of the largest. For a rank without steps it is the whole run.
+    pub fn levelled_steps(
+        &self,
+        plan: &GraphPlan,
+        rank: RankId,
+    ) -> Vec<(&Level, Vec<RangeInclusive<Phase>>)> {
+        let levels = self.levels_of(rank);
+        let Some(largest) = levels.iter().max_by_key(|it| it.excess_ns) else { return Vec::new() };
+        let main = self.stretches(plan, largest);
+        let each = levels.iter().map(|level| {
+            let own = self.stretches(plan, level);
+            (level, if own == main || self.stands_alone(level) { own } else { main.clone() })
+        });
+        each.collect()
+    }
+
+    /// Whether a level adds more to a step than any sound peer lies above the others.
+    fn stands_alone(&self, level: &Level) -> bool {
+        let peers = self.peers_of(level.rank);
+        let share = self.level_in_a_step_ns(level) as f64 / peers.step_ns.max(1) as f64;
+        let is_below = |rank: &RankId| {
+            self.paces[rank.index()].ratio().is_none_or(|ratio| ratio - 1. < share)
+                || self.slow.binary_search(rank).is_ok()
+        };
+        level.column.kind == TimeKind::Compute
+            && share >= LEAST_SHARE
+            && peers.ranks.iter().all(is_below)
+    }
+
+    /// The rank's steps, without the spells in which it kept its peers' pace despite this level.
+    fn stretches(&self, plan: &GraphPlan, level: &Level) -> Vec<RangeInclusive<Phase>> {
+        let group = plan.group_of(level.rank);
+        if !self.peers_of(level.rank).has_steps {
+            return vec![group.phases()];
+        }
+        let (first, last) = (group.phase_at(0), group.phase_at(group.steps.len() - 1));
+        if level.lulls.len() < FEWEST {
+            return vec![first..=last];
+        }
+        let share = level.excess_ns as f64 / level.spent.ns.max(1) as f64;
+        let kept_up = level
+            .lulls
+            .iter()
+            .filter(|lull| 2. * (lull.level_ns as f64) < share * lull.spent.ns as f64);
+        let kept_up = BTreeSet::from_iter(kept_up.map(|lull| lull.phase));
+        // Scatter hides some lulls, so at either end they need only outnumber the other steps.
+        let beyond = |phases: &[Phase]| {
+            let leads = phases.iter().scan(0, |lead, phase| {
+                *lead += if kept_up.contains(phase) { 1 } else { -1 };
+                Some(*lead)
+            });
+            let (lead, count) = leads.zip(1usize..).max()?;
+            phases.get(count).copied().filter(|_| lead >= FEWEST as i32)
+        };
+        let mut phases = self.phases_beneath(plan, level);
+        let mut first = beyond(&phases).unwrap_or(first);
+        phases.retain(|&phase| phase >= first);
+        let last = beyond(&phases.iter().rev().copied().collect_vec()).unwrap_or(last);
+        phases.retain(|&phase| first < phase && phase < last);
+        let mut stretches = Vec::new();
+        let lulls = phases.chunk_by(|one, next| kept_up.contains(one) && kept_up.contains(next));
+        for lull in lulls.filter(|lull| lull.len() >= USUAL_PARTS) {
+            stretches.push(first..=Phase(lull[0].0 - 1));
+            first = Phase(lull[lull.len() - 1].0 + 1);
+        }
+        stretches.push(first..=last);
+        stretches
+    }
+
+    /// Compute that the same few ranks have in at most half of the steps, such as output, with its time in each.
+    /// It has no reference, and so is no entry.
+    pub fn errands(&self, plan: &GraphPlan) -> Vec<(RankId, Phase, RegionId, i64)> {
+        let mut all = Vec::new();
+        for (&(peers, column), series) in self.medians.iter() {
+            let peers = &self.peers[peers as usize];
+            let (group, few) = (&plan.groups[peers.group], peers.ranks.len().isqrt());
+            let steps = &series[in_steps(series, group.steps.len())];
+            if column.kind != TimeKind::Compute
+                || !(1..=group.steps.len() / 2).contains(&steps.len())
+                || steps.iter().any(|step| step.ranks as usize > few)
+            {
+                continue;
+            }
+            let runs_it = |rank: &RankId| self.columns_of(*rank).contains(&column);
+            let ranks = peers.ranks.iter().copied().filter(runs_it).collect_vec();
+            for step in steps.iter().filter(|step| step.ranks as usize == ranks.len()) {
+                let phase = Phase(group.start_up.0 + step.row);
+                all.extend(ranks.iter().map(|&rank| (rank, phase, column.region, step.amount.ns)));
+            }
+        }
+        all
+    }
+}
