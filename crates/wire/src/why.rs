@@ -309,7 +309,8 @@ pub struct Cause {
     /// How many events of the region lie on the critical path, and how many usually do.
     pub events: u64,
     pub usual_events: u64,
-    /// For a slow rank that kept its peers' pace at either end of the run, the first and last of its other steps.
+    /// For a slow rank that kept its peers' pace for a spell, the first and last of its other steps. In `why`, they
+    /// are those of the stretch around the step.
     pub slow_steps: Option<[Step; 2]>,
 }
 

@@ -368,8 +368,9 @@ impl<'a> Search<'a> {
         let all_ns = levels.clone().map(|(_, share)| share.excess_ns).sum::<i64>();
         let is_notable = self.target.wait.is_none() && all_ns >= self.bounds.notable_ns;
         let (rank, _) = levels.next().filter(|_| is_notable)?;
+        let step = Some(self.run.summary.group().steps[self.target.step]);
         let cause =
-            Cause { kind: CauseKind::Imbalance, ..self.run.summary.level(self.table, rank, None)? };
+            Cause { kind: CauseKind::Imbalance, ..self.run.summary.level(self.table, rank, step)? };
         Some((cause, all_ns as f64 >= WIDE_GAP * self.target.duration_ns() as f64))
     }
 

@@ -158,7 +158,9 @@ fn a_later_fault_does_not_hide_an_earlier_one_of_its_rank() {
 #[test]
 fn a_slow_rank_is_not_blamed_for_a_spell_in_which_it_kept_up() {
     let built = lockstep([8, 700], |rank, step| {
-        vec![("work", if rank == 5 && !(300..360).contains(&step) { 15. } else { 10. })]
+        // It is still the last by a trifle, so the critical path runs through it.
+        let own = if (300..360).contains(&step) { 10.01 } else { 15. };
+        vec![("work", if rank == 5 { own } else { 10. })]
     });
     assert_eq!(diagnosis(&built).findings[0].steps, [[0, 299], [360, 699]]);
     assert_eq!(built.why(330).verdict, Verdict::Healthy);
