@@ -13,26 +13,32 @@ use super::case::Case;
 use super::lines::{Line, Span, sum};
 use super::thresholds::{DENSE_SHARE, FEWEST};
 
-/// The sums of some time over the steps before each step, and over all.
-struct Sums(Vec<Amount>);
+/// The steps that have some time, each with the sum up to its end. Most regions are in few steps.
+struct Sums(Vec<(usize, Amount)>);
 
 impl Sums {
-    fn new(steps: &[Amount]) -> Self {
+    /// Steps count from 1, and may come more than once.
+    fn new(mut steps: Vec<(usize, Amount)>) -> Self {
+        steps.sort_by_key(|step| step.0);
         let mut sum = Amount::default();
-        let sums = steps.iter().map(|&step| {
-            sum += step;
-            sum
-        });
-        Self([Amount::default()].into_iter().chain(sums).collect())
+        for (_, amount) in &mut steps {
+            sum += *amount;
+            *amount = sum;
+        }
+        Self(steps)
     }
 
-    /// Steps count from 1.
+    fn before(&self, step: usize) -> Amount {
+        let earlier = &self.0[..self.0.partition_point(|own| own.0 < step)];
+        earlier.last().map_or(Amount::default(), |last| last.1)
+    }
+
     fn over(&self, steps: RangeInclusive<usize>) -> Amount {
-        self.0[*steps.end()] - self.0[steps.start() - 1]
+        self.before(steps.end() + 1) - self.before(*steps.start())
     }
 
     fn all(&self) -> Amount {
-        self.0[self.0.len() - 1]
+        self.before(usize::MAX)
     }
 }
 
@@ -52,8 +58,9 @@ impl<'a> Paces<'a> {
         let mut steps = vec![Vec::new(); table.peers.len()];
         for (key, usual) in table.usual_compute(plan) {
             let all = &mut steps[key.0 as usize];
-            all.resize(usual.len(), Amount::default());
-            all.iter_mut().zip(&usual).for_each(|(all, &own)| *all += own);
+            let group = &plan.groups[table.peers[key.0 as usize].group];
+            all.resize(group.steps.len(), Amount::default());
+            usual.iter().for_each(|&(step, own)| all[step - 1] += own);
             columns.insert(key, [usual.clone(), usual]);
         }
         for slowdown in table.slowdowns.iter().filter(|it| it.excess_ns >= it.usual.ns) {
@@ -61,15 +68,15 @@ impl<'a> Paces<'a> {
             if let Some(([_, slowed], step)) =
                 columns.get_mut(&(slowdown.peers, slowdown.column)).zip(step)
             {
-                slowed[step].ns += slowdown.excess_ns;
+                slowed.push((step + 1, Amount { ns: slowdown.excess_ns, pieces: 0 }));
             }
         }
         let with_ordinary = |steps: Vec<Amount>| {
             let ordinary_ns =
                 steps.iter().map(|step| step.ns).sorted_unstable().nth(steps.len() / 4);
-            (Sums::new(&steps), ordinary_ns.unwrap_or(0))
+            (Sums::new((1..).zip(steps).collect()), ordinary_ns.unwrap_or(0))
         };
-        let columns = columns.into_iter().map(|(key, both)| (key, both.map(|it| Sums::new(&it))));
+        let columns = columns.into_iter().map(|(key, both)| (key, both.map(Sums::new)));
         Self {
             case,
             columns: columns.collect(),

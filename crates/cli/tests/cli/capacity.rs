@@ -382,3 +382,35 @@ fn a_question_goes_to_a_server_with_the_room_although_that_holds_no_tiles() {
     ready(&mut large);
     assert_eq!(site.json("why t --step 1")["step"], 1);
 }
+
+#[test]
+fn long_lists_take_turns_and_one_that_cannot_fit_is_refused_with_figures() {
+    let mut site = Site::embedded();
+    let servers = serve(&mut site, "256MiB", &[]);
+    site.json("generate ring --name t --ranks 2 --steps 50000");
+    std::thread::scope(|scope| {
+        for question in ["steps", "compare"].repeat(3) {
+            let site = &site;
+            scope.spawn(move || {
+                let answer = site.json(&format!("{question} t"));
+                assert_eq!(answer["steps"].as_array().unwrap().len(), 50_000);
+            });
+        }
+    });
+    let _servers = serve(&mut site, "32MiB", &addresses(servers));
+    let error = failure(&site, "compare t");
+    assert!(error["cause"].as_str().unwrap().starts_with("this answer needs"), "{error}");
+    assert_eq!(error["refusal"]["limit"], 16 << 20);
+}
+
+#[test]
+fn watch_names_the_memory_that_the_reports_of_a_wide_job_need() {
+    let mut site = Site::embedded();
+    let _servers = serve(&mut site, "256MiB", &[]);
+    let header = json!({ "ranks": 262_144, "source": "script", "partial": false });
+    site.client().post::<Value>("/v1/uploads", &json!({ "name": "t", "header": header })).unwrap();
+    eventually("the status has the refusal", || {
+        let status: Value = site.client().get("/v1/traces/t/watch", &()).unwrap();
+        status.to_string().contains("needs 256 MiB of memory")
+    });
+}

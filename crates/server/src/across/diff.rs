@@ -14,7 +14,14 @@ use super::questions::{FindRoutes, Price, Summarise, ask};
 use crate::auth::{Auth, Caller};
 use crate::http::Answer;
 use crate::http::describe::find_run;
-use crate::{Server, build, query, upgrade};
+use crate::memory::{self, Holder, QUESTION_WAIT, User};
+use crate::query::Opened;
+use crate::{Server, build, upgrade};
+
+/// What a diff holds for one region's times in one step or on one rank, from fetching them to its answer.
+const BYTES_PER_CELL: u64 = 128;
+/// The same for each byte of a stored summary, which is compressed.
+const BYTES_PER_STORED_BYTE: u64 = 32;
 
 /// One of the two traces.
 struct Side {
@@ -34,6 +41,20 @@ async fn trace_name(server: &Server, by: &Caller, name: &str) -> Result<String, 
     }
     Err(ApiError::invalid(format!("{id} is not the recording of {}", trace.name))
         .cure("give the names of two traces, or use `ripplecast compare` for two runs of one"))
+}
+
+/// A generous estimate of the memory that a side takes. It reads no summary.
+async fn side_bytes(server: &Arc<Server>, by: &Caller, name: &str) -> Result<u64, ApiError> {
+    let name = trace_name(server, by, name).await?;
+    let catalogue = upgrade::catalogue_for(server, by, &name).await?;
+    let trace = catalogue.find_trace(by, &name)?;
+    let size = build::summary(trace).unwrap_or_default();
+    let lines = u64::from(size.steps) + u64::from(trace.header.ranks);
+    if let Some(kept) = trace.summary.as_ref().filter(|_| !trace.has_events()) {
+        return Ok(lines * BYTES_PER_CELL + kept.blob.bytes * BYTES_PER_STORED_BYTE);
+    }
+    let opened = Opened::new(server, find_run(&catalogue, by, &name)?).await?;
+    Ok((lines * opened.summary.plan.regions.len() as u64).min(2 * size.events) * BYTES_PER_CELL)
 }
 
 async fn side(server: &Arc<Server>, by: &Caller, name: &str) -> Result<Side, ApiError> {
@@ -71,10 +92,16 @@ pub(crate) async fn diff(
     if max_slowdown_percent.is_some_and(|percent| !(0.0..f64::INFINITY).contains(&percent)) {
         return Err(ApiError::invalid("max_slowdown_percent must be 0 or more, such as 3").into());
     }
+    let bytes = try_join!(side_bytes(&server, &caller, &old), side_bytes(&server, &caller, &new))?;
+    // The estimate may make it run alone. Only the summaries themselves can show that it does not fit.
+    let bytes = (bytes.0 + bytes.1).min(memory::room_bytes(server.config.memory_bytes) / 2);
+    let _holding = memory::hold(&server, Holder::Client, "this diff", bytes).await?;
     let (old, new) = try_join!(side(&server, &caller, &old), side(&server, &caller, &new))?;
     let (runs, sources) = ([old.run, new.run], [old.source, new.source]);
     let summaries = [old.summary, new.summary];
-    let memory = query::reserve(&server, Comparison::bytes(&summaries)).await?;
+    let bytes = Comparison::bytes(&summaries);
+    memory::check_fits(&server, "this diff", bytes)?;
+    let memory = memory::reserve_within(&server, User::Other, bytes, QUESTION_WAIT).await?;
     let has_events = runs.map(|run| run.is_some());
     let compare = move || Comparison::new(summaries).map(|it| (it.needs_routes(), it));
     let (needs_routes, comparison) = server.compute(compare).await.map_err(|unlike| {

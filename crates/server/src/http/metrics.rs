@@ -2,6 +2,7 @@
 //!
 //! A token that can be revoked still needs the leader's word.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -11,12 +12,13 @@ use axum::response::IntoResponse;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use ripplecast_api::ApiError;
+use ripplecast_api::{ApiError, RunState};
+use ripplecast_control::Catalogue;
 use utoipa_axum::routes;
 
 use super::{Failure, Routes};
 use crate::Server;
-use crate::auth::Auth;
+use crate::auth::{Auth, Caller};
 
 const FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -36,7 +38,7 @@ async fn metrics(
 ) -> Result<impl IntoResponse, Failure> {
     caller.may_read()?;
     let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &gather(&server).await)
+    prometheus_client::encoding::text::encode(&mut text, &gather(&server, &caller).await)
         .map_err(ApiError::internal)?;
     Ok(([(CONTENT_TYPE, FORMAT)], text))
 }
@@ -44,12 +46,32 @@ async fn metrics(
 /// An earlier release's take-over raised the bits above these, and Prometheus has no room for both in one number.
 const TERM_BITS: u64 = u32::MAX as u64;
 
-async fn gather(server: &Server) -> Registry {
+/// How many traces a caller may see, and how many of their runs are published and have failed.
+fn visible_counts(catalogue: &Catalogue, by: &Caller) -> [u64; 3] {
+    let traces = BTreeSet::from_iter(catalogue.traces_for(by).map(|trace| trace.id));
+    if traces.len() == catalogue.traces.len() {
+        let runs = catalogue.runs.counts();
+        return [traces.len() as u64, runs.published, runs.failed];
+    }
+    let runs = |state| {
+        catalogue
+            .runs
+            .heads()
+            .filter(|run| run.state == state && traces.contains(&run.trace))
+            .count()
+    };
+    [traces.len(), runs(RunState::Published), runs(RunState::Failed)].map(|count| count as u64)
+}
+
+async fn gather(server: &Server, by: &Caller) -> Registry {
     let (catalogue, traffic, usage) =
         (server.control.last_known().await, server.net.traffic(), server.store.usage());
     let (leader, term) = server.control.leader().unwrap_or_default();
     let (log_term, log_index) = server.control.log_end().await;
-    let runs = catalogue.runs.counts();
+    let (all, by) = (catalogue.clone(), by.clone());
+    // Not on the compute pool, where it would wait behind builds.
+    let counts = tokio::task::spawn_blocking(move || visible_counts(&all, &by));
+    let [traces, published, failed] = counts.await.expect("counting cannot fail");
     let down = catalogue.members.values().filter(|member| !member.alive).count();
     let queued = catalogue.jobs.values().filter(|job| !job.admitted).count();
     let led = catalogue.jobs.values().filter(|job| job.leader == Some(server.id)).count();
@@ -77,10 +99,10 @@ async fn gather(server: &Server) -> Registry {
             "Memory of the indexes of what is stored here",
             server.store.standing_memory_bytes() + server.store.loaded_memory_bytes(),
         ),
-        ("traces", "Traces in the catalogue", catalogue.traces.len() as u64),
+        ("traces", "Traces that the token may see", traces),
         ("lost_chunks", "On the leader, chunks of sealed traces that no server has", lost),
-        ("runs_published", "Published runs in the catalogue", runs.published),
-        ("runs_failed", "Failed runs in the catalogue", runs.failed),
+        ("runs_published", "Their published runs", published),
+        ("runs_failed", "Their failed runs", failed),
         ("jobs_queued", "Builds and runs that wait to start", queued as u64),
         (
             "jobs_running",

@@ -16,6 +16,7 @@ mod founding;
 mod lists;
 mod metrics;
 mod questions;
+mod reply;
 mod retention;
 mod runs;
 mod tokens;

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE, REFRESH, RETRY_AFTER};
@@ -18,8 +17,9 @@ use ripplecast_api::{
 use utoipa_axum::routes;
 
 use super::describe::{self, find_run};
-use super::{Answer, Failure, Routes};
+use super::{Failure, Routes, reply};
 use crate::auth::{Auth, Caller};
+use crate::memory::Holding;
 use crate::query::Question;
 use crate::web::TopWaits;
 use crate::{Server, query, upgrade};
@@ -57,8 +57,8 @@ async fn answer(
         true => detailed_run(server, caller, name).await?,
         false => named_run(server, caller, name).await?,
     };
-    let json = query::answer(server, run, question).await?;
-    Ok(([(CONTENT_TYPE, "application/json")], json).into_response())
+    let holding = query::hold_answers(server, run, &question, 1).await?;
+    Ok(reply::json(server, query::answer(server, run, question).await?, holding))
 }
 
 /// Gives each [`Question`] its address and its description. `as` names one that takes another's parameters.
@@ -124,9 +124,11 @@ async fn compare(
     Auth(caller): Auth,
     Path(name): Path<String>,
     Query(query): Query<CompareQuery>,
-) -> Answer<Reply<Compared>> {
+) -> Result<Response, Failure> {
     caller.may_read()?;
-    Ok(Json(compared(&server, &caller, &name, query).await?))
+    let (compared, holding) = compared(&server, &caller, &name, query).await?;
+    let json = server.compute(move || serde_json::to_vec(&compared)).await;
+    Ok(reply::json(&server, json.map_err(ApiError::internal)?.into(), holding))
 }
 
 pub(crate) async fn compared(
@@ -134,7 +136,7 @@ pub(crate) async fn compared(
     caller: &Caller,
     name: &str,
     CompareQuery { base, group }: CompareQuery,
-) -> Result<Reply<Compared>, ApiError> {
+) -> Result<(Reply<Compared>, Holding), ApiError> {
     if let Some(base) = &base {
         upgrade::catalogue_for(server, caller, base).await?;
     }
@@ -150,7 +152,9 @@ pub(crate) async fn compared(
             format!("{} is a run of {}, and {} of {}", base.run, base.trace, run.run, run.trace);
         return Err(ApiError::invalid(cause).cure("compare two runs of one trace"));
     }
-    let steps = |run| query::ask(server, run, StepsQuery { group, ..StepsQuery::default() });
+    let question = StepsQuery { group, ..StepsQuery::default() };
+    let holding = query::hold_answers(server, run.run, &question, 2).await?;
+    let steps = |run| query::ask(server, run, question);
     let (before_steps, after_steps) = tokio::try_join!(steps(base.run), steps(run.run))?;
     let (Some(mut before), Some(mut after)) = (base.summary, run.summary) else {
         return Err(ApiError::unavailable("a run was published during the comparison"));
@@ -178,7 +182,7 @@ pub(crate) async fn compared(
         steps: steps.collect(),
         notes,
     };
-    Ok(Reply { run: run.run, trace: run.trace, partial: run.partial, body })
+    Ok((Reply { run: run.run, trace: run.trace, partial: run.partial, body }, holding))
 }
 
 /// The timeline as a file. A failure after the first byte breaks the connection.

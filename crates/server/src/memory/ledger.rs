@@ -35,6 +35,8 @@ pub(crate) enum User {
     Sweep,
     /// A build or a question.
     Other,
+    /// What a call keeps while it waits for questions, which so cannot wait for it.
+    Holding,
 }
 
 impl User {
@@ -42,7 +44,9 @@ impl User {
     fn awaited(self) -> &'static [Self] {
         match self {
             Self::Leader => &[Self::Leader, Self::Models, Self::Task, Self::Sweep, Self::Other],
-            Self::Models | Self::Task | Self::Other => &[Self::Task, Self::Sweep, Self::Other],
+            Self::Models | Self::Task | Self::Other | Self::Holding => {
+                &[Self::Task, Self::Sweep, Self::Other]
+            }
             Self::Sweep => &[Self::Other],
         }
     }
@@ -51,7 +55,7 @@ impl User {
 #[derive(Default)]
 struct Book {
     /// By [`User`].
-    held_bytes: [u64; 5],
+    held_bytes: [u64; 6],
     /// Of tasks, builds and questions. What a run holds while its tasks wait does not count against them.
     shares: Shares,
     /// What tasks hold only so that lost tiles can be made in it.
@@ -70,12 +74,16 @@ impl Book {
         match user {
             User::Sweep => None,
             User::Leader => Some((&mut self.leaders.0, &mut self.leaders.1)),
-            User::Models | User::Task | User::Other => Some((&mut self.line, &mut self.shares)),
+            User::Models | User::Task | User::Other | User::Holding => {
+                Some((&mut self.line, &mut self.shares))
+            }
         }
     }
 
     fn shares(&mut self, user: User) -> Option<&mut Shares> {
-        self.line(user).filter(|_| user != User::Models).map(|(_, shares)| shares)
+        self.line(user)
+            .filter(|_| !matches!(user, User::Models | User::Holding))
+            .map(|(_, shares)| shares)
     }
 
     fn may_take(&mut self, user: User, place: Option<Place>, bytes: u64, room_bytes: u64) -> bool {
@@ -210,8 +218,8 @@ impl Ledger {
         own.set_if(bytes, fits).then_some(own)
     }
 
-    fn overdraw(&self, bytes: u64) -> Reservation {
-        let mut own = self.nothing(User::Other);
+    fn overdraw(&self, user: User, bytes: u64) -> Reservation {
+        let mut own = self.nothing(user);
         own.set_if(bytes, |_| true);
         own
     }
@@ -230,8 +238,8 @@ pub(crate) fn reserve_if_free(server: &Arc<Server>, bytes: u64) -> Option<Reserv
 }
 
 /// For a quick question. Caches go, and later work waits for it.
-pub(crate) fn reserve_now(server: &Arc<Server>, bytes: u64) -> Reservation {
-    with_room(server, server.state::<Ledger>().overdraw(bytes))
+pub(crate) fn reserve_now(server: &Arc<Server>, user: User, bytes: u64) -> Reservation {
+    with_room(server, server.state::<Ledger>().overdraw(user, bytes))
 }
 
 /// For work that a run does ahead of need. It waits for other runs too, and must heed a [`shortage`].
@@ -316,7 +324,8 @@ mod tests {
     async fn work_that_cannot_wait_keeps_later_work_waiting() {
         let ledger = Ledger::default();
         let reserve = |user, mib: u64| Box::pin(ledger.reserve(user, mib << 20, 800 << 20));
-        let (_run, rebuild) = (reserve(User::Task, 200).await, ledger.overdraw(700 << 20));
+        let (_run, rebuild) =
+            (reserve(User::Task, 200).await, ledger.overdraw(User::Other, 700 << 20));
         let mut question = reserve(User::Other, 100);
         assert!((&mut question).now_or_never().is_none());
         drop(rebuild);
@@ -339,7 +348,15 @@ mod tests {
         assert!((&mut next).now_or_never().is_none());
         drop(task);
         drop(next.await);
-        assert_eq!(ledger.0.borrow().held_bytes, [0; 5]);
+        assert_eq!(ledger.0.borrow().held_bytes, [0; 6]);
+    }
+
+    #[tokio::test]
+    async fn a_holding_counts_but_its_own_question_does_not_wait_for_it() {
+        let ledger = Ledger::default();
+        let reserve = |user, mib: u64| ledger.reserve(user, mib << 20, 800 << 20).now_or_never();
+        let held = [reserve(User::Holding, 700), reserve(User::Other, 200)];
+        assert!(held.iter().all(Option::is_some) && reserve(User::Other, 200).is_none());
     }
 
     #[tokio::test]

@@ -4,20 +4,31 @@
 
 pub(crate) mod crashes;
 mod elsewhere;
+mod holdings;
 mod ledger;
 mod resident;
 
-use ripplecast_api::ApiError;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ripplecast_api::{ApiError, Refusal};
 
 pub(crate) use self::elsewhere::{or_elsewhere, passing};
+pub(crate) use self::holdings::{Holder, Holding, hold, is_awaited_by_client};
 pub(crate) use self::ledger::{
     Reservation, User, free_bytes, held_bytes, is_wanted, reserve, reserve_if_free, reserve_now,
     reserve_spare, shortage,
 };
 pub(crate) use self::resident::give_back_when_idle;
+use crate::Server;
 
 /// What a server takes with no work: its threads, buffers and the allocator's spare pages.
 const IDLE_BYTES: u64 = 128 << 20;
+/// How long a question waits for other work's memory, before its client is sent elsewhere.
+pub(crate) const QUESTION_WAIT: Duration = Duration::from_secs(10);
+/// Quick questions do not, within this part of `--memory`. Caches go to make room for them.
+pub(crate) const OVERDRAFT_PART: u64 = 16;
+pub(crate) const RETRY_AFTER_MS: u64 = 1_000;
 
 /// What is left for work on a server with this `--memory`.
 pub(crate) fn room_bytes(memory_bytes: u64) -> u64 {
@@ -32,6 +43,36 @@ pub(crate) fn refusal(what: &str, request_bytes: u64, room_bytes: u64) -> ApiErr
     let enough = (request_bytes + IDLE_BYTES).div_ceil(1 << 20);
     ApiError::short_of_memory(cause, request_bytes, room_bytes)
         .cure(format!("start servers with --memory {enough}MiB or more, and try again"))
+}
+
+/// Refuses `what` if this server could not do it even alone.
+pub(crate) fn check_fits(server: &Server, what: &str, bytes: u64) -> Result<(), ApiError> {
+    let room_bytes = room_bytes(server.config.memory_bytes);
+    if bytes > room_bytes { Err(refusal(what, bytes, room_bytes)) } else { Ok(()) }
+}
+
+/// Whether so much more stays within the room and the overdraft.
+pub(crate) fn may_overdraw(server: &Server, bytes: u64) -> bool {
+    let memory_bytes = server.config.memory_bytes;
+    held_bytes(server) + bytes <= room_bytes(memory_bytes) + memory_bytes / OVERDRAFT_PART
+}
+
+/// As [`reserve`], but it refuses with a time to retry once it has waited so long.
+pub(crate) async fn reserve_within(
+    server: &Arc<Server>,
+    user: User,
+    bytes: u64,
+    wait: Duration,
+) -> Result<Reservation, ApiError> {
+    tokio::time::timeout(wait, reserve(server, user, bytes)).await.map_err(|_| {
+        ApiError::full(Refusal {
+            resource: "bytes of this server's memory".into(),
+            usage: held_bytes(server),
+            limit: room_bytes(server.config.memory_bytes),
+            request: bytes,
+            retry_after_ms: Some(RETRY_AFTER_MS),
+        })
+    })
 }
 
 /// The limit that a batch system or a container has set, if any.

@@ -10,18 +10,17 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
-use ripplecast_api::{ApiError, Refusal};
+use ripplecast_api::ApiError;
 use ripplecast_blame::{BlameError, Cache, DETAIL_BYTES_PER_EVENT, IfLacking, Run, Summary};
 use ripplecast_memo::Memo;
 use ripplecast_net::claim;
 use ripplecast_schedule::Cost;
-use tokio::time::timeout;
 
 use super::opened::Opened;
-use super::queue::{Queue, RETRY_AFTER_MS, Ticket};
+use super::queue::{Queue, Ticket};
 use super::spread::Holders;
 use crate::Server;
-use crate::memory::{self, Reservation, User};
+use crate::memory::{self, OVERDRAFT_PART, QUESTION_WAIT, User};
 use crate::run::stopping;
 
 const MIB: u64 = 1 << 20;
@@ -36,11 +35,7 @@ const MOST_SWEEP_THREADS: u64 = 16;
 const MOST_RIVALS: usize = 3;
 /// Room for one of the largest windows with and without a stall, and for some tiles.
 const CACHE_BYTES: u64 = 672 * MIB;
-/// How long a question waits for other work's memory, before its client is sent elsewhere.
-const MEMORY_WAIT: Duration = Duration::from_secs(10);
-/// Quick questions do not, within this part of `--memory`. Caches go to make room for them.
-const OVERDRAFT_PART: u64 = 16;
-/// The same wait for a share, before it goes to another holder.
+/// How long a share waits for memory, before it goes to another holder.
 const TASK_MEMORY_WAIT: Duration = Duration::from_secs(1);
 /// Large shares run behind questions, and ahead of runs.
 const BACKGROUND_PRIORITY: i32 = 6;
@@ -131,31 +126,6 @@ impl Desk {
     }
 }
 
-async fn reserve_within(
-    server: &Arc<Server>,
-    bytes: u64,
-    wait: Duration,
-) -> Result<Reservation, ApiError> {
-    timeout(wait, memory::reserve(server, User::Other, bytes)).await.map_err(|_| {
-        ApiError::full(Refusal {
-            resource: "bytes of this server's memory".into(),
-            usage: memory::held_bytes(server),
-            limit: memory::room_bytes(server.config.memory_bytes),
-            request: bytes,
-            retry_after_ms: Some(RETRY_AFTER_MS),
-        })
-    })
-}
-
-/// Memory for work on several runs' answers.
-pub(crate) async fn reserve(server: &Arc<Server>, bytes: u64) -> Result<Reservation, ApiError> {
-    let room_bytes = memory::room_bytes(server.config.memory_bytes);
-    if bytes > room_bytes {
-        return Err(memory::refusal("this question", bytes, room_bytes));
-    }
-    reserve_within(server, bytes, MEMORY_WAIT).await
-}
-
 /// Tells the work to stop when whoever waits for it leaves.
 pub(super) struct Leaving(Arc<AtomicBool>);
 
@@ -218,9 +188,7 @@ impl Opened {
             Work::Stream { bytes } => (exports, window_bytes + window_bytes.max(bytes), half),
         };
         let room_bytes = memory::room_bytes(self.server.config.memory_bytes);
-        if bytes > room_bytes {
-            return Err(memory::refusal("this question", bytes, room_bytes));
-        }
+        memory::check_fits(&self.server, "this question", bytes)?;
         let working_bytes =
             (plan.events() * WORKING_BYTES_PER_EVENT).min(WORKING_BYTES).min(room_bytes / 3);
         let bytes = match work {
@@ -249,17 +217,15 @@ impl Opened {
         if matches!(work, Work::Task { events, .. } if events > QUICK_EVENTS) {
             ticket.priority = ticket.priority.max(Some(BACKGROUND_PRIORITY));
         }
-        let (overdraft_bytes, held_bytes) =
-            (self.server.config.memory_bytes / OVERDRAFT_PART, memory::held_bytes(&self.server));
         if std::ptr::eq(queue, quick)
-            && bytes <= overdraft_bytes
-            && held_bytes + bytes <= room_bytes + overdraft_bytes
+            && bytes <= self.server.config.memory_bytes / OVERDRAFT_PART
+            && memory::may_overdraw(&self.server, bytes)
         {
-            ticket.memory = Some(memory::reserve_now(&self.server, bytes));
+            ticket.memory = Some(memory::reserve_now(&self.server, User::Other, bytes));
             return Ok(ticket);
         }
-        let wait = if matches!(work, Work::Task { .. }) { TASK_MEMORY_WAIT } else { MEMORY_WAIT };
-        ticket.memory = Some(reserve_within(&self.server, bytes, wait).await?);
+        let wait = if matches!(work, Work::Task { .. }) { TASK_MEMORY_WAIT } else { QUESTION_WAIT };
+        ticket.memory = Some(memory::reserve_within(&self.server, User::Other, bytes, wait).await?);
         Ok(ticket)
     }
 

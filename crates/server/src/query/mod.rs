@@ -37,15 +37,17 @@ use ripplecast_api::queries::Reply;
 use ripplecast_api::{ApiError, RunId};
 use ripplecast_sim::LatencySearch;
 
-pub(crate) use self::desk::{Work, drop_cache, reserve, was_asked_within};
+pub(crate) use self::desk::{Work, drop_cache, was_asked_within};
 pub use self::export::export;
 pub use self::lengths::export_length;
 pub use self::opened::Opened;
+pub(crate) use self::pipe::{CLIENT_PATIENCE, CROWDED_PATIENCE, PIECE_BYTES};
 pub use self::questions::Question;
 pub(crate) use self::route::accept;
 pub use self::route::answer;
 pub(crate) use self::tables::{make_table_of, make_tables_for_mends};
 use crate::Server;
+use crate::memory::{self, Holder, Holding};
 
 type Answered<T> = Result<Reply<T>, ApiError>;
 
@@ -55,6 +57,18 @@ pub(crate) fn register(server: &Arc<Server>) {
     accept::<stalls::Explain>(server);
     accept::<tables::MakeTable>(server);
     accept::<tables::SpreadCells>(server);
+}
+
+/// Waits for the memory that a client's call needs for so many copies of an answer.
+pub(crate) async fn hold_answers(
+    server: &Arc<Server>,
+    run: RunId,
+    question: &impl Question,
+    copies: u64,
+) -> Result<Holding, ApiError> {
+    let bytes = question.reply_bytes(&Opened::new(server, run).await?.summary);
+    let holding = memory::hold(server, Holder::Client, "this answer", copies * bytes).await;
+    holding.map_err(|error| memory::passing(server, error))
 }
 
 /// Answers a question on this server.

@@ -21,10 +21,10 @@ use super::opened::Opened;
 use crate::{Server, memory};
 
 const PIECES_AHEAD: usize = 8;
-const PIECE_BYTES: usize = 256 << 10;
+pub(crate) const PIECE_BYTES: usize = 256 << 10;
 /// How long a client may read nothing while others wait, and how long at all.
-const CROWDED_PATIENCE: Duration = Duration::from_secs(3);
-const CLIENT_PATIENCE: Duration = Duration::from_secs(120);
+pub(crate) const CROWDED_PATIENCE: Duration = Duration::from_secs(3);
+pub(crate) const CLIENT_PATIENCE: Duration = Duration::from_secs(120);
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
 const FAILURE_KEPT: Duration = Duration::from_secs(10);
 

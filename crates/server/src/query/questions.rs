@@ -16,6 +16,9 @@ use super::desk::{MaybeRun, Work};
 use super::opened::Opened;
 
 const WAITS_BYTES_PER_LINE: usize = 160;
+/// In a reply: an entry, and its JSON in a buffer that grows by doubling.
+const REPLY_BYTES_PER_STEP: u64 = 200;
+const REPLY_BYTES_PER_LINE: u64 = 600;
 /// In a run of so many events, a list of more ranks is put together by the server that was asked for it.
 const FORWARDED_RANKS: usize = 16_384;
 const LARGE_EVENTS: u64 = 250_000_000;
@@ -33,6 +36,11 @@ pub trait Question: Clone + Serialize + DeserializeOwned + Send + Sync + 'static
     /// Whether it needs more than the summaries that a run of an earlier release keeps.
     fn needs_detail(&self) -> bool {
         true
+    }
+
+    /// About the memory that one copy of its answer takes with its JSON, if that grows with the run.
+    fn reply_bytes(&self, _: &Arc<Summary>) -> u64 {
+        0
     }
 
     /// The windows whose holder should answer. None if any server will do.
@@ -79,6 +87,12 @@ impl Question for StepsQuery {
 
     fn needs_detail(&self) -> bool {
         self.ranks.is_some()
+    }
+
+    fn reply_bytes(&self, summary: &Arc<Summary>) -> u64 {
+        let all = summary.plan.groups.iter().map(|group| group.steps.len() as u64).max();
+        let asked = self.steps.map(|steps| u64::from(steps.last.saturating_sub(steps.first)) + 1);
+        REPLY_BYTES_PER_STEP * all.unwrap_or(0).min(asked.unwrap_or(u64::MAX))
     }
 
     fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {
@@ -147,6 +161,12 @@ impl Question for WhyQuery {
 impl Question for WaitsQuery {
     const NAME: &'static str = "query.waits";
     type Answer = Waits;
+
+    fn reply_bytes(&self, summary: &Arc<Summary>) -> u64 {
+        let plan = &summary.plan;
+        REPLY_BYTES_PER_LINE
+            * (plan.ranks() as usize + plan.nodes.len() + plan.regions.len()) as u64
+    }
 
     fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {
         // Such an answer is larger than the few tiles that it needs.

@@ -9,14 +9,13 @@ use ripplecast_api::{ApiError, Refusal};
 use ripplecast_net::{FairQueue, Permit, claim};
 use tokio::time::Instant;
 
-use crate::memory::Reservation;
+use crate::memory::{RETRY_AFTER_MS, Reservation};
 use crate::pools::CROWDED_PRIORITY;
 
 /// How many pieces of work of one size may wait. A user with none may always add one.
 const LENGTH: usize = 128;
 /// How many may run at once, however little memory they take.
 const MOST_RUNNING: u64 = 8;
-pub(super) const RETRY_AFTER_MS: u64 = 1_000;
 
 pub(super) struct Queue {
     name: &'static str,

@@ -22,6 +22,7 @@ use super::questions::Question;
 use super::shares;
 use super::tables::LARGE_TABLE_EVENTS;
 use crate::calls::NO_TIMEOUT;
+use crate::memory::Holder;
 use crate::{Server, memory};
 
 /// After this long the second holder is asked too, in case the first has a slow disk. Behind a slow
@@ -47,7 +48,10 @@ impl<Q: Question> Request for Forward<Q> {
 /// Takes such questions from other servers.
 pub(crate) fn accept<Q: Question>(server: &Arc<Server>) {
     server.handle(|server, _, Forward::<Q> { run, version, question }| async move {
-        json(Opened::for_peer(&server, run, version).await?, question).await.map(Payload)
+        let opened = Opened::for_peer(&server, run, version).await?;
+        let bytes = question.reply_bytes(&opened.summary);
+        let holding = memory::hold(&server, Holder::Peer, "this answer", bytes).await?;
+        Ok(Payload(holding.tie_to(json(opened, question).await?)))
     });
 }
 

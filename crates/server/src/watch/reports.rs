@@ -13,6 +13,7 @@ use ripplecast_trace::{Chunk, RankId, RankReport, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::Server;
+use crate::memory::{self, Holder, Holding};
 use crate::query::route::{is_fit, silence};
 
 /// More than a rank fills between two reports, at ten million events a second.
@@ -25,6 +26,8 @@ const MOST_CHUNKS_AT_ONCE: u32 = 32;
 const READS_AT_ONCE: usize = 16;
 const HOLDERS_AT_ONCE: usize = 64;
 const HOLDER_PATIENCE: Duration = Duration::from_secs(10);
+/// A report with its texts and lists, as it travels and as it is gathered.
+const REPORT_BYTES: u64 = 1024;
 
 pub(crate) type Reports = Vec<Option<RankReport>>;
 
@@ -46,8 +49,13 @@ impl Request for FindReports {
 pub(super) fn register(server: &Arc<Server>) {
     server.handle(|server, _, request: FindReports| async move {
         let trace = server.control.catalogue().trace(request.trace)?.clone();
+        let _holding = hold(&server, Holder::Peer, request.ranks.len() as u64).await?;
         request.find(&server, &trace).await
     });
+}
+
+async fn hold(server: &Arc<Server>, holder: Holder, ranks: u64) -> Result<Holding, ApiError> {
+    memory::hold(server, holder, "reading the ranks' reports", ranks * REPORT_BYTES).await
 }
 
 /// A rank whose thread is blocked beside another that goes on has a gap in its chunks, and its
@@ -131,8 +139,9 @@ impl FindReports {
 }
 
 /// `trace` may still be open.
-pub(crate) async fn latest(server: &Server, trace: &Trace) -> Result<Reports, ApiError> {
+pub(crate) async fn latest(server: &Arc<Server>, trace: &Trace) -> Result<Reports, ApiError> {
     let (id, ranks) = (trace.id, trace.header.ranks);
+    let _holding = hold(server, Holder::Listener, ranks.into()).await?;
     let probed = if trace.header.is_recording() { MOST_CHUNKS_BACK } else { MOST_CHUNKS_PROBED };
     let probe = FindReports { trace: id, most_chunks: probed, ranks: vec![RankId(0)] };
     let has_reports = probe.find(server, trace).await?[0].is_some();

@@ -559,20 +559,19 @@ impl LossTable {
         })
     }
 
-    /// For each group of peers and column of compute, by step: the usual time of its like.
+    /// For each group of peers and column of compute, the steps that have any, counted from 1, each with
+    /// the usual time of its like.
     pub fn usual_compute(
         &self,
         plan: &GraphPlan,
-    ) -> impl Iterator<Item = (SeriesKey, Vec<Amount>)> {
+    ) -> impl Iterator<Item = (SeriesKey, Vec<(usize, Amount)>)> {
         let of_series = |(&key, series): (&SeriesKey, &Vec<Median>)| {
             let count = plan.groups[self.peers[key.0 as usize].group].steps.len();
-            let (steps, mut all) =
-                (&series[in_steps(series, count)], vec![Amount::default(); count]);
-            for (step, &[usual, _]) in steps.iter().zip(&self.usual_rows[&key]) {
-                all[step.row as usize - 1] =
-                    median_in(steps, usual).map_or(step.amount, |it| it.amount);
-            }
-            (key, all)
+            let steps = &series[in_steps(series, count)];
+            let each = steps.iter().zip(&self.usual_rows[&key]).map(|(step, &[usual, _])| {
+                (step.row as usize, median_in(steps, usual).map_or(step.amount, |it| it.amount))
+            });
+            (key, each.collect())
         };
         self.medians.iter().filter(|it| it.0.1.kind == TimeKind::Compute).map(of_series)
     }

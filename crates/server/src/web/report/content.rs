@@ -96,7 +96,11 @@ impl Reporter {
         for (group, figures) in (0..).zip(groups.into_iter().flatten()) {
             let query = CompareQuery { base: None, group: Some(group) };
             figures["against"] = json!(
-                compared(&self.server, &self.caller, &id.to_string(), query).await?.body.comparison
+                compared(&self.server, &self.caller, &id.to_string(), query)
+                    .await?
+                    .0
+                    .body
+                    .comparison
             );
         }
         Ok(data)
