@@ -1,4 +1,4 @@
-"""Sizes that Extrae wrote in kB are read as bytes, so half the bandwidth seems to save time."""
+"""Sizes that Extrae wrote in kB are read as bytes, so half the bandwidth seems to cost nothing."""
 
 from pathlib import Path
 
@@ -20,7 +20,7 @@ def check():
     kit.cli("import t.prv --name t --keep-clocks").must()
     run = kit.cli("run t --network bandwidth=5GB/s").must()
     added = run["against_recording"]["total"]["change_ns"] / MS
-    return added > 0, "12 ms more at 5 GB/s than at 10", f"{added:+.1f} ms"
+    return added > 6, "12 ms more at 5 GB/s than at 10", f"{added:+.1f} ms"
 
 
 kit.main(check)
