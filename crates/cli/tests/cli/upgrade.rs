@@ -96,6 +96,12 @@ fn assert_old_waits_are_kept(site: &Site, said: &Value, is_asked: fn(&str) -> bo
     }
 }
 
+fn assert_noisy_is_refused(site: &Site, question: &str) {
+    let no_detail = site.error(question);
+    let again = "`ripplecast run sea --jitter node=1,share=2% --seeds 3`";
+    assert!(no_detail.contains("earlier release") && no_detail.contains(again), "{no_detail}");
+}
+
 /// Asks nothing that needs `cg` to be rebuilt.
 fn assert_old_runs_are_kept(site: &Site, said: &Value) {
     let runs = site.json("runs");
@@ -107,6 +113,8 @@ fn assert_old_runs_are_kept(site: &Site, said: &Value) {
         let ranks = site.json(&format!("waits {NOISY}"))["ranks"].take();
         let waits = ranks.as_array().unwrap().iter().map(|it| it["waiting_ns"].clone());
         assert_eq!(Value::from_iter(waits), said["waits"]);
+    } else {
+        assert_noisy_is_refused(site, &format!("waits {NOISY}"));
     }
     assert_old_waits_are_kept(site, said, |trace| trace != "cg");
     assert_eq!(site.json("stalls run-1")["stalls"][0]["step"], 8);
@@ -137,9 +145,7 @@ fn assert_whole_but_cg(site: &Site, said: &Value) {
         let why = site.json("why run-7 --step 8");
         assert_eq!((&why["run"], &why["origin"]["rank"]), (&json!("run-7"), &json!(7)));
     }
-    let no_detail = site.error(&format!("why {NOISY} --step 8"));
-    let again = "`ripplecast run sea --jitter node=1,share=2% --seeds 3`";
-    assert!(no_detail.contains("earlier release") && no_detail.contains(again), "{no_detail}");
+    assert_noisy_is_refused(site, &format!("why {NOISY} --step 8"));
     if keeps_tokens(site, said) {
         assert_eq!(site.json("access revoke ana")["tokens"], 1);
     }
