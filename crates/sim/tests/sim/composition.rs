@@ -1,6 +1,8 @@
 //! A mended trace answers any what-if as its twin does, which never had the faults; and a figure
 //! that would pass a limit is right or refused.
 
+use std::sync::Arc;
+
 use fastrand::Rng;
 use ripplecast_sim::{MemoryGraph, Model, Protocol, Scenario};
 use ripplecast_trace::{Nanos, Op, Step, TraceBuilder};
@@ -103,10 +105,10 @@ fn predicted_ns(job: &Job, flags: &str) -> Result<i64, String> {
 }
 
 /// A job with random faults, the flags that mend them, and its twin.
-fn faulty(rng: &mut Rng) -> (Job, Vec<String>, Job) {
+fn faulty(rng: &mut Rng, warm_up: usize) -> (Job, Vec<String>, Job) {
     let (mut job, mut mends) = (Job::even(0), Vec::new());
     let mut short = |_| Turn { work_ns: [rng.i64(1..50_000), 1_000], ..Turn::default() };
-    job.warm_up = (0..WARM_UP).map(|_| std::array::from_fn(&mut short)).collect();
+    job.warm_up = (0..warm_up).map(|_| std::array::from_fn(&mut short)).collect();
     let is_lopsided = rng.bool();
     for (at, turn) in job.turns().enumerate() {
         let physics = if is_lopsided && at % RANKS > 0 { 1..300 } else { MS..4 * MS };
@@ -125,7 +127,7 @@ fn faulty(rng: &mut Rng) -> (Job, Vec<String>, Job) {
             let ((rank, step), ns) = (place(rng), rng.i64(MS..300 * MS));
             let turn = &mut job.steps[step][rank];
             *if part == 0 { &mut turn.work_ns[0] } else { &mut turn.stuck_ns } += ns;
-            let event = 1 + (WARM_UP + step) * STEP_EVENTS + part;
+            let event = 1 + (warm_up + step) * STEP_EVENTS + part;
             mends.push(format!("--shorten rank={rank},event={event},by={ns}ns"));
         }
     }
@@ -183,7 +185,7 @@ fn a_mended_trace_answers_any_what_if_as_its_twin_does() {
     let mut restarted = 0;
     for seed in 0..60 {
         let rng = &mut Rng::with_seed(seed);
-        let (job, mends, twin) = faulty(rng);
+        let (job, mends, twin) = faulty(rng, WARM_UP);
         let (job, twin) = (job.graph(rng.u64(20..400)), twin.graph(3_000));
         for _ in 0..4 {
             let changes = what_if(rng).join(" ");
@@ -209,6 +211,51 @@ fn a_mended_trace_answers_any_what_if_as_its_twin_does() {
         }
     }
     assert!(restarted > 50, "only {restarted} comparisons met a restart");
+}
+
+/// Fixes the cuts that both have, as in a job of thousands of ranks. The first few are left out, so
+/// that noise restarts at the last one, which lies among the steps.
+fn fix_shared_cuts(graphs: [&mut MemoryGraph; 2]) {
+    const SEGMENT_CUTS: usize = 127;
+    let cuts = graphs.each_ref().map(|graph| {
+        Vec::from_iter(graph.plan.windows.iter().scan(0, |events, window| {
+            *events += window.events;
+            Some(window.cut.then_some(*events))
+        }))
+    });
+    let shared = Vec::from_iter(cuts[0].iter().filter(|at| at.is_some() && cuts[1].contains(at)));
+    let fixed = &shared[shared.len() % SEGMENT_CUTS..];
+    for (graph, cuts) in graphs.into_iter().zip(&cuts) {
+        for (window, at) in Arc::make_mut(&mut graph.plan).windows.iter_mut().zip(cuts) {
+            window.fixed = fixed.contains(&at);
+        }
+    }
+}
+
+#[test]
+fn a_mended_trace_answers_as_its_twin_does_where_noise_restarts() {
+    for seed in 0..30 {
+        let rng = &mut Rng::with_seed(seed);
+        let (job, mends, twin) = faulty(rng, 2_200);
+        let (mut job, mut twin) = (job.graph(rng.u64(60..140)), twin.graph(140));
+        fix_shared_cuts([&mut job, &mut twin]);
+        let twin = with_restarts_of(&job, &twin);
+        for jitter in [
+            "share=10%,detour=100us",
+            "node=1,share=10%,detour=100us --jitter rank=0,detour=50us,share=5%",
+        ] {
+            let mut changes = what_if(rng);
+            changes.retain(|change| !change.contains("jitter"));
+            let changes =
+                format!("{} --jitter {jitter} --noise-clock restarted", changes.join(" "));
+            let both = format!("{changes} {}", mends.join(" "));
+            let segments = Model::new(job.plan.clone(), &scenario(&both)).unwrap().segments().len();
+            assert!(segments > 1, "{seed}, {both}: it met no restart");
+            let mended = total_ns(&job, &scenario(&both)).unwrap();
+            let right = total_ns(&twin, &scenario(&changes)).unwrap();
+            assert!((mended - right).abs() <= 1_000, "{seed}, {both}: {mended} for {right}");
+        }
+    }
 }
 
 #[test]

@@ -288,7 +288,67 @@ fn steps_of_many_unequal_rounds_keep_one_clock_with_or_without_marks() {
             let segments = |flags| model(&graph, flags).segments().len();
             assert_eq!(segments("--jitter detour=1ms,period=57ms"), 1, "{rounds_ms:?}");
             assert!(segments("--jitter detour=1ms,share=2%,step=0") > 4, "{rounds_ms:?}");
+            let rounds_ns = Vec::from_iter(rounds_ms.iter().map(|ms| ms * 1_000_000));
+            let many_cuts = cut_lockstep(4, &rounds_ns, step_rounds);
+            let segments = |flags| model(&many_cuts, flags).segments().len();
+            assert_eq!(segments("--jitter detour=1ms,period=57ms"), 1, "{rounds_ms:?}");
+            assert!(segments("--jitter detour=1ms,share=2%") > 4, "{rounds_ms:?}");
         }
+    }
+}
+
+/// Like `lockstep`, with a fixed cut after each round, and so many rounds in a step.
+fn cut_lockstep(ranks: u32, rounds_ns: &[i64], step_rounds: usize) -> MemoryGraph {
+    let (mut trace, mut end_ns) = (TraceBuilder::new(ranks), 0);
+    for (round, round_ns) in rounds_ns.iter().cycle().take(600).enumerate() {
+        end_ns += round_ns;
+        for rank in 0..ranks {
+            let work_ns = round_ns - 5_000 - if rank == 0 { 0 } else { 700_000 };
+            let own = trace.rank(rank).step((round / step_rounds) as u32);
+            (0..BLOCKS).for_each(|_| _ = own.compute(work_ns / BLOCKS));
+            own.allreduce(end_ns);
+        }
+    }
+    cut_at_each_step(&trace.finish(), u64::from(ranks) * (BLOCKS as u64 + 1), 16)
+}
+
+/// The two clocks draw other detours, so seeds are added until 1% is three standard errors.
+#[test]
+fn restarts_move_what_noise_adds_to_lockstep_by_under_a_hundredth() {
+    let (few, crowd) = (cut_lockstep(4, &[105_000_000], 1), cut_lockstep(256, &[720_000], 1));
+    for (graph, jitter) in
+        [(&few, "share=2%"), (&few, "share=2%,shared=all"), (&crowd, "share=6%,detour=100us")]
+    {
+        let flags = format!("--jitter {jitter}");
+        assert!(model(graph, &flags).segments().len() > 4, "{flags}");
+        let outlines =
+            |flags: &str| graph.run(&scenario(flags), 1, Protocol::Ahead).unwrap().outlines;
+        let quiet = outlines("")[0].total();
+        let mut added = [Vec::new(), Vec::new()];
+        let (restarted, exact) = loop {
+            std::thread::scope(|scope| {
+                for (clock, added) in ["restarted", "exact"].into_iter().zip(&mut added) {
+                    let seed = added.len() + 1;
+                    let flags = format!("{flags} --noise-clock {clock} --seed {seed} --seeds 32");
+                    scope.spawn(move || {
+                        added.extend(
+                            outlines(&flags).iter().map(|own| (own.total() - quiet).0 as f64),
+                        )
+                    });
+                }
+            });
+            let seeds = added[0].len() as f64;
+            let [(restarted, one), (exact, other)] = added.each_ref().map(|added| {
+                let mean = added.iter().sum::<f64>() / seeds;
+                let squares = added.iter().map(|ns| (ns - mean).powi(2)).sum::<f64>();
+                (mean, squares / (seeds * (seeds - 1.)))
+            });
+            if added[0] == added[1] || 3. * (one + other).sqrt() <= 0.01 * exact {
+                println!("{flags}: {} times as much over {seeds} seeds", restarted / exact);
+                break (restarted, exact);
+            }
+        };
+        assert!((restarted / exact - 1.).abs() < 0.01, "{flags}: {restarted} for {exact}");
     }
 }
 
