@@ -163,6 +163,12 @@ fn leading_rank(answer: &Value) -> Option<u32> {
     ranks_in(first).first().copied().filter(|_| !first.contains(START_UP))
 }
 
+/// The rank whose excess a sentence about slow ranks gives.
+fn slowest_rank(answer: &Value) -> Option<u32> {
+    let (_, slow) = answer["answer"].as_str()?.split_once(", but ")?;
+    ranks_in(slow.split_once(" computes ")?.0).last().copied()
+}
+
 /// What a slow rank loses in a step, by the evidence that the checker holds to the rows.
 fn shown_excess_ns(slow: &Value) -> i64 {
     let in_a_step =
@@ -309,6 +315,12 @@ impl Truth {
                 if worst["verdict"] == "always_slow"
                     && let Some(outcome) = self.of_slow(list(slow)) =>
             {
+                // The list counts only if the sentence names a culprit too.
+                let outcome = match slowest_rank(worst) {
+                    Some(rank) if self.culprits.contains(&rank) => outcome,
+                    Some(_) => Outcome::WrongRank,
+                    None => self.nobody(),
+                };
                 (outcome, worst["answer"].to_string())
             }
             Some(worst) if worst["verdict"] == "undecided" => {
@@ -430,6 +442,22 @@ mod tests {
             (vec![], FalseHealthy),
         ] {
             assert_eq!(stall.of_stalls(&json!({"stalls": listed})).0, outcome, "{listed:?}");
+        }
+    }
+
+    #[test]
+    fn a_list_of_slow_ranks_does_not_excuse_the_sentence() {
+        for (slow, outcome) in [
+            ("rank 3 on node 0 is always slow: it", Right),
+            ("rank 4 on node 0 is always slow: it", WrongRank),
+            ("ranks 3 and 4 are always slow: rank 3 on node 0", Right),
+            ("ranks 3 and 4 are always slow: rank 4 on node 0", WrongRank),
+            ("something", CannotTell),
+        ] {
+            let answer = format!("Step 2 took 9 ms with no stall, but {slow} computes longer.");
+            let worst = json!({"verdict": "always_slow", "answer": answer});
+            let reply = json!({"stalls": [worst], "slow_ranks": [{"rank": 3}]});
+            assert_eq!(truth(Trouble::Stall, &[3]).of_stalls(&reply).0, outcome, "{answer}");
         }
     }
 }

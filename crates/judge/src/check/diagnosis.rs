@@ -109,13 +109,15 @@ impl Checker<'_> {
         else {
             return;
         };
-        let ranks = numbers(&finding["ranks"]);
+        let mut ranks = numbers(&finding["ranks"]);
+        if ranks.is_empty() {
+            ranks.extend(0..self.rows.ranks.len() as u32);
+        }
         let is_run = |step: &&u32| {
             ranks.iter().any(|&rank| self.cells.get(rank, region, Phase::Step(**step)).is_some())
         };
         let run = steps.iter().filter(is_run).count();
-        let is_true =
-            !text.contains("throughout") || ranks.is_empty() || 8 * run >= 7 * steps.len();
+        let is_true = !text.contains("throughout") || 8 * run >= 7 * steps.len();
         self.hold(Claim::Words, is_true, || format!("only {run} steps have that region: {text}"));
     }
 
