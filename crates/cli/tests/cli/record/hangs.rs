@@ -63,7 +63,7 @@ fn killed(site: &Site, mpi: &str, how: &str, kill: Kill) -> Option<Value> {
             ranks().iter().chain([&read("launcher")]).for_each(|id| signal(id, Signal::KILL));
         }
         Kill::RanksAndAgents => {
-            let agents = [0, 1, 2, 3].map(|rank| agent_of(&site, rank));
+            let agents = [0, 1, 2, 3].map(|rank| agent_of(site, rank));
             agents.iter().chain(&ranks()).for_each(|id| signal(id, Signal::KILL));
         }
     }
