@@ -18,3 +18,6 @@ happened in 1 of 8 runs of 0.5.0, and 2 of 8 with the new recorder. A rank's onl
 
 **`relay::a_relay_goes_on_without_servers_that_are_paused_or_killed`** did not fail in 32 tries under load. Its plan was the same each time, but only 3 to 12 of 17 sweeps counted a baton,
 since tasks outrun them, and the test demanded 2. So that cause is inferred. The test now tells a relay by its one partition on several servers.
+
+**Two unrelated tests were killed by SIGKILL,** each once, while recorded jobs ran beside them. `strace` shows that MPICH's launcher looks up the group of a rank that has gone, to kill it.
+The suite then used up to 5,300 of 32,768 process ids a second. That this hit the two is inferred. The tests of recording now run after all others.
