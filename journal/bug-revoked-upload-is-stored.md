@@ -1,20 +1,9 @@
-# A revoked token still stored bytes
+# A batch is stored after its token was revoked (open)
 
-**Found by** a tester of the operator's tools (a model) that had not written the code. The project's own records knew of
-the first second.
+**Found by** a tester of the core (a model) that had not written the code.
 
-**Showed as** a batch whose body came 20 s after `revoke` returned. It got 401, but was stored, and the right chunk got
-409.
+**Showed as** a chunk that read 404 after `revoke`, and appeared once a paused collector went on. Its client got 401, and the true bytes then got 409.
 
-**Cause.** The token was checked before the body was read, by a word of the leader that could be a second old, and next
-only after the save.
+**Cause.** `upload_chunks` checks the token before and after the write. `choose_and_save` in the store goes on in between, and even starts over, with no fence.
 
-**Fix.** The leader is asked once the whole body has arrived, and before anything is stored.
-
-**Left.** A batch that had wholly arrived and passed that check before the revocation may be stored and still get 401.
-It was sent with a valid token.
-
-**Test.** `door::a_body_that_ends_after_its_token_is_revoked_is_not_stored`.
-
-**Cost.** One more round trip to the leader for each batch with a token other than the first. Batches on one server
-share it.
+**No fix was tried,** and it has no expected failure yet.

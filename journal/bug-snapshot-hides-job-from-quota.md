@@ -6,4 +6,6 @@
 
 **Cause.** A snapshot keeps all of its job's chunks from being freed, and counts only its own.
 
-**No fix was tried,** and it has no expected failure yet.
+**No fix was tried.**
+
+**Expected failure.** `tests/known_issues/cluster/snapshot-hides-job-from-quota.py`.
