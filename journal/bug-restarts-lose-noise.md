@@ -8,15 +8,18 @@
 **Cause.** Outside a crowd, a segment began with no detour under way. A cut shows that only of the last rank to enter it: the others were waiting, and exchanges
 pass their detours on. Segments were measured in recorded time, which says nothing of how much of it the noise selects, or of what other changes leave.
 
-**Fix.** A restart can cost all the noise between two cuts, so the rule now counts cuts: one fixed cut in 127, and fewer where detours come in chains. A crowd must be so
-large that it has no lulls. Noise in some regions keeps one clock, and noise in some steps keeps one through those steps.
-The bound takes the intervals after restarts to be like the others on average. Their distance is a prime, so that no rhythm of the job meets them more often.
+**A first fix failed.** It allowed one restart in 127 fixed cuts, and took the intervals after restarts to be like the others. With `--slow-compute by=-99.9%` that added 1.03% too little,
+with a standard error of 0.33%. A standalone model of that job gave 0.60% ± 0.11 too little over 60,000 seeds, so the bias was real. It had no bound either, since a job's exchanges may follow just the cuts that restart.
+
+**Fix.** Noise restarts only where that changes no timeline's chance. If all ranks share their detours, the last rank to reach a cut shows that none is under way, and later ones do not depend on the past.
+Noise with `step=` has moved nothing before those steps, so it meets them at a moment like any other. All other noise keeps one clock.
 
 **Not built.** Detours under way at every start are right for ranks that waited, and wrong for the others. A rule that reads the other changes would give a mend
-other detours than the run that it mends. A warm-up before each segment would allow short segments, but needs tiles from another server and a stored offset.
+other detours than the run that it mends. Drawing afresh at every cut, and carrying over the detours under way, would be exact, and two runs of it would soon agree from any start. It would allow
+short segments after a warm-up, but needs tiles from another server, and another state in every sweep.
 
-**Test.** `noise::restarts_move_the_time_that_noise_adds_by_under_a_hundredth`, in `crates/sim`.
+**Tests.** `noise::restarts_move_the_time_that_noise_adds_by_under_a_hundredth` in `crates/sim` demands the exact clock's digests, or a flat 1% over fixed seeds that resolve it. `faults::noise_that_restarts_gives_the_same_results_through_faults` in `crates/cli` pauses and kills servers.
 
-**Cost.** A segment of `ocean` was about one step, and is now over a hundred. So a short trace keeps one clock, and a long one is relayed where it has fewer segments than
-cores. Runs with random noise have other digests. On a billion events, a run with jitter on one node went from 0.05 s to 0.38, and one with jitter everywhere from 0.20 to 0.61.
+**Cost.** Random jitter on a node, or on all ranks, takes as long as with `--noise-clock exact`, and has its digests. On a billion events the first fix had left one or two segments: jitter on one node went from 0.05 s to 0.38, and everywhere from 0.20 to 0.61.
+The hour of `ocean` had under 70 segments with it, and now has one, which is relayed. That was not timed.
 A short run so became one task, and `one_lasting_fault_costs_at_most_two_seconds` lost 4.25 s with it. A cluster now relays such a run if that is faster at all, and not only by a fifth.

@@ -122,7 +122,6 @@ impl Job {
         ];
         const LONG_SCENARIOS: [Flags; 7] = [
             &[("jitter", "share=2%"), ("seed", "1")],
-            // These restart their noise in each segment.
             &[PERIODIC, ("seeds", "3")],
             &[("jitter", "share=2%,pattern=coscheduled")],
             ONE_CLOCK[0],

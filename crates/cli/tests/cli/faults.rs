@@ -4,6 +4,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use ripplecast_faults::{Directed, Size, Trial, judge};
+use rustix::process::Signal;
+
+use crate::support::Site;
 
 #[test]
 fn the_promises_hold_while_servers_fail_under_load() {
@@ -72,4 +75,27 @@ fn a_wiped_first_server_that_is_cut_off_answers_no_call() {
 #[test]
 fn a_revoked_token_does_nothing_on_a_server_that_is_cut_off() {
     direct(Directed::Revoked);
+}
+
+#[test]
+fn noise_that_restarts_gives_the_same_results_through_faults() {
+    let site = Site::cluster(6);
+    site.json("generate ocean --name t --ranks 512 --steps 400 --seed 4");
+    let each = ["shared=all --seeds 3", "node=3,step=100..300"].map(|more| {
+        let run = format!("run t --jitter share=2%,{more}");
+        let alone = site.json(&format!("{run} --partitions 1"));
+        // Only a restart draws other detours than one clock does.
+        assert_ne!(alone["digest"], site.json(&format!("{run} --noise-clock exact"))["digest"]);
+        (run, alone)
+    });
+    for (server, signal) in [(4, Signal::STOP), (4, Signal::KILL), (1, Signal::KILL)] {
+        let runs = each.each_ref().map(|(run, _)| site.json(&format!("{run} --fresh --detach")));
+        site.signal(server, signal);
+        for (run, (flags, alone)) in runs.iter().zip(&each) {
+            let run = site.json(&format!("wait {}", run["run"].as_str().unwrap()));
+            for field in ["digest", "variants"] {
+                assert_eq!(run[field], alone[field], "{flags} after {signal:?}");
+            }
+        }
+    }
 }

@@ -8,16 +8,11 @@ use crate::scenario::Costs;
 /// Noise and NICs start afresh with a segment, so then only cuts that the trace alone fixes may end one.
 pub(super) fn segment_starts(plan: &GraphPlan, restarts: &[Restart], costs: Costs) -> Vec<u32> {
     let has_memory = !restarts.is_empty() || costs == Costs::Model;
-    let (mut starts, mut cuts) = (vec![0], 0);
-    for (next, window) in (1..plan.windows.len() as u32).zip(&plan.windows) {
-        let may_end = window.cut && (window.fixed || !has_memory);
-        cuts += u32::from(may_end);
-        if may_end && Restart::all_allow(restarts, cuts, next) {
-            starts.push(next);
-            cuts = 0;
-        }
-    }
-    starts
+    let may_begin = |&next: &u32| {
+        let before = &plan.windows[next as usize - 1];
+        before.cut && (before.fixed || !has_memory) && restarts.iter().all(|own| own.allows(next))
+    };
+    [0].into_iter().chain((1..plan.windows.len() as u32).filter(may_begin)).collect()
 }
 
 /// For each shard, whether a node has ranks on both sides of its end.

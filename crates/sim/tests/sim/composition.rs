@@ -189,7 +189,7 @@ fn a_mended_trace_answers_any_what_if_as_its_twin_does() {
         let (job, twin) = (job.graph(rng.u64(20..400)), twin.graph(3_000));
         for _ in 0..4 {
             let changes = what_if(rng).join(" ");
-            // Beside other changes, only random noise restarts, and in so short a job only outside its steps.
+            // Beside other changes, only random noise restarts, and that of single ranks only outside its steps.
             let random = changes.replace(",pattern=periodic", "").replace("period=1ms", "share=5%");
             let random = random.replace("--jitter ", "--jitter step=2..5,");
             let cut_alike = with_restarts_of(&job, &twin);
@@ -213,10 +213,8 @@ fn a_mended_trace_answers_any_what_if_as_its_twin_does() {
     assert!(restarted > 50, "only {restarted} comparisons met a restart");
 }
 
-/// Fixes the cuts that both have, as in a job of thousands of ranks. The first few are left out, so
-/// that noise restarts at the last one, which lies among the steps.
+/// Fixes the cuts that both have, as in a job of thousands of ranks.
 fn fix_shared_cuts(graphs: [&mut MemoryGraph; 2]) {
-    const SEGMENT_CUTS: usize = 127;
     let cuts = graphs.each_ref().map(|graph| {
         Vec::from_iter(graph.plan.windows.iter().scan(0, |events, window| {
             *events += window.events;
@@ -224,10 +222,9 @@ fn fix_shared_cuts(graphs: [&mut MemoryGraph; 2]) {
         }))
     });
     let shared = Vec::from_iter(cuts[0].iter().filter(|at| at.is_some() && cuts[1].contains(at)));
-    let fixed = &shared[shared.len() % SEGMENT_CUTS..];
     for (graph, cuts) in graphs.into_iter().zip(&cuts) {
         for (window, at) in Arc::make_mut(&mut graph.plan).windows.iter_mut().zip(cuts) {
-            window.fixed = fixed.contains(&at);
+            window.fixed = shared.contains(&at);
         }
     }
 }
@@ -241,8 +238,8 @@ fn a_mended_trace_answers_as_its_twin_does_where_noise_restarts() {
         fix_shared_cuts([&mut job, &mut twin]);
         let twin = with_restarts_of(&job, &twin);
         for jitter in [
-            "share=10%,detour=100us",
-            "node=1,share=10%,detour=100us --jitter rank=0,detour=50us,share=5%",
+            "share=10%,detour=100us,shared=all",
+            "share=10%,detour=100us,shared=all --jitter rank=0,step=3,detour=50us,share=5%",
         ] {
             let mut changes = what_if(rng);
             changes.retain(|change| !change.contains("jitter"));

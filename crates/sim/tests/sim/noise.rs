@@ -149,11 +149,13 @@ fn restarted_noise_gives_the_oracles_timeline_in_any_windows_and_partitions() {
         (vec!["node=1..7,share=20%,pattern=periodic", "rank=3,share=5%"], false),
         (vec!["share=20%,pattern=periodic"], false),
         (vec!["share=20%"], false),
-        (vec!["node=1..7,share=50%", "rank=3,share=5%"], true),
-        (vec!["share=20%,detour=1ms,shared=all", "rank=3,share=5%"], true),
-        (vec!["share=50%,detour=3ms"], true),
-        (vec!["share=40%,detour=20us"], true),
-        (vec!["share=2%"], true),
+        (vec!["node=1..7,share=50%", "rank=3,share=5%"], false),
+        (vec!["share=20%,detour=1ms,shared=all", "rank=3,share=5%"], false),
+        (vec!["rank=1..,share=20%,shared=all"], false),
+        (vec!["share=20%,detour=1ms,shared=all", "share=5%,shared=all"], true),
+        (vec!["share=50%,detour=3ms,shared=all"], true),
+        (vec!["share=40%,detour=20us,shared=all"], true),
+        (vec!["share=2%,shared=all"], true),
     ] {
         let mut digests = Vec::new();
         for exact_clock in [false, true] {
@@ -197,9 +199,11 @@ fn repeating_noise_keeps_one_clock_where_steps_could_lock_on_to_it() {
     assert_eq!(segments(&long, "rank=1,detour=1ms,period=237ms --shorten by=7.7%"), 1);
     assert_eq!(segments(&long, "rank=1,detour=1ms,period=237ms --slow-compute by=7.7%"), 1);
     let many_cuts = cut_at_each_step(&ring(2, 2_000, 1, 45_000_000), 56, 1);
+    let cuts = many_cuts.plan.windows.iter().rev().skip(1).filter(|window| window.cut).count();
     assert_eq!(segments(&many_cuts, "rank=1,detour=1ms,period=57ms"), 1);
-    assert_eq!(segments(&many_cuts, "rank=1,share=2%"), 16);
-    assert_eq!(segments(&many_cuts, "rank=1,share=2% --slow-compute by=7.7%"), 16);
+    assert_eq!(segments(&many_cuts, "shared=all,detour=1ms,period=57ms"), 1);
+    assert_eq!(segments(&many_cuts, "shared=all,share=2%"), cuts + 1);
+    assert_eq!(segments(&many_cuts, "shared=all,share=2% --slow-compute by=7.7%"), cuts + 1);
     // Each detour then costs the 0.1 ms by which the period is over two steps, and not 0.3.
     let run = long.run(&scenario("--jitter rank=1,detour=1ms,period=220100us"), 1, Protocol::Ahead);
     let added_ns = run.unwrap().outlines[0].total().0 - 220_000_000_000;
@@ -225,12 +229,11 @@ fn a_further_change_meets_the_same_repeating_detours() {
 
 /// A restart would end each lull in which nobody is in a detour, and in which many steps pass.
 #[test]
-fn a_crowd_keeps_one_clock_if_its_detours_dwarf_its_steps() {
+fn a_crowd_keeps_one_clock_whether_or_not_its_detours_dwarf_its_steps() {
     let crowd = cut_at_each_step(&ring(64, 640, 0, 360_000), 1_664, 1);
     let segments =
         |detour| model(&crowd, &format!("--jitter share=20%,detour={detour}")).segments().len();
-    assert!(segments("100us") > 4);
-    assert_eq!(segments("1s"), 1);
+    assert_eq!(["100us", "1s"].map(segments), [1, 1]);
 }
 
 /// With their detours, four steps of 98 ms last seven periods.
@@ -292,7 +295,7 @@ fn steps_of_many_unequal_rounds_keep_one_clock_with_or_without_marks() {
             let many_cuts = cut_lockstep(4, &rounds_ns, step_rounds);
             let segments = |flags| model(&many_cuts, flags).segments().len();
             assert_eq!(segments("--jitter detour=1ms,period=57ms"), 1, "{rounds_ms:?}");
-            assert!(segments("--jitter detour=1ms,share=2%") > 4, "{rounds_ms:?}");
+            assert!(segments("--jitter detour=1ms,share=2%,shared=all") > 4, "{rounds_ms:?}");
         }
     }
 }
@@ -312,78 +315,75 @@ fn cut_lockstep(ranks: u32, rounds_ns: &[i64], step_rounds: usize) -> MemoryGrap
     cut_at_each_step(&trace.finish(), u64::from(ranks) * (BLOCKS as u64 + 1), 16)
 }
 
-/// The two clocks draw other detours, so seeds are added until 1% is three standard errors.
+/// Holds the default clock to 1% of the exact one, over the first so many seeds. Those must resolve
+/// that to three standard errors. With `None`, it must give the exact clock's very timelines.
+fn assert_adds_what_the_exact_clock_does(
+    graph: &MemoryGraph,
+    (jitter, change): (&str, &str),
+    seeds: Option<usize>,
+) {
+    const BATCH: usize = 32;
+    let flags = format!("--jitter {jitter} {change}");
+    let outlines = |flags: &str| graph.run(&scenario(flags), 1, Protocol::Ahead).unwrap().outlines;
+    let Some(seeds) = seeds else {
+        let [usual, exact] = ["", "--noise-clock exact"].map(|clock| {
+            let all = outlines(&format!("{flags} {clock} --seeds 8"));
+            Vec::from_iter(all.iter().map(|own| own.digest()))
+        });
+        return assert_eq!(usual, exact, "{flags}");
+    };
+    assert!(model(graph, &flags).segments().len() > 4, "{flags}");
+    let (quiet, count) = (outlines(change)[0].total(), seeds as f64);
+    let added = |clock: &str| {
+        let batch = |seed| outlines(&format!("{flags} {clock} --seed {seed} --seeds {BATCH}"));
+        let all = (1..=seeds).step_by(BATCH).flat_map(batch);
+        let added = Vec::from_iter(all.map(|own| (own.total() - quiet).0 as f64));
+        let mean = added.iter().sum::<f64>() / count;
+        (mean, added.iter().map(|ns| (ns - mean).powi(2)).sum::<f64>() / (count * (count - 1.)))
+    };
+    let ((usual, one), (exact, other)) = std::thread::scope(|scope| {
+        let exact = scope.spawn(|| added("--noise-clock exact"));
+        (added(""), exact.join().unwrap())
+    });
+    let error = (one + other).sqrt() / exact;
+    println!("{flags}: {} times as much, give or take {error}", usual / exact);
+    assert!(3. * error < 0.01, "{flags}: the seeds cannot tell");
+    assert!((usual / exact - 1.).abs() < 0.01, "{flags}: {usual} for {exact}");
+}
+
 #[test]
 fn restarts_move_what_noise_adds_to_lockstep_by_under_a_hundredth() {
     let (few, crowd) = (cut_lockstep(4, &[105_000_000], 1), cut_lockstep(256, &[720_000], 1));
-    for (graph, jitter) in
-        [(&few, "share=2%"), (&few, "share=2%,shared=all"), (&crowd, "share=6%,detour=100us")]
-    {
-        let flags = format!("--jitter {jitter}");
-        assert!(model(graph, &flags).segments().len() > 4, "{flags}");
-        let outlines =
-            |flags: &str| graph.run(&scenario(flags), 1, Protocol::Ahead).unwrap().outlines;
-        let quiet = outlines("")[0].total();
-        let mut added = [Vec::new(), Vec::new()];
-        let (restarted, exact) = loop {
-            std::thread::scope(|scope| {
-                for (clock, added) in ["restarted", "exact"].into_iter().zip(&mut added) {
-                    let seed = added.len() + 1;
-                    let flags = format!("{flags} --noise-clock {clock} --seed {seed} --seeds 32");
-                    scope.spawn(move || {
-                        added.extend(
-                            outlines(&flags).iter().map(|own| (own.total() - quiet).0 as f64),
-                        )
-                    });
-                }
-            });
-            let seeds = added[0].len() as f64;
-            let [(restarted, one), (exact, other)] = added.each_ref().map(|added| {
-                let mean = added.iter().sum::<f64>() / seeds;
-                let squares = added.iter().map(|ns| (ns - mean).powi(2)).sum::<f64>();
-                (mean, squares / (seeds * (seeds - 1.)))
-            });
-            if added[0] == added[1] || 3. * (one + other).sqrt() <= 0.01 * exact {
-                println!("{flags}: {} times as much over {seeds} seeds", restarted / exact);
-                break (restarted, exact);
-            }
-        };
-        assert!((restarted / exact - 1.).abs() < 0.01, "{flags}: {restarted} for {exact}");
+    for (graph, jitter, seeds) in [
+        (&few, "share=2%", None),
+        (&few, "share=2%,shared=all", Some(256)),
+        (&crowd, "share=6%,detour=100us", None),
+    ] {
+        assert_adds_what_the_exact_clock_does(graph, (jitter, ""), seeds);
     }
 }
 
-/// The two clocks draw other detours, so their means may also differ by three standard errors.
 #[test]
 fn restarts_move_the_time_that_noise_adds_by_under_a_hundredth() {
     // The others wait for rank 0 at each cut, and their exchanges pass any detour on to it.
     let exchanges_first = cut_at_each_step(&ring(16, 640, 8, 30_000_000), 672, 16);
     let work_first = cut_at_each_step(&ring(16, 640, 0, 30_000_000), 416, 16);
-    for (graph, jitter, change, restarts) in [
-        (&exchanges_first, "share=4%", "", true),
-        (&exchanges_first, "rank=1..,share=4%", "", true),
-        (&exchanges_first, "share=4%", "--slow-compute by=-99.9%", true),
-        (&exchanges_first, "share=4%,region=halo", "", false),
-        (&exchanges_first, "rank=1..,share=4%,step=100..400", "", true),
-        (&exchanges_first, "share=20%", "--slow-compute by=-90%", false),
-        (&exchanges_first, "share=70%", "--slow-compute by=-99%", true),
-        (&work_first, "share=2%", "", true),
-        (&work_first, "share=2%,shared=all", "", true),
-        (&work_first, "share=70%", "--slow-compute by=-99.9%", true),
+    for (graph, jitter, change, seeds) in [
+        (&exchanges_first, "share=4%", "", None),
+        (&exchanges_first, "rank=1..,share=4%", "", None),
+        (&exchanges_first, "rank=1..,share=4%,shared=all", "", None),
+        (&exchanges_first, "share=4%", "--slow-compute by=-99.9%", None),
+        (&exchanges_first, "share=4%,region=halo", "", None),
+        (&exchanges_first, "share=4%,region=halo,shared=all", "", None),
+        (&exchanges_first, "rank=1..,share=4%,step=100..400", "", Some(2_688)),
+        (&exchanges_first, "share=20%", "--slow-compute by=-90%", None),
+        (&exchanges_first, "share=70%", "--slow-compute by=-99%", None),
+        (&exchanges_first, "share=70%,shared=all", "--slow-compute by=-99%", Some(1_024)),
+        (&work_first, "share=2%", "", None),
+        (&work_first, "share=2%,shared=all", "", Some(384)),
+        (&work_first, "share=70%", "--slow-compute by=-99.9%", None),
     ] {
-        let flags = format!("--jitter {jitter} {change} --seeds 64");
-        assert_eq!(model(graph, &flags).segments().len() > 4, restarts, "{flags}");
-        let outlines =
-            |flags: &str| graph.run(&scenario(flags), 1, Protocol::Ahead).unwrap().outlines;
-        let quiet = outlines(change)[0].total();
-        let [(restarted, one), (exact, other)] = ["restarted", "exact"].map(|clock| {
-            let all = outlines(&format!("{flags} --noise-clock {clock}"));
-            let added = all.iter().map(|own| (own.total() - quiet).0 as f64);
-            let mean = added.clone().sum::<f64>() / 64.;
-            (mean, added.map(|ns| (ns - mean).powi(2)).sum::<f64>() / (63. * 64.))
-        });
-        let allowed = 0.01 * exact + 3. * (one + other).sqrt();
-        assert!(allowed < 0.1 * exact, "{flags}: the seeds cannot tell");
-        assert!((restarted - exact).abs() < allowed, "{flags}: {restarted} for {exact}");
+        assert_adds_what_the_exact_clock_does(graph, (jitter, change), seeds);
     }
 }
 
