@@ -9,8 +9,11 @@
 **Fix.** After 64 waits with no collective, each wait of the main thread is a round. A thread that always waits, is passed by those and keeps no pace with them is in the background.
 The agent reads Open MPI's override file, the files of `--tune` and `--am`, the user's and the system's, in the library's order. Asking the library through `MPI_T` was not tried, since that loads all its components into the job.
 
-**Left.** In a pipeline, where a rank receives before it sends, the waits of a thread that always listens still count as compute. Work that overlaps a helper's wait is not seen. In both, the calls alone do not say whether the main thread works or waits for its helper. That takes its CPU time during the wait, which was not built.
+In a pipeline a rank receives before it sends, so the waits of a thread that always listens counted as compute. The calls do not say whether the main thread works or waits for its helper, but the recorder has its time asleep.
+Such a wait now counts for as long as the main thread slept, if that sleep can have ended with the message. A recorded rank that waited out a stall of 1 s now has 1.14 s of waiting.
 
-**Tests.** `waits::a_listener_is_known_without_steps_or_collectives_unless_it_keeps_step` in `crates/timeline`, and `setup::open_mpis_files_count_in_its_own_order` in `crates/agent`. Neither fix was tried on a real job.
+**What no trace shows.** Other tracers do not record sleeps, and a main thread that spins for its helper looks like one that works. Their pipelines keep the old reading. Work that overlaps a helper's wait after the rank's own sends is not seen either, and the health report warns of such waits.
+
+**Tests.** `waits::a_listener_is_known_without_steps_or_collectives_unless_it_keeps_step` and `waits::a_listeners_wait_is_the_ranks_for_as_long_as_the_main_thread_slept_for_it` in `crates/timeline`, and `setup::open_mpis_files_count_in_its_own_order` in `crates/agent`. Only the pipeline was tried on a real job.
 
 **Cost.** An agent reads its rank's memory map and a few small files at its start. It was not timed.

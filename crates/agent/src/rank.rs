@@ -257,8 +257,13 @@ impl<'a> Rank<'a> {
         let (line, has_slept) = (&mut self.timeline.line, usage.sleeps > 0);
         line.note_usage(thread, ripplecast_timeline::Usage { cpu: time(usage.cpu_ns), has_slept });
         let (is_main, leads) = (thread == self.main_thread, thread == line.leader());
+        let asleep_ns = usage.off_cpu_ns().saturating_sub(usage.queued_ns);
+        // A thread that read or wrote a file may have slept for the disk.
+        if is_main && line.has_helpers() && usage.blocks == 0 {
+            let (from, length) = (at - time(usage.wall_ns), time(asleep_ns));
+            line.note_sleep(ripplecast_timeline::Sleep { from, length, times: usage.sleeps });
+        }
         if leads && has_slept {
-            let asleep_ns = usage.off_cpu_ns().saturating_sub(usage.queued_ns);
             self.asleep_ns = self.asleep_ns.saturating_add(asleep_ns);
         }
         if is_main || leads {

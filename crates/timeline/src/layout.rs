@@ -151,6 +151,8 @@ impl<O: Output> Timeline<O> {
         let mut front = self.held[0];
         if self.is_unawaited(&front) {
             (front.call.start, front.awaits) = (front.call.end, false);
+        } else if let Some(since) = front.needed_since.filter(|_| self.is_unasked(&front)) {
+            front.call.start = front.call.start.max(since);
         }
         Ok(front)
     }
@@ -163,8 +165,12 @@ impl<O: Output> Timeline<O> {
     }
 
     /// A thread that always listens gets messages while the rank still computes. The rank is taken
-    /// to wait for one only once it has sent its own.
+    /// to wait for one only once it has sent its own, or its main thread sleeps.
     fn is_unawaited(&mut self, held: &Held) -> bool {
+        self.is_unasked(held) && held.needed_since.is_none_or(|since| since >= held.call.end)
+    }
+
+    fn is_unasked(&mut self, held: &Held) -> bool {
         let listens = held.awaits && !held.serves_main && self.threads.listens(held.call.thread);
         listens && *self.unanswered(held.step) <= 0
     }
@@ -188,7 +194,7 @@ impl<O: Output> Timeline<O> {
         if let Some(index) = first.position(|early| early.posts == own.posts) {
             self.early.remove(index);
         }
-        if self.is_unawaited(front) {
+        if self.is_unasked(front) {
             return self.insert_early(own);
         }
         let intrudes = |early: &Early| match self.is_of_background(early) {

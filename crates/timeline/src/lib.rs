@@ -35,7 +35,7 @@ use self::receives::Receives;
 use self::requests::Requests;
 pub use self::requests::{Ending, Request, Slot};
 use self::threads::Threads;
-pub use self::threads::{Thread, Usage};
+pub use self::threads::{Sleep, Thread, Usage};
 use self::traits::Traits;
 
 /// So many calls are held back, and written together.
@@ -171,6 +171,8 @@ struct Held {
     receives: u32,
     /// Whether it completes a request of the main thread, and so is never in the background.
     serves_main: bool,
+    /// If the main thread slept until this call of a helper or a later one ended, since when.
+    needed_since: Option<Nanos>,
 }
 
 impl Held {
@@ -275,6 +277,17 @@ impl<O: Output> Timeline<O> {
     /// Says how a thread spent the time up to its next call, if the source knows.
     pub fn note_usage(&mut self, thread: Thread, usage: Usage) {
         self.threads.note_usage(thread, usage);
+    }
+
+    /// Says how the main thread slept up to its next call or mark. It may have waited for a helper.
+    pub fn note_sleep(&mut self, sleep: Sleep) {
+        let main = self.threads.main;
+        let since_main = self.held.iter_mut().rev().take_while(|held| held.call.thread != main);
+        let mut heard = since_main.filter(|held| held.receives > 0).peekable();
+        let last = heard.peek().map(|last| last.call);
+        let since =
+            last.and_then(|last| sleep.until(last.end, self.threads.hears_first(last.thread)));
+        heard.for_each(|held| held.needed_since = held.needed_since.or(since));
     }
 
     /// Announces a call that may post something while other threads make calls. Its place is then
@@ -413,6 +426,7 @@ impl<O: Output> Timeline<O> {
             awaits: false,
             receives: 0,
             serves_main: false,
+            needed_since: None,
         }
     }
 

@@ -27,6 +27,30 @@ impl Usage {
     }
 }
 
+/// How the main thread slept in some stretch of time.
+#[derive(Clone, Copy, Debug)]
+pub struct Sleep {
+    /// When the stretch began.
+    pub from: Nanos,
+    pub length: Nanos,
+    pub times: u64,
+}
+
+impl Sleep {
+    /// When it began, if a message that came at `heard` ended it. A single sleep that is too long to have
+    /// ended by then went on through the message. Among several, one is for it only in a pipeline.
+    pub(crate) fn until(self, heard: Nanos, is_pipeline: bool) -> Option<Nanos> {
+        let before = heard - self.from;
+        let fits = self.length.0 <= before.0 + before.0 / 16 + WAKING.0;
+        (fits && self.times > 0 || is_pipeline && self.times > 1)
+            .then(|| (heard - self.length).max(self.from))
+    }
+}
+
+/// A thread takes about so long to wake another.
+const WAKING: Nanos = Nanos(200_000);
+/// A helper that hears before the rank's other calls in so many rounds in a row feeds a pipeline.
+const PIPELINE_ROUNDS: u64 = 4;
 /// Senders are looked at for so many waits of other threads at once.
 const MAX_SENDERS: usize = 64;
 /// A program may start a thread for every call. Past so many, half of them are forgotten.
@@ -51,6 +75,8 @@ struct Helper {
     /// Whether it has sent, with no work of its own, through a stall or another thread's wait.
     sends_idly: bool,
     usage: Option<Usage>,
+    /// The round after the last in which it received after a call of the main thread.
+    hears_first_from: u64,
     beat: Beat,
     pace: Pace,
 }
@@ -130,6 +156,13 @@ impl Threads {
     #[inline(always)]
     pub fn listens(&self, thread: Thread) -> bool {
         self.suspect(thread).is_some_and(Helper::listens)
+    }
+
+    pub fn hears_first(&self, thread: Thread) -> bool {
+        let rounds = |helper: &Helper| self.round.saturating_sub(helper.hears_first_from);
+        self.helpers
+            .get(&thread)
+            .is_some_and(|it| rounds(it) >= PIPELINE_ROUNDS.max(self.round / 2))
     }
 
     pub fn note_usage(&mut self, thread: Thread, usage: Usage) {
@@ -227,6 +260,9 @@ impl Threads {
             helper.was_passed |= since < self.landmarks[1].max(self.waited_round);
         }
         helper.takes |= traits.takes;
+        if traits.receives > 0 && self.main_call > self.landmarks[1] {
+            helper.hears_first_from = self.round + 1;
+        }
         if traits.posts || traits.blocks {
             helper.pace.note_call(self.round);
         }

@@ -1,6 +1,6 @@
 //! Whose wait the rank's time is.
 
-use ripplecast_timeline::{Ending, Thread, Usage};
+use ripplecast_timeline::{Ending, Sleep, Thread, Usage};
 use ripplecast_trace::{Collective, Op, Part, PartKind, Step};
 
 use crate::support::*;
@@ -119,6 +119,25 @@ fn a_halo_that_comes_before_the_rank_has_sent_its_own_was_not_waited_for() {
         since = at + 700;
     }
     assert_eq!(total(&spans(line), Op::Compute), 29_800 - 29);
+}
+
+/// The message comes 7 ms into a step, and the rank sends its own 2 ms later.
+#[test]
+fn a_listeners_wait_is_the_ranks_for_as_long_as_the_main_thread_slept_for_it() {
+    for (slept, times, waited) in [(7000, 1, 7000), (3000, 1, 3000), (9000, 2, 7000), (9000, 1, 0)]
+    {
+        let (mut line, mut since) = (line(), 0);
+        for step in 0..30 {
+            let at = 10_000 * step;
+            begin_step(&mut line, step, at);
+            receive(&mut line, HELPER, [since, at + 7000]);
+            line.note_sleep(Sleep { from: us(at), length: us(slept), times });
+            send(&mut line, MAIN, at + 9000);
+            since = at + 7000;
+        }
+        let later = Vec::from_iter(spans(line).into_iter().filter(|span| span.1[0] >= 100_000));
+        assert_eq!(total(&later, Op::Wait), 20 * waited, "{slept} us in {times} sleeps");
+    }
 }
 
 #[test]
