@@ -3,6 +3,8 @@
 //! The figures are those of Open MPI 4.1 and MPICH 4.0 with their default settings. They are left
 //! out where the recorder has noted another [`setup`].
 
+use std::ops::RangeInclusive;
+
 use ripplecast_trace::setup::{self, MPICH_SHORT_REDUCE_BYTES};
 use ripplecast_trace::{Collective, TraceHeader};
 use serde::{Deserialize, Serialize};
@@ -48,6 +50,8 @@ const OPEN_MPI_FRAGMENT_BYTES: u64 = 4040;
 const MPICH_EAGER_BYTES: u64 = 8240;
 /// From so many members and bytes on, MPICH scatters a broadcast.
 const MPICH_SCATTERING: (u32, u64) = (8, 12_288);
+const MPICH_HALVING_BYTES: u64 = 524_288;
+const OPEN_MPI_HALVING_MEMBERS: RangeInclusive<u32> = 4..=8;
 
 impl Library {
     /// The recorder names it.
@@ -169,6 +173,18 @@ impl Library {
                 moment == Moment::Move && members == 2 && bytes <= OPEN_MPI_FRAGMENT_BYTES
             }
             _ => false,
+        }
+    }
+
+    /// If it runs a reduce-scatter of so many bytes in all by [halving](super::Halving), the most that it
+    /// sends without waiting for the receiver.
+    pub fn halves(self, Call { has_request, members, .. }: Call, all_bytes: u64) -> Option<u64> {
+        match self.family {
+            Family::Mpich => (all_bytes < MPICH_HALVING_BYTES).then_some(MPICH_EAGER_BYTES),
+            Family::OpenMpi if !has_request && OPEN_MPI_HALVING_MEMBERS.contains(&members) => {
+                Some(SURELY_EAGER_BYTES)
+            }
+            _ => None,
         }
     }
 

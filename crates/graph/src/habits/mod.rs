@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use self::doubts::PAIRED_MEMBERS;
 pub(crate) use self::doubts::{Holders, Seat};
 pub(crate) use self::library::Library;
-pub(crate) use self::shape::{LargeBcast, Tree};
+pub(crate) use self::shape::{Halving, LargeBcast, Tree};
 use crate::read::is_mpi;
 
 /// A wait, or a lead, of less than this may be chance or the error of a clock.
@@ -190,6 +190,14 @@ impl Habits {
             && (root < members || kind == Collective::Allreduce)
             && large != Some(LargeBcast::Scattered);
         is_known.then_some(Tree { kind, members, root, large })
+    }
+
+    /// The rounds of a reduce-scatter, if they are known. `shares` gives the bytes of each rank that has come.
+    pub fn halving(&self, call: Call, shares: impl Fn(u32) -> Option<u64>) -> Option<Halving> {
+        self.has_shape(call).then_some(())?;
+        let halving = Halving { shares: (0..call.members).map(shares).collect() };
+        let eager_bytes = self.library.halves(call, halving.all_bytes())?;
+        (halving.unanswered_bytes() <= eager_bytes).then_some(halving)
     }
 
     /// Whether the moves of even ranks hold only even ones, and those of odd ranks odd ones.

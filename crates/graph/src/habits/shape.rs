@@ -80,3 +80,38 @@ impl Tree {
         (rank + self.members - self.top()) % self.members
     }
 }
+
+/// A reduce-scatter in which partners swap half of what is left, the furthest first. Members beyond a
+/// power of two are paired off from rank 0 on, and the odd one of a pair takes part for both.
+pub(crate) struct Halving {
+    /// By rank. One that is not known is taken to have a share.
+    pub shares: Vec<Option<u64>>,
+}
+
+impl Halving {
+    pub(super) fn all_bytes(&self) -> u64 {
+        self.shares.iter().flatten().fold(0, |all, &own| all.saturating_add(own))
+    }
+
+    /// No send is larger whose receiver sends nothing back.
+    pub(super) fn unanswered_bytes(&self) -> u64 {
+        let empty = self.shares.iter().filter(|&&own| own == Some(0)).count() as u64;
+        match self.shares.len().is_power_of_two() {
+            true => self.shares.iter().flatten().max().map_or(0, |own| own.saturating_mul(empty)),
+            false => self.all_bytes(),
+        }
+    }
+
+    /// The members that a rank with no share waits for. It receives only while its half has any.
+    pub fn awaited(&self, rank: u32) -> impl Iterator<Item = u32> + Clone + use<> {
+        let members = self.shares.len() as u32;
+        let pairs = members - (1 << members.ilog2());
+        let place = move |it: u32| if it < 2 * pairs { it / 2 } else { it - pairs };
+        let apart = move |it: u32| place(it) ^ place(rank);
+        let takes_part = rank >= 2 * pairs || rank % 2 == 1;
+        let sharing = (0..members).filter(|&it| takes_part && self.shares[it as usize] != Some(0));
+        let last_half = sharing.map(|it| (apart(it) + 1).next_power_of_two()).min();
+        let feeds = move |it: u32| last_half.is_some_and(|places| apart(it).is_multiple_of(places));
+        (0..members).filter(move |&it| it != rank && feeds(it))
+    }
+}

@@ -139,6 +139,12 @@ impl Wait<'_> {
         let (Some(number), Some(call)) = (half.partner(), window.call_of(half)) else { return };
         let (instance, link) =
             (&window.collectives.all[number], window.collective_link(half, kind, self.kind.op));
+        if self.halving(instance, half).is_some_and(|it| it.shares.iter().any(|&own| own > Some(0)))
+        {
+            let all = window.collectives.members(instance).filter(|it| it.rank != self.rank);
+            let all = all.filter_map(|member| window.holder(member, Moment::Post));
+            all.filter(|it| it.from_ns < end_ns).for_each(|it| add(it.source, it.entry, link));
+        }
         let order = window.recipe.communicators[half.comm as usize].order;
         for moment in Moment::ALL {
             let seat = Seat::of(call, moment, order, [half.root(), self.rank]);

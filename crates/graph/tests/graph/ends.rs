@@ -47,19 +47,33 @@ fn any_member_may_be_the_inner_rank_of_a_tree_that_is_not_known() {
     }
 }
 
+/// The ranks that each empty member waits for are those that were measured under both libraries.
 #[test]
-fn a_member_that_gets_nothing_of_a_reduce_scatter_may_do_without_any_other() {
-    let mut trace = TraceBuilder::new(4).ranks_per_node(4);
-    for rank in 0..4 {
-        let (bytes, entry_us) = if rank == 1 { (0, 900) } else { (8, 10) };
-        enter(
-            trace.rank(rank),
-            part(Collective::Allreduce, None, 8).with_size(bytes),
-            [entry_us, 903],
-        );
-    }
-    for library in [MPICH, OPEN_MPI] {
-        assert_eq!(held(library, &trace, (0, 0)), [vec![2, 3], vec![1, 2, 3], vec![1, 2, 3]]);
+fn a_member_that_gets_nothing_of_a_short_reduce_scatter_waits_only_for_those_that_it_relays() {
+    let measured: [&[&[u32]]; 3] = [
+        &[&[2], &[3], &[0], &[1]],
+        &[&[], &[0, 2, 3, 4], &[4], &[0, 1], &[2]],
+        &[&[], &[0, 2, 3, 4, 5], &[], &[0, 1, 2, 4, 5], &[0, 1], &[2, 3]],
+    ];
+    let seats = measured.iter().flat_map(|all| (0..).zip(*all).map(|it| (all.len() as u32, it)));
+    for (ranks, (empty, awaited)) in seats {
+        for (library, share) in [(MPICH, 8), (OPEN_MPI, 8), (MPICH, 20_000)] {
+            let mut trace = TraceBuilder::new(ranks).ranks_per_node(ranks);
+            for rank in 0..ranks {
+                let (bytes, entry_us) = if rank == empty { (0, 900) } else { (share, 10) };
+                let own = part(Collective::Allreduce, None, 8).with_size(bytes);
+                enter(trace.rank(rank), own, [entry_us, 903]);
+            }
+            for late in (0..ranks).filter(|&late| late != empty) {
+                let ends = held(library, &trace, (late as usize, 0));
+                let waits = [false, share > 8 || awaited.contains(&late), true];
+                let right = waits.map(|waits| {
+                    let held = (0..ranks).filter(|&it| it != late && (it != empty || waits));
+                    Vec::from_iter(held.map(|rank| rank as usize))
+                });
+                assert_eq!(ends, right, "{library}: {empty} of {ranks} after {late}");
+            }
+        }
     }
 }
 
