@@ -9,8 +9,9 @@ A server that polled through a hang kept all those polls, which were a fault "be
 
 **Fix.** `graph/src/killed.rs`: unless all ranks end together at that number, the trace ends as a snapshot does. So does a recording whose last step lacks partners.
 A rank without steps ends with its last call that posts or completes anything, in both.
-An import whose clocks are further apart than a step is still cut by number, since its clocks are repaired only afterwards.
+Wrong clocks are repaired first, from the untrimmed trace. At first they were repaired only afterwards, so an import whose clocks were further apart than a step was still cut by number.
+That remains only where no repair is found, or `--keep-clocks` forbids it.
 
 **Tests.** `killed` in `crates/graph`.
 
-**Cost.** Such a trace takes three or more further surveys, which was not measured. Its graph and digests change when it is built again.
+**Cost.** Such a trace takes three or more further surveys. Wrong clocks add two, or three and a second estimate if it is cut by number after all. None of this was timed. Its graph and digests change when it is built again.

@@ -7,7 +7,7 @@ use ripplecast_tile::{GraphPlan, Network};
 use ripplecast_trace::{ChunkHash, RankId, StepChoice, TraceHeader};
 
 use crate::census::Census;
-use crate::clock::{self, Clock, Evidence};
+use crate::clock::{self, Clock, Repair};
 use crate::fit::{self, Sampling};
 use crate::forward::{self, Progress};
 use crate::habits::Library;
@@ -23,8 +23,6 @@ use crate::{defects, killed, plan, remnant, shards, steps, trim, windows};
 
 /// About how many events are sampled to notice wrong clocks.
 const SAMPLED_EVENTS: u64 = 1 << 16;
-/// The same to estimate clocks, for each rank and at least.
-const CLOCK_EVENTS: (u64, u64) = (64, 1 << 19);
 const MARKS_PER_WINDOW: u64 = 64;
 /// Meetings are noted as if they were at least this many of a rank's calls apart.
 const MEETING_CALLS: u64 = 24;
@@ -374,7 +372,8 @@ pub(crate) async fn settle_end(
         spec.sample(survey.events().max(survey.messages()), true);
         survey = match defect.last_step.map(|step| (step, &defect.cut_off[..])) {
             Some(cut) => {
-                killed::to_complete_steps(workers, &mut spec, (survey, input), cut).await?
+                killed::to_complete_steps(workers, &mut spec, (survey, input), cut, &mut findings)
+                    .await?
             }
             None => workers.look(&spec).await?,
         };
@@ -396,35 +395,15 @@ async fn settle_reading(
 ) -> Result<(SurveySpec, Survey, Findings), BuildError> {
     let (mut spec, mut survey, mut findings) =
         settle_end(workers, first_spec(input), input).await?;
-    let (ranks, partial) = (input.header.ranks, input.header.partial);
+    let is_partial = input.header.partial || input.is_running();
     let mut stale = !spec.reading.limits.is_empty();
-    if clock::needs_repair(&survey, partial || input.is_running(), &mut findings)? {
-        let sampled = (CLOCK_EVENTS.0 * u64::from(ranks)).max(CLOCK_EVENTS.1);
-        let closer = SurveySpec {
-            sample_below: sample_below(sampled, survey.events().max(survey.messages())),
-            samples_untimed: true,
-            ..spec.clone()
-        };
-        let samples = workers.look(&closer).await?.samples;
-        let hosts: Vec<_> = survey.ranks.iter().map(|rank| rank.host.clone()).collect();
-        let estimate = move || {
-            let evidence = Evidence::for_repair(&samples);
-            let with_slack = |all: Vec<Clock>| (clock::slack_ns(&evidence, &hosts, &all), all);
-            (evidence.violations(&[]).0, clock::estimate(&evidence, &hosts).map(with_slack))
-        };
-        if let (violations, Some((slack_ns, estimates))) = workers.compute(estimate).await {
-            spec.reading.clock_slack_ns = Some(slack_ns);
-            let scaled =
-                u128::from(violations) * u128::from(u64::MAX) / u128::from(closer.sample_below);
-            findings.clocks_estimated(&estimates, scaled as u64, closer.sample_below < u64::MAX);
-            spec.reading.clocks.resize(ranks as usize, Clock::default());
-            spec.reading
-                .clocks
-                .iter_mut()
-                .zip(&estimates)
-                .for_each(|(clock, estimate)| clock.add_estimate(estimate));
-            stale = true;
-        }
+    if spec.reading.clock_slack_ns.is_none()
+        && clock::needs_repair(&survey, is_partial, &mut findings)?
+        && let Some(repair) = Repair::find(workers, &spec, &survey).await?
+    {
+        repair.apply(&mut spec.reading);
+        repair.report(&mut findings);
+        stale = true;
     }
     if stale {
         survey = workers.look(&spec).await?;
@@ -481,9 +460,20 @@ pub(crate) async fn list_uneven_channels(
 /// Gives sorted surveys.
 pub(crate) trait Looks {
     async fn look(&mut self, spec: &SurveySpec) -> Result<Survey, BuildError>;
+
+    /// As [`Workers::compute`].
+    async fn work_out<T: Send + 'static>(&mut self, work: impl FnOnce() -> T + Send + 'static)
+    -> T;
 }
 
 impl<W: Workers> Looks for W {
+    async fn work_out<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.compute(work).await
+    }
+
     async fn look(&mut self, spec: &SurveySpec) -> Result<Survey, BuildError> {
         let survey = self.survey(spec).await?;
         Ok(self.compute(|| survey.sorted()).await)

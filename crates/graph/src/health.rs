@@ -9,7 +9,7 @@ use ripplecast_trace::{Nanos, Op, words};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::clock::Clock;
+use crate::clock::{Clock, Jump};
 use crate::read::collective_channel;
 use crate::{BuildError, Survey, defects};
 
@@ -249,7 +249,11 @@ impl Findings {
         Ok(limits)
     }
 
-    pub fn clocks_estimated(&mut self, clocks: &[Clock], violations: u64, sampled: bool) {
+    pub fn clocks_estimated(
+        &mut self,
+        (jumps, clocks): (&[Jump], &[Clock]),
+        (violations, sampled): (u64, bool),
+    ) {
         let moved = clocks.iter().filter(|clock| !clock.is_exact()).count() as u64;
         let offsets_ns = clocks.iter().flat_map(|clock| {
             clock.samples.iter().map(|sample| sample.offset.0).chain([clock.estimated.offset_ns])
@@ -264,13 +268,27 @@ impl Findings {
                 words::counted(violations, "call")
             ),
         };
-        let text = format!(
-            "The ranks' clocks disagreed: {proof}. The clocks of {} were repaired by up to {} and \
-             {drift_ppm:.1} ppm of drift, as estimated from the messages. Each may still be off \
-             from its partners' by as long as their messages take, which adds up along a pipeline.",
-            words::counted(moved, "rank"),
-            duration(offset_ns as u128),
-        );
+        let mut text = format!("The ranks' clocks disagreed: {proof}.");
+        if let Some(largest) = jumps.iter().min_by_key(|it| Reverse(it.by_ns.unsigned_abs())) {
+            text += &format!(
+                " The repair took out {} of a clock. In the largest, that of rank {} went {} by {}. \
+                 Which event of that step held a jump is a guess.",
+                words::counted(jumps.len() as u64, "jump"),
+                largest.rank,
+                if largest.by_ns > 0 { "forward" } else { "back" },
+                duration(largest.by_ns.unsigned_abs().into()),
+            );
+        }
+        if moved > 0 {
+            text += &format!(
+                " The clocks of {} were repaired by up to {} and {drift_ppm:.1} ppm of drift, as \
+                 estimated from the messages.",
+                words::counted(moved, "rank"),
+                duration(offset_ns as u128),
+            );
+        }
+        text += " A clock may still be off from its partners' by as long as their messages take, \
+                 which adds up along a pipeline.";
         self.report.repaired += violations;
         self.add("clock_repaired", violations.max(1), true, text);
     }

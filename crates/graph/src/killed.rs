@@ -1,12 +1,14 @@
 //! Chooses where the trace of a job that was cut off ends.
 //!
 //! Ranks that step together end with one step. Otherwise a step's number says nothing about its time,
-//! and the trace ends as a [snapshot](crate::trim) does.
+//! and the trace ends as a [snapshot](crate::trim) does. Wrong clocks are repaired before that.
 
 use ripplecast_trace::Step;
 
+use crate::clock::Repair;
 use crate::defects::collective_counts;
 use crate::driver::Looks;
+use crate::health::Findings;
 use crate::trim::{self, Trim};
 use crate::{BuildError, Input, Survey, SurveySpec, clock, remnant};
 
@@ -16,6 +18,39 @@ const STANDSTILL_NS: i64 = 2_000_000_000;
 /// Gives `spec` its trims, and surveys what is left. `all` is the survey without them, and all the
 /// ranks that are `cut_off`, ascending, have finished `step`.
 pub(crate) async fn to_complete_steps(
+    workers: &mut impl Looks,
+    spec: &mut SurveySpec,
+    (all, input): (Survey, &Input),
+    cut: (Step, &[u32]),
+    findings: &mut Findings,
+) -> Result<Survey, BuildError> {
+    // A forward build gives way to a whole one if clocks are wrong. Any doubt is told of what is left.
+    let is_wrong = !all.is_forward
+        && clock::needs_repair(&all, true, &mut Findings::default()).unwrap_or(false);
+    let repair = if is_wrong { Repair::find(workers, spec, &all).await? } else { None };
+    let Some(repair) = repair else { return by_clocks(workers, spec, (all, input), cut).await };
+    let mut repaired = spec.clone();
+    repair.apply(&mut repaired.reading);
+    let mut timed = workers.look(&repaired).await?;
+    // Reports are on the job's clock as the rank knew it.
+    for (rank, before) in timed.ranks.iter_mut().zip(all.ranks).filter(|it| it.1.events > 0) {
+        for ns in [&mut rank.reported_ns, &mut rank.outside_mpi_ns].into_iter().flatten() {
+            *ns = ns.saturating_add(rank.end_ns - before.end_ns);
+        }
+    }
+    let left = by_clocks(workers, &mut repaired, (timed, input), cut).await?;
+    if repaired.reading.is_running {
+        repair.report(findings);
+        *spec = repaired;
+        return Ok(left);
+    }
+    // A cut by number needs no clocks, so they are estimated without the events that it leaves out.
+    spec.reading.trims = repaired.reading.trims;
+    workers.look(spec).await
+}
+
+/// The same with the clocks that `spec` has. If it cuts by time, the job counts as running.
+async fn by_clocks(
     workers: &mut impl Looks,
     spec: &mut SurveySpec,
     (mut all, input): (Survey, &Input),

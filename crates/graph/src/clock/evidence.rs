@@ -354,10 +354,18 @@ impl Message {
         }
     }
 
+    /// Whether its receive did more than copy it.
+    pub fn has_waited(&self) -> bool {
+        self.awaited || self.alone && self.is_too_long(self.call_ns)
+    }
+
     /// Whether no network needs so long for it.
     fn is_too_long(&self, ns: i64) -> bool {
-        let transfer_ns = (self.bytes as i64).saturating_mul(IMPLAUSIBLE_NS_PER_BYTE);
-        ns.saturating_sub(transfer_ns) > IMPLAUSIBLE_NS
+        ns > self.slowest_ns()
+    }
+
+    pub fn slowest_ns(&self) -> i64 {
+        (self.bytes as i64).saturating_mul(IMPLAUSIBLE_NS_PER_BYTE).saturating_add(IMPLAUSIBLE_NS)
     }
 
     fn flight_ns(&self, lines: &[Line]) -> i64 {

@@ -6,17 +6,20 @@ mod doubt;
 mod estimate;
 mod evidence;
 mod joint;
+mod jumps;
 mod least_squares;
 mod nodes;
+mod repair;
 mod slack;
+mod ties;
 
 use ripplecast_trace::{ClockSample, Nanos};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::doubt::{breaks_causality, is_in_doubt, needs_repair};
 pub(crate) use self::evidence::Evidence;
-pub(crate) use self::nodes::estimate;
-pub(crate) use self::slack::slack_ns;
+pub(crate) use self::jumps::Jump;
+pub(crate) use self::repair::Repair;
 
 const MAX_SAMPLES: usize = 64;
 /// The drift before the first sample is that of so many, so that later ones do not change it.

@@ -168,6 +168,13 @@ impl<'a, W: Workers> Resuming<'a, W> {
 }
 
 impl<W: Workers> Looks for Resuming<'_, W> {
+    async fn work_out<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.workers.compute(work).await
+    }
+
     async fn look(&mut self, wanted: &SurveySpec) -> Result<Survey, BuildError> {
         if wanted.seek_steps.is_some() && !self.has_marks {
             let glance = self.workers.look(wanted).await?;

@@ -5,7 +5,7 @@ use ripplecast_trace::{
     ChunkSink, MemoryTrace, Nanos, Step, StepChoice, TraceBuilder, TraceHeader,
 };
 
-use crate::replay::{as_recorded, build};
+use crate::replay::{as_recorded, build, rewritten_by_rank};
 use crate::snapshots::arrived;
 
 const MS: i64 = 1_000_000;
@@ -45,6 +45,22 @@ fn the_models_of_a_killed_job_end_at_one_time_and_keep_the_causes_of_their_waits
             );
             let unexplained = own.iter().find(|it| it.unlinked && it.residual > MS);
             assert!(unexplained.is_none(), "{has_marks} at {percent}%: {unexplained:?}");
+        }
+    }
+}
+
+#[test]
+fn a_killed_job_keeps_the_same_events_whatever_its_clocks_read() {
+    let events = |graph: &MemoryGraph| Vec::from_iter(as_recorded(graph).iter().map(Vec::len));
+    for (has_marks, percent) in [(true, 52), (true, 90), (false, 78)] {
+        let part = killed(&coupled(has_marks), percent);
+        let right = events(&build(&part, None));
+        for ahead_ms in [[0, 0, 70, 70], [900, 900, 0, 0], [0, 40, 5_000, 86_400_000]] {
+            let misread = rewritten_by_rank(&part, |rank, ns| ns + ahead_ms[rank as usize] * MS);
+            let graph = build(&misread, None);
+            assert_eq!(events(&graph), right, "{has_marks} at {percent}%, {ahead_ms:?}");
+            assert!(graph.report.count("clock_repaired") > 0);
+            assert_eq!(graph.report.count("calls_shifted"), 0);
         }
     }
 }

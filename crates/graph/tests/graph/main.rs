@@ -6,6 +6,7 @@ mod ends;
 mod forward;
 mod generated;
 mod habits;
+mod jumps;
 mod killed;
 mod layout;
 mod matching;

@@ -237,6 +237,7 @@ pub fn rewritten_by_rank(trace: &MemoryTrace, time_ns: impl Fn(u32, i64) -> i64)
         body.start
             .iter_mut()
             .chain(&mut body.end)
+            .chain(body.notes.report.iter_mut().map(|report| &mut report.at))
             .for_each(|time| time.0 = time_ns(chunk.rank.0, time.0))
     })
 }
@@ -244,16 +245,19 @@ pub fn rewritten_by_rank(trace: &MemoryTrace, time_ns: impl Fn(u32, i64) -> i64)
 pub fn edited(trace: &MemoryTrace, edit: impl Fn(&Chunk, &mut ChunkBody)) -> MemoryTrace {
     let copy = MemoryTrace::default();
     copy.begin(&trace.header()).unwrap();
-    for declaration in trace.declarations() {
+    let declarations = trace.declarations();
+    for rank in (0..trace.header().ranks).map(RankId) {
         let mut hasher = RankHasher::default();
-        for chunk in trace.chunks(declaration.rank) {
+        for chunk in trace.chunks(rank) {
             let mut body = ChunkBody::decode(&chunk.bytes).unwrap();
             edit(&chunk, &mut body);
             let bytes = body.encode();
             hasher.push(ChunkHash::of(&bytes));
             copy.chunk(Chunk { bytes, ..chunk }).unwrap();
         }
-        copy.declare(RankDeclaration { hash: hasher.hash(), ..declaration }).unwrap();
+        if let Some(declaration) = declarations.iter().find(|own| own.rank == rank) {
+            copy.declare(RankDeclaration { hash: hasher.hash(), ..*declaration }).unwrap();
+        }
     }
     copy
 }
