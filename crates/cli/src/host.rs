@@ -7,13 +7,12 @@ use anyhow::Context;
 use ripplecast_server::{Config, Ended, Server};
 use tokio::runtime::Runtime;
 
+use crate::allocator;
+
 /// Sockets need few threads. Simulation has a pool of its own.
 const MAX_IO_THREADS: usize = 8;
 /// An idle thread keeps the pages that it has allocated from, which add up to more than the work holds.
 const IDLE_THREAD_LASTS: Duration = Duration::from_millis(100);
-/// `mi_option_purge_delay`, which the bindings do not name.
-const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-const SPARE_PAGES_LAST: Duration = Duration::from_secs(120);
 
 pub struct Host {
     pub server: Arc<Server>,
@@ -24,9 +23,7 @@ impl Host {
     /// Returns once the server listens. It may still have to catch up.
     pub fn start(config: Config) -> anyhow::Result<Self> {
         raise_file_limit();
-        keep_spare_pages();
-        #[cfg(target_os = "linux")]
-        crate::huge_pages::postpone();
+        allocator::fit_to(config.memory_bytes);
         let has_peers = !config.is_private;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .on_thread_start(move || _ = has_peers.then(ripplecast_server::yield_to_control))
@@ -35,7 +32,8 @@ impl Host {
             .enable_all()
             .build()
             .context("the server's threads cannot start")?;
-        let server = runtime.block_on(Server::start(Config { trim_heap, ..config }))?;
+        let server =
+            runtime.block_on(Server::start(Config { trim_heap: allocator::trim, ..config }))?;
         Ok(Self { server, runtime })
     }
 
@@ -59,20 +57,6 @@ impl Host {
         // Work that is still going is safe to lose, but would panic if its timers went first.
         std::mem::forget(self.runtime);
     }
-}
-
-/// A fresh page takes longer to get than a run takes to use it. The server gives spare ones back
-/// itself, when it is short of memory or idle.
-#[allow(unsafe_code, reason = "the allocator has no safe call for it")]
-fn keep_spare_pages() {
-    // SAFETY: it sets one number, which other threads only read as a hint.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, SPARE_PAGES_LAST.as_millis() as _) }
-}
-
-#[allow(unsafe_code, reason = "the allocator has no safe call for it")]
-fn trim_heap() {
-    // SAFETY: any thread may call it at any time, and it frees only pages that hold no allocation.
-    unsafe { libmimalloc_sys::mi_collect(true) }
 }
 
 /// A server has sockets to many peers and clients, and the usual soft limit is only 1,024.

@@ -3,6 +3,7 @@
 //! Commands reach the embedded server over HTTP just as they reach a cluster, so each has one code
 //! path. No thread starts before a command does, so a command may fork.
 
+mod allocator;
 mod commands;
 mod download;
 mod draft;
@@ -28,9 +29,6 @@ use crate::commands::Arguments;
 use crate::commands::diff::TooSlow;
 use crate::commands::record::JobFailed;
 use crate::output::{Output, PipeClosed};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     let Arguments { json, command } = Arguments::parse();

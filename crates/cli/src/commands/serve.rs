@@ -19,8 +19,6 @@ use crate::output::Output;
 
 const FIRST_COMPLAINT: Duration = Duration::from_secs(2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
-/// With less memory than this, the allocator's spare pages can outweigh the work.
-const TIGHT_BYTES: u64 = 2560 << 20;
 
 /// Run one server of a cluster
 #[derive(Debug, Args)]
@@ -99,9 +97,6 @@ impl Serve {
             _ => Config::new(self.data, self.listen),
         };
         let memory_bytes = self.memory.map_or(defaults.memory_bytes, |size| size.as_u64());
-        if memory_bytes < TIGHT_BYTES {
-            restart_with_thrifty_allocator();
-        }
         let host = Host::start(Config {
             join: self.join,
             machine: self.machine,
@@ -165,18 +160,6 @@ fn this_command() -> std::io::Result<std::process::Command> {
     let mut command = std::process::Command::new(std::env::current_exe()?);
     command.args(std::env::args_os().skip(1));
     Ok(command)
-}
-
-/// Replaces this process with one whose allocator gives freed memory back in 30 ms, and takes no
-/// huge pages. It reads those settings only as a process starts. Returns if the user has chosen any.
-fn restart_with_thrifty_allocator() {
-    let settings = [("MIMALLOC_PURGE_DELAY", "30"), ("MIMALLOC_ALLOW_THP", "0")];
-    if settings.iter().all(|(name, _)| std::env::var_os(name).is_none())
-        && let Ok(mut command) = this_command()
-    {
-        let error = command.envs(settings).exec();
-        tracing::warn!(%error, "the allocator keeps its usual settings");
-    }
 }
 
 /// Logs to stderr, at the levels in `RIPPLECAST_LOG` or else at `levels`.
