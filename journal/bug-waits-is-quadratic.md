@@ -8,6 +8,6 @@
 
 **Fix.** Phases are appended, found by a hash past the first eight, and sorted once.
 
-**Test.** The tester's script, which compares CPU times: 1.0 s for 30,000 steps and 6.1 s for 120,000, in a debug build on a busy machine. The repository has no test of it, since results did not change and its tests assert no speed.
+**Test.** The tester's script, which compares CPU times: 1.0 s for 30,000 steps and 6.1 s for 120,000, in a debug build on a busy machine. In the repository, `a_new_phase_moves_no_other` in `crates/sim`.
 
 **Cost.** One sort for each tile. It was not timed.

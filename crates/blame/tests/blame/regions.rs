@@ -40,3 +40,15 @@ fn a_stall_over_many_unlike_regions_gains_about_what_it_cost() {
 fn the_flags_for_a_stall_over_a_thousand_long_paths_fit_a_command_line() {
     assert_near(gain_ns(1000, |_| 10 * US, |_| 300 * US), 300 * MS, MS);
 }
+
+#[test]
+fn the_usual_times_of_rare_regions_do_not_grow_as_regions_times_steps() {
+    let trace = Job::run(4, 300, |job| {
+        job.work(&format!("turn_{}", job.step % 100), &[]);
+        job.allreduce();
+    });
+    let built = Built::new(&trace);
+    let table = built.run.losses().unwrap();
+    let times = table.usual_compute(&built.graph.plan).map(|(_, steps)| steps.len());
+    assert!((300..=900).contains(&times.sum::<usize>()));
+}

@@ -428,3 +428,12 @@ impl Ledger {
         &mut own[bundle]
     }
 }
+
+#[test]
+fn a_new_phase_moves_no_other() {
+    let mut accounts = Accounts::new(WindowId(0), ShardId(0), 0, true);
+    for (at, phase) in (0..100).rev().enumerate().cycle().take(200) {
+        accounts.find(Phase(phase));
+        assert_eq!(accounts.recent, at);
+    }
+}
