@@ -95,10 +95,15 @@ impl Control {
         outcome
     }
 
+    /// Whether the local copy is known to have all that was committed longer ago than this.
+    pub fn lags_less_than(&self, time: Duration) -> bool {
+        self.0.confirmed.lock().is_some_and(|since| since.elapsed() < time)
+    }
+
     /// Whether the leader answers at once.
     pub async fn is_in_touch(&self) -> bool {
-        let is_recent = self.0.confirmed.lock().is_some_and(|since| since.elapsed() < PROMPT);
-        is_recent || timeout(PROMPT, self.read()).await.is_ok_and(|read| read.is_ok())
+        self.lags_less_than(PROMPT)
+            || timeout(PROMPT, self.read()).await.is_ok_and(|read| read.is_ok())
     }
 
     /// Resolves within 2 s of a cut that leaves this server neither its leader nor most voters.

@@ -22,6 +22,7 @@ mod lull;
 mod memory;
 mod pools;
 pub mod query;
+mod quota;
 pub mod run;
 mod scheduler;
 pub mod snapshot;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, Progress};
-use ripplecast_control::{Attempt, Catalogue, Fence, Finished, JobId, JobKind};
+use ripplecast_control::{Attempt, Catalogue, Fence, Finished, JobId, JobKind, Reason, Waiting};
 use ripplecast_net::{Request, claim};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -27,6 +27,8 @@ struct Jobs {
     attempts: Mutex<BTreeMap<Fence, Attempt>>,
     /// On an embedded server, the latest attempt that found the disk full.
     stuck: watch::Sender<Option<(JobId, ApiError)>>,
+    /// The queue of the catalogue that was last asked about, with its version.
+    queue: Mutex<(u64, BTreeMap<JobId, Waiting>)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -106,6 +108,17 @@ impl Server {
         }
     }
 
+    /// A job's place in the queue. That is put in order once for each version, however many clients wait.
+    pub(crate) fn waiting(&self, catalogue: &Catalogue, id: JobId) -> Option<Waiting> {
+        catalogue.jobs.get(&id).filter(|job| !job.admitted)?;
+        let jobs = self.state::<Jobs>();
+        let (version, queue) = &mut *jobs.queue.lock();
+        if std::mem::replace(version, catalogue.version) != catalogue.version {
+            *queue = catalogue.queue().into_iter().map(|it| (it.job.id, it)).collect();
+        }
+        queue.get(&id).cloned()
+    }
+
     /// What a job is doing or waiting for. None once it has ended.
     pub async fn progress(&self, id: JobId) -> Option<Progress> {
         let catalogue = self.control.catalogue();
@@ -124,12 +137,10 @@ impl Server {
                     Err(_) => format!("waiting for its leader, server {leader}"),
                 }
             }
-            None => {
-                let waiting = catalogue.queue().into_iter().find(|waiting| waiting.job.id == id);
-                waiting
-                    .map_or(ripplecast_control::Reason::NoServer, |waiting| waiting.reason)
-                    .to_string()
-            }
+            None => match self.waiting(&catalogue, id) {
+                Some(waiting) => catalogue.explain_wait(&waiting),
+                None => Reason::NoServer.to_string(),
+            },
         };
         Some(Progress { doing, done: 0, total: 0 })
     }

@@ -17,7 +17,7 @@ use crate::layout::Layout;
 use crate::record::{Group, Id, Key, mix};
 use crate::store::{ASK_TIMEOUT, persist};
 use crate::vote::{conflict, groups};
-use crate::{Owner, Store, StoreError};
+use crate::{Owner, Store, StoreError, Warrant};
 
 const REMEMBERED_RELEASES: usize = 256;
 
@@ -72,6 +72,7 @@ impl Store {
         layout: &Layout,
         owner: Owner,
         ids: &[Id],
+        warrant: Option<Warrant>,
     ) -> Result<Grants, StoreError> {
         let shares = self.shares(layout, owner, ids.iter().copied())?;
         // How many holders have granted each id, and how many have not refused it.
@@ -119,6 +120,7 @@ impl Store {
             }
             failure = reply.err().or(failure);
         }
+        self.check_token(warrant.map(|it| it.token)).await?;
         is_kept.cancel();
         Ok(grants)
     }

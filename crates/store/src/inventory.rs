@@ -86,6 +86,7 @@ impl Attendance {
 
 impl Spread for Holdings {
     const PROXIED: &'static str = "store.holdings.proxied";
+    const AWAITS_SILENT: bool = false;
 }
 
 impl Request for Holdings {
@@ -293,15 +294,26 @@ impl Store {
         let layout = self.layout();
         let mut attendance = Attendance::expecting(&layout, owner, layout.with(|_| true));
         let mut havers = BTreeMap::<u32, Vec<ServerId>>::new();
-        for (server, reply) in self.ask_all(layout.live(), &Holdings(owner), ASK_TIMEOUT).await {
-            match reply {
-                Ok(held) if held.epoch == layout.epoch => {
-                    attendance.hear(server, held.trust);
-                    held.groups.into_iter().for_each(|n| havers.entry(n).or_default().push(server));
-                }
-                Ok(_) => return Err(changing()),
-                Err(_) => {}
-            }
+        let mut hear = |attendance: &mut Attendance, server, reply| {
+            let Ok(Held { epoch, trust, groups }) = reply else { return Ok(()) };
+            attendance.hear(server, trust);
+            groups.into_iter().for_each(|n| havers.entry(n).or_default().push(server));
+            (epoch == layout.epoch).then_some(()).ok_or_else(changing)
+        };
+        let (request, deadline) = (&Holdings(owner), Instant::now() + ASK_TIMEOUT);
+        for (server, reply) in self.ask_all(layout.live(), request, ASK_TIMEOUT).await {
+            hear(&mut attendance, server, reply)?;
+        }
+        // Those that answer no ping may only be busy, so they get their time if they are needed.
+        let time_limit = deadline.saturating_duration_since(Instant::now());
+        let ask = |server| async move { (server, self.call(server, request, time_limit).await) };
+        let mut late = FuturesUnordered::from_iter(
+            attendance.silent.iter().copied().filter(|&it| layout.is_live(it)).map(ask),
+        );
+        while self.check_attendance(&layout, &attendance).is_err()
+            && let Some((server, reply)) = late.next().await
+        {
+            hear(&mut attendance, server, reply)?;
         }
         if layout.epoch == 0 {
             return Err(changing());

@@ -1,4 +1,4 @@
-//! Noticing that this server is cut off from a chunk's holders, so that a client can try another.
+//! Noticing that a server is gone, or that this one is cut off from a chunk's holders, so that nobody waits in vain.
 //!
 //! Writes and reads wait long for a holder, since a slow link must not fail them. A holder that is
 //! only slow still answers on the fast lane. Giving up acknowledges nothing, so it is always safe.
@@ -7,15 +7,42 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use ripplecast_trace::RankId;
+use ripplecast_schedule::{Health, Limits};
+use ripplecast_trace::{RankId, ServerId};
 
 use crate::record::Group;
 use crate::{GROUP_RANKS, Owner, Store, StoreError};
 
 const QUIET_BEFORE_PING: Duration = Duration::from_millis(1500);
+const SECOND_CHANCE: Duration = Duration::from_millis(250);
 const PING_TIMEOUT: Duration = Duration::from_millis(2500);
 
 impl Store {
+    /// Resolves once another server answers no pings.
+    pub(crate) async fn silence(&self, server: ServerId) {
+        let is_silent =
+            |health: &Health, _| health.is_silent(server, Limits { leniency: 1 }).then_some(());
+        self.0.net.watch(&[server], is_silent).await;
+    }
+
+    /// The same, but one that was silent earlier gets a moment to show that it is back.
+    pub(crate) async fn fresh_silence(&self, server: ServerId) {
+        tokio::join!(self.silence(server), tokio::time::sleep(SECOND_CHANCE));
+        self.silence(server).await;
+    }
+
+    /// Resolves once another server that counts as up now is marked down.
+    pub(crate) async fn fall(&self, server: ServerId) {
+        if server == self.id() || !self.is_live(server) {
+            return std::future::pending().await;
+        }
+        while let layout = self.layout()
+            && layout.is_live(server)
+        {
+            self.reach(layout.epoch + 1).await;
+        }
+    }
+
     /// Does a client's `work` on these ranks, but gives it up once too few of their holders answer.
     pub async fn unless_cut_off<T, E: From<StoreError>>(
         &self,

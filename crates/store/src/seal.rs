@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::stream::{self, FuturesUnordered, Stream, StreamExt, TryStreamExt};
 use ripplecast_net::{Request, claim, hedge};
-use ripplecast_schedule::{Cost, Health, Limits};
+use ripplecast_schedule::Cost;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -108,9 +108,7 @@ impl Store {
         let mut outcome = Err(StoreError::Unavailable("no server takes data now".into()));
         let ask = |server| self.call(server, request, BULK_TIMEOUT);
         let is_late = |server| async move {
-            let is_silent =
-                |health: &Health, _| health.is_silent(server, Limits { leniency: 1 }).then_some(());
-            timeout(delay, self.0.net.watch(&[server], is_silent)).await.ok();
+            timeout(delay, self.silence(server)).await.ok();
         };
         let take = |_, reply: Result<R::Reply, StoreError>| {
             outcome = reply.flatten();

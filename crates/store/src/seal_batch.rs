@@ -184,7 +184,7 @@ impl Store {
         let unsettled = BTreeSet::from_iter(unsettled.map(|group| group.number));
         let unsettled =
             Vec::from_iter(ids.iter().copied().filter(|id| unsettled.contains(&id.group())));
-        let mut records = match self.choose(&layout, owner, &unsettled).await {
+        let mut records = match self.choose(&layout, owner, &unsettled, None).await {
             Err(error @ StoreError::Conflict { .. }) => {
                 return Ok(Sealing::Waiting(error.to_string()));
             }

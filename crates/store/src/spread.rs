@@ -24,6 +24,8 @@ const PROXY_SLACK: Duration = Duration::from_secs(1);
 /// A request that may go through proxies.
 pub(crate) trait Spread: Request + Clone {
     const PROXIED: &'static str;
+    /// Whether a server that answers no ping is still given its time.
+    const AWAITS_SILENT: bool = true;
 }
 
 type Replies<R> = Vec<(ServerId, Result<<R as Request>::Reply, StoreError>)>;
@@ -86,13 +88,20 @@ impl Store {
         }
     }
 
-    async fn ask_directly<R: Request>(
+    async fn ask_directly<R: Spread>(
         &self,
         requests: &[(ServerId, R)],
         timeout: Duration,
     ) -> Replies<R> {
         let calls = requests.iter().map(|(server, request)| async move {
-            (*server, self.call(*server, request, timeout).await)
+            let reply = tokio::select! {
+                biased;
+                reply = self.call(*server, request, timeout) => reply,
+                () = self.fresh_silence(*server), if !R::AWAITS_SILENT => {
+                    Err(StoreError::Unavailable(format!("server {server} does not answer")))
+                }
+            };
+            (*server, reply)
         });
         join_all(calls).await
     }

@@ -88,6 +88,7 @@ pub(crate) struct Shared {
     thin_at_start: OnceLock<Option<Moment>>,
     is_importing: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
     pub sealed: OnceLock<Box<dyn Seals>>,
+    pub token_check: OnceLock<Box<crate::warrant::Check>>,
     pub census: tokio::sync::Mutex<Census>,
     /// Bytes of uploads from clients.
     pub uploads: FairQueue,
@@ -149,6 +150,7 @@ impl Store {
             thin_at_start: OnceLock::new(),
             is_importing: OnceLock::new(),
             sealed: OnceLock::new(),
+            token_check: OnceLock::new(),
             census: Default::default(),
             uploads: crate::write::fair_budget(settings.admitted_bytes),
             saves: FairQueue::new(settings.threads as u64 * crate::write::SAVING_BYTES),
@@ -183,6 +185,7 @@ impl Store {
         store.serve_seals();
         store.serve_census();
         store.serve_stock();
+        store.serve_sizes();
         store.serve_prefix_counts();
         store.serve_repair();
         store.serve_pulls();
@@ -367,13 +370,19 @@ impl Store {
         self.0.net.handle(move |_, request| handler(store.clone(), request));
     }
 
+    /// It ends early if the server is marked down meanwhile.
     pub(crate) async fn call<R: Request>(
         &self,
         to: ServerId,
         request: &R,
         time_limit: Duration,
     ) -> Result<R::Reply, StoreError> {
-        self.0.net.call(to, request, time_limit).await.map_err(|error| {
+        let reply = tokio::select! {
+            biased;
+            reply = self.0.net.call(to, request, time_limit) => reply,
+            () = self.fall(to) => Err(ripplecast_net::NetError::Down(to)),
+        };
+        reply.map_err(|error| {
             StoreError::Unavailable(format!("server {to} cannot be reached ({error})"))
         })
     }

@@ -23,7 +23,7 @@ use crate::inventory::{Sightings, changing};
 use crate::layout::Layout;
 use crate::read::Wanted;
 use crate::record::{Group, Id, Key, Record, mix};
-use crate::{Owner, Store, StoreError, manifest};
+use crate::{Owner, Store, StoreError, Warrant, manifest};
 
 /// How long a holder waits to hear of the membership that an upload was sent under.
 const EPOCH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -49,6 +49,7 @@ impl Store {
         layout: &Layout,
         owner: Owner,
         ids: &[Id],
+        warrant: Option<Warrant>,
     ) -> Result<(Vec<Record>, Grants), StoreError> {
         let terms = groups(ids.iter().copied()).into_iter();
         let terms = terms.map(|number| (number, layout.term(Group { owner, number })));
@@ -69,7 +70,7 @@ impl Store {
         let mut attempt = 0;
         let grants = loop {
             attempt += 1;
-            match self.claim(layout, owner, &wanted).await {
+            match self.claim(layout, owner, &wanted, warrant).await {
                 Err(StoreError::Conflict { .. }) if attempt < CLAIM_ATTEMPTS => {}
                 outcome => break outcome?,
             }

@@ -26,6 +26,7 @@ use crate::layout::Layout;
 use crate::record::{Key, Record};
 use crate::store::BULK_TIMEOUT;
 use crate::vote::groups;
+use crate::warrant::{TokenHash, Warrant};
 use crate::{Owner, SealedTrace, Store, StoreError};
 
 /// Messages up to this size go by the fast lane.
@@ -65,11 +66,28 @@ impl<const SMALL: bool> Write<SMALL> {
         Write { owner: self.owner, records: self.records, fence: self.fence }
     }
 
-    async fn carry_out(self, store: &Store, from: ServerId) -> Result<u64, StoreError> {
-        self.keep(store, from).await.map(|()| store.layout().epoch)
+    async fn carry_out(
+        self,
+        store: Store,
+        from: ServerId,
+        token: Option<TokenHash>,
+    ) -> Result<u64, StoreError> {
+        let bytes: usize = self.records.iter().map(|it| it.0.weight_bytes()).sum();
+        // The records are already in memory, so waiting for room would bound nothing.
+        let (budget, limit_bytes) = (&store.0.arrivals, store.0.settings.admitted_bytes);
+        let memory = (!SMALL).then(|| budget.try_acquire_many(limit_bytes.min(bytes as u32)));
+        let _memory = memory.transpose().map_err(|_| {
+            store.busy(u64::from(limit_bytes) - budget.available_permits() as u64, bytes as u64)
+        })?;
+        self.keep(&store, from, token).await.map(|()| store.layout().epoch)
     }
 
-    async fn keep(self, store: &Store, from: ServerId) -> Result<(), StoreError> {
+    async fn keep(
+        self,
+        store: &Store,
+        from: ServerId,
+        token: Option<TokenHash>,
+    ) -> Result<(), StoreError> {
         let is_whole = |(record, checksum): &(Record, u32)| record.checksum() == *checksum;
         if from != store.id() && !self.records.iter().all(is_whole) {
             return Err(StoreError::Unavailable("data was damaged between two servers".into()));
@@ -81,6 +99,7 @@ impl<const SMALL: bool> Write<SMALL> {
         let ids: Vec<_> = records.iter().map(|record| record.id).collect();
         let numbers = groups(ids.iter().copied());
         store.check_terms(self.owner, &numbers, epoch).await?;
+        store.check_token(token).await?;
         match self.fence {
             Fence::Repeat(_) => store.keep_repeat(self.owner, records).await?,
             _ => store.keep(self.owner, records, Purpose::Write).await?,
@@ -97,9 +116,23 @@ impl<const SMALL: bool> Request for Write<SMALL> {
     type Reply = Result<u64, StoreError>;
 }
 
+/// A write that is made only while a token works.
+#[derive(Serialize, Deserialize)]
+struct Warranted<const SMALL: bool>(TokenHash, Write<SMALL>);
+
+impl<const SMALL: bool> Request for Warranted<SMALL> {
+    const NAME: &'static str = if SMALL { "store.warranted.small" } else { "store.warranted" };
+    const LANE: Lane = Write::<SMALL>::LANE;
+    type Reply = Result<u64, StoreError>;
+}
+
 /// Memory set aside for one upload, until all its copies have been sent.
 #[derive(Clone, Debug)]
-pub struct Admission(#[expect(dead_code, reason = "held for its drop")] Arc<Permit>);
+pub struct Admission {
+    _memory: Arc<Permit>,
+    /// None if the upload's token cannot end.
+    pub warrant: Option<Warrant>,
+}
 
 /// Part of a trace, as a client sends it.
 #[derive(Clone, Debug, Default)]
@@ -169,7 +202,8 @@ impl Store {
     /// Sets aside memory for an upload before its body is read, or soon refuses.
     pub async fn admit(&self, bytes: u64) -> Result<Admission, StoreError> {
         let permit = tokio::time::timeout(ADMISSION_TIMEOUT, self.0.uploads.acquire(bytes)).await;
-        permit.map(Arc::new).map(Admission).map_err(|_| self.busy(self.0.uploads.held(), bytes))
+        let permit = permit.map_err(|_| self.busy(self.0.uploads.held(), bytes))?;
+        Ok(Admission { _memory: permit.into(), warrant: None })
     }
 
     fn busy(&self, used_bytes: u64, request_bytes: u64) -> StoreError {
@@ -215,7 +249,7 @@ impl Store {
         loop {
             let layout = self.layout();
             let saved = async {
-                let (votes, grants) = self.choose(&layout, owner, &ids).await?;
+                let (votes, grants) = self.choose(&layout, owner, &ids, admission.warrant).await?;
                 let all = [records, &votes].concat();
                 let keepers =
                     self.save_chosen(&layout, owner, all, fence, Some(admission.clone())).await?;
@@ -282,6 +316,8 @@ impl Store {
         // Any share keeps the whole request's buffer alive, so each is charged for all of it.
         let charge_bytes = records.iter().map(Record::weight_bytes).sum();
         let checksums: Vec<_> = records.iter().map(Record::checksum).collect();
+        let warrant = admission.as_ref().and_then(|admission| admission.warrant);
+        let token = warrant.filter(|it| it.goes_to_holders).map(|it| it.token);
         let decided = CancellationToken::new();
         let _decide = decided.clone().drop_guard();
         let mut replies = FuturesUnordered::new();
@@ -292,7 +328,7 @@ impl Store {
             let write = Write { owner, records, fence };
             // A task of its own, since the third copy outlives this call.
             replies.push(tokio::spawn(claim::inherit(async move {
-                let reply = store.send(holder, write, charge_bytes, decided).await;
+                let reply = store.send(holder, (write, token), charge_bytes, decided).await;
                 drop(admission);
                 if reply.is_err() {
                     store.0.repair_wanted.notify_one();
@@ -333,16 +369,29 @@ impl Store {
         Ok(Copies { keepers, epoch, pending: replies })
     }
 
+    async fn ask_to_write<const SMALL: bool>(
+        &self,
+        holder: ServerId,
+        write: Write<SMALL>,
+        token: Option<TokenHash>,
+    ) -> Result<Result<u64, StoreError>, StoreError> {
+        let time_limit = if SMALL { BULK_TIMEOUT } else { 20 * BULK_TIMEOUT };
+        match token {
+            Some(token) => self.call(holder, &Warranted(token, write), time_limit).await,
+            None => self.call(holder, &write, time_limit).await,
+        }
+    }
+
     async fn send(
         &self,
         holder: ServerId,
-        write: Write<false>,
+        (write, token): (Write<false>, Option<TokenHash>),
         charge_bytes: usize,
         decided: CancellationToken,
     ) -> Result<u64, StoreError> {
         let has_upload = write.records.iter().any(|(record, _)| record.id.key.conflict().is_some());
         if charge_bytes <= SMALL_BYTES && (write.fence == Fence::None || !has_upload) {
-            return self.call(holder, &write.small(), BULK_TIMEOUT).await?;
+            return self.ask_to_write(holder, write.small(), token).await?;
         }
         let limit_bytes = self.0.settings.admitted_bytes / 3;
         let new_gate = || {
@@ -368,9 +417,9 @@ impl Store {
             let Some(Ok(_place)) =
                 (charge_bytes <= SMALL_BYTES).then(|| gate.express.try_acquire())
             else {
-                return self.call(holder, &write, 20 * BULK_TIMEOUT).await;
+                return self.ask_to_write(holder, write, token).await;
             };
-            self.call(holder, &write.small(), BULK_TIMEOUT).await
+            self.ask_to_write(holder, write.small(), token).await
         };
         // On a slow link a write may queue for long, so only silence counts against the holder.
         let silence = async {
@@ -380,42 +429,37 @@ impl Store {
                 since = *gate.heard.lock();
             }
         };
+        // Otherwise the connection would keep, and pile up, what it could not send.
+        let drop_unsent = || self.0.net.disconnect(holder, &[Lane::Bulk]);
         tokio::select! {
             biased;
             reply = call => {
                 *gate.heard.lock() = Instant::now();
+                if reply.is_err() && !self.is_live(holder) {
+                    drop_unsent();
+                }
                 reply?
             }
             () = silence => {
-                // Otherwise the connection would keep, and pile up, what it could not send.
-                self.0.net.disconnect(holder, &[Lane::Bulk]);
+                drop_unsent();
                 Err(StoreError::Unavailable(format!("server {holder} does not answer")))
             }
         }
     }
 
     pub(crate) fn serve_writes(&self) {
+        self.serve_writes_of::<true>();
+        self.serve_writes_of::<false>();
+    }
+
+    fn serve_writes_of<const SMALL: bool>(&self) {
         let store = self.clone();
-        self.0.net.handle(move |from, write: Write<true>| {
-            let store = store.clone();
-            async move { write.carry_out(&store, from).await }
-        });
+        self.0
+            .net
+            .handle(move |from, write: Write<SMALL>| write.carry_out(store.clone(), from, None));
         let store = self.clone();
-        self.0.net.handle(move |from, write: Write<false>| {
-            let store = store.clone();
-            async move {
-                let bytes: usize = write.records.iter().map(|it| it.0.weight_bytes()).sum();
-                // The records are already in memory, so waiting for room would bound nothing.
-                let (budget, limit_bytes) = (&store.0.arrivals, store.0.settings.admitted_bytes);
-                let memory = budget.try_acquire_many(limit_bytes.min(bytes as u32));
-                let _memory = memory.map_err(|_| {
-                    store.busy(
-                        u64::from(limit_bytes) - budget.available_permits() as u64,
-                        bytes as u64,
-                    )
-                })?;
-                write.carry_out(&store, from).await
-            }
+        self.0.net.handle(move |from, Warranted::<SMALL>(token, write)| {
+            write.carry_out(store.clone(), from, Some(token))
         });
     }
 }

@@ -66,8 +66,6 @@ fn failure(site: &Site, line: &str) -> Value {
 fn a_build_a_run_or_a_question_that_no_server_has_room_for_is_refused_with_figures() {
     let (mut site, generate) = (Site::embedded(), "generate ocean --name t --ranks 2048 --steps 3");
     let servers = serve(&mut site, "8MiB", &[]);
-    let settings = std::fs::read(format!("/proc/{}/environ", servers[0].0.id())).unwrap();
-    assert!(String::from_utf8_lossy(&settings).contains("MIMALLOC_PURGE_DELAY=30"));
     let refusal = &failure(&site, generate)["refusal"];
     assert!(refusal["limit"] == 4 << 20 && int(&refusal["request"]) > 4 << 20, "{refusal}");
     site.json("generate ring --name small --ranks 8 --steps 3");
@@ -397,10 +395,13 @@ fn long_lists_take_turns_and_one_that_cannot_fit_is_refused_with_figures() {
             });
         }
     });
-    let _servers = serve(&mut site, "32MiB", &addresses(servers));
+    let servers = serve(&mut site, "32MiB", &addresses(servers));
     let error = failure(&site, "compare t");
     assert!(error["cause"].as_str().unwrap().starts_with("this answer needs"), "{error}");
     assert_eq!(error["refusal"]["limit"], 16 << 20);
+    let _servers = serve(&mut site, "16MiB", &addresses(servers));
+    let error = site.client().get::<Value>("/v1/runs/t/step-chart", &()).unwrap_err();
+    assert!(error.cause.starts_with("this answer needs"), "{error}");
 }
 
 #[test]

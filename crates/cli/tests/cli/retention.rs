@@ -147,3 +147,51 @@ fn a_server_that_is_alone_expires_an_earlier_releases_traces_unasked() {
     });
     server.kill().and_then(|()| server.wait()).unwrap();
 }
+
+#[test]
+fn open_traces_beyond_a_users_largest_count_towards_their_quota() {
+    let site = Site::cluster(2);
+    let ana = User::new(&site, "--user ana");
+    site.text("retention --quota 2500B");
+    let open = |name: &str| {
+        let header = json!({ "ranks": 64, "source": "script", "partial": false });
+        ana.client()
+            .post::<serde_json::Value>("/v1/uploads", &json!({ "name": name, "header": header }))
+    };
+    for (name, chunks, used_bytes) in [("a", 4, 0), ("b", 2, 2000), ("c", 1, 3000), ("c", 3, 5000)]
+    {
+        let trace = open(name).unwrap()["id"].as_u64().unwrap();
+        let chunks = (0..chunks).map(|group| (16 * group, 0, vec![7; 1000]));
+        crate::uploads::upload(&ana.client(), trace, chunks).unwrap();
+        eventually("it is counted", || {
+            ana.json("retention")["users"][0]["used_bytes"] == used_bytes
+        });
+    }
+    assert_eq!(open("d").unwrap_err().refusal.unwrap().limit, 2500);
+}
+
+#[test]
+fn watching_takes_no_quota_and_a_snapshot_counts_all_that_it_keeps() {
+    use ripplecast_trace::{ChunkSink, RankId};
+
+    let site = Site::cluster(2);
+    let job = ripplecast_synth::Spec::new(ripplecast_synth::Pattern::Ocean, 4, 20, 1).in_memory();
+    let uploader = ripplecast_api::upload::Uploader::new(site.client(), "job");
+    uploader.begin(&job.header()).unwrap();
+    (0..4).flat_map(|rank| job.chunks(RankId(rank))).for_each(|it| uploader.chunk(it).unwrap());
+    uploader.flush().unwrap();
+    let used_bytes = || site.json("retention")["users"][0]["used_bytes"].as_u64().unwrap();
+    let take =
+        |request| site.client().post::<serde_json::Value>("/v1/traces/job/snapshots", &request);
+    take(json!({ "temporary": true })).unwrap();
+    assert_eq!(used_bytes(), 0);
+
+    let early_bytes = take(json!({ "name": "early" })).unwrap()["stored_bytes"].as_u64().unwrap();
+    let trace = site.json("traces job")["id"].as_u64().unwrap();
+    crate::uploads::upload(&site.client(), trace, [(0, 1000, vec![7; 50_000])]).unwrap();
+    assert_eq!(used_bytes(), early_bytes);
+    site.json("delete job");
+    eventually("the later chunk is counted", || used_bytes() == early_bytes + 50_000);
+    site.json("delete early");
+    assert_eq!(used_bytes(), 0);
+}

@@ -15,6 +15,7 @@ use super::{Catalogue, Rules};
 pub(crate) struct Additions {
     /// Those that recoveries have left to other histories.
     pub skipped_versions: Vec<Range<u64>>,
+    pub deletions: super::deletions::Deletions,
 }
 
 impl Catalogue {

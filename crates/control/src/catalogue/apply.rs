@@ -10,8 +10,8 @@ use ripplecast_store::Lapse;
 use ripplecast_trace::{ChunkHash, TraceHeader};
 
 use super::{
-    Caller, Catalogue, Change, Command, Crashes, Fence, Finished, Job, JobId, MAX_VALUE_BYTES,
-    Needs, Outcome, Run, Submission, Trace,
+    Caller, Catalogue, Change, Command, Crashes, Deletable, Fence, Finished, Job, JobId,
+    MAX_VALUE_BYTES, Needs, Outcome, Run, Submission, Trace,
 };
 
 /// Jobs wait for room as long as it takes, but for a build that replaces a graph: the runs of that one
@@ -130,6 +130,7 @@ impl Catalogue {
             Command::DeleteTrace { by, trace } => {
                 let entry = self.trace(trace)?;
                 by.may_remove(&entry.owner, &format!("the trace {:?}", entry.name))?;
+                self.note_deletion(Deletable::Trace(trace));
                 self.remove_trace(trace);
             }
             Command::OpenTrace { by, opening } => {
@@ -137,6 +138,7 @@ impl Catalogue {
             }
             Command::DiscardTrace { by, trace, maker } => {
                 self.check_discardable(&by, trace, maker)?;
+                self.note_deletion(Deletable::Trace(trace));
                 self.remove_trace(trace);
             }
             Command::WithdrawRun { by, run, key } => {
@@ -156,6 +158,7 @@ impl Catalogue {
             }
             Command::DeleteRun { by, run } => {
                 self.check_removable(&by, run)?;
+                self.note_deletion(Deletable::Run(run));
                 self.jobs.remove(&JobId::Run(run));
                 self.remove_runs(&[run]);
             }

@@ -84,6 +84,20 @@ pub struct Waiting {
     pub reason: Reason,
 }
 
+impl Catalogue {
+    /// What a job waits for, in words for all who may see its trace.
+    pub fn explain_wait(&self, Waiting { job, reason, .. }: &Waiting) -> String {
+        match reason {
+            Reason::Behind(ahead)
+                if self.jobs.get(ahead).is_none_or(|it| it.trace != job.trace) =>
+            {
+                "waiting behind another trace's job".into()
+            }
+            reason => reason.to_string(),
+        }
+    }
+}
+
 /// Jobs of one class compete for the same slots.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Class {

@@ -12,7 +12,7 @@ use ripplecast_store::BlobRef;
 use serde::{Deserialize, Serialize};
 
 use super::apply::check_room;
-use super::{Caller, Catalogue, RunHead, Trace};
+use super::{Caller, Catalogue, Rules, RunHead, Trace};
 
 /// Expiries are gathered to one moment a day, since each makes a running backup start over.
 const LONGEST_PERIOD: Duration = Duration::from_secs(24 * 3600);
@@ -95,9 +95,26 @@ impl Catalogue {
 
     /// Only a new trace is refused. One that has begun may be a job's only record, so it may finish.
     pub(super) fn check_quota(&self, user: &str) -> Result<(), ApiError> {
+        let used_bytes = match self.rules >= Rules::V6 {
+            true => self.traces.used_bytes(user),
+            false => self.traces.used_bytes_with_temporary(user),
+        };
+        self.check_below_quota(user, used_bytes)
+    }
+
+    pub fn check_below_quota(&self, user: &str, used_bytes: u64) -> Result<(), ApiError> {
         let Some(quota_bytes) = self.retention.quota_bytes_of(user) else { return Ok(()) };
-        check_room("bytes of your quota", self.traces.used_bytes(user), quota_bytes, 1)
+        check_room("bytes of your quota", used_bytes, quota_bytes, 1)
             .map_err(|error| error.cure("delete some of your traces, or ask an admin for more"))
+    }
+
+    /// The traces that keep all chunks of an upload whose size no seal gives: open ones, and their
+    /// snapshots, also once the job itself is gone.
+    pub fn unmeasured_traces(&self) -> impl Iterator<Item = &Arc<Trace>> {
+        let families = self.traces.sealed_uploads(None).flat_map(|it| self.traces.family(it));
+        let snapshots =
+            families.filter(|it| it.snapshot.is_some() && !it.is_temporary() && it.has_events());
+        self.traces.uploading().filter(|trace| trace.is_open()).chain(snapshots)
     }
 
     pub(super) fn set_retention(

@@ -50,8 +50,8 @@ pub struct Traces {
     temporary: OrdSet<TraceId>,
     value_bytes: u64,
     sealed_traces: u64,
-    /// For each owner of traces, in how many families, and how much they store.
-    usage: OrdMap<Arc<str>, [u64; 2]>,
+    /// For each owner of traces, in how many families, and how much they store without and with temporary snapshots.
+    usage: OrdMap<Arc<str>, (u64, [u64; 2])>,
     /// The families with a seal of their upload, under its bucket, and those with only snapshots' seals.
     sealed: OrdSet<(Option<Bucket>, TraceId)>,
     sums: Arc<BucketSums>,
@@ -113,7 +113,12 @@ impl Traces {
 
     /// One copy of the events of a user's sealed traces. Those that share them count once.
     pub fn used_bytes(&self, user: &str) -> u64 {
-        self.usage.get(user).map_or(0, |[_, bytes]| *bytes)
+        self.usage.get(user).map_or(0, |(_, [kept, _])| *kept)
+    }
+
+    /// The same as the rules up to version 5 count it.
+    pub(super) fn used_bytes_with_temporary(&self, user: &str) -> u64 {
+        self.usage.get(user).map_or(0, |(_, [_, all])| *all)
     }
 
     pub(crate) fn sealed_traces(&self) -> u64 {
@@ -156,16 +161,21 @@ impl Traces {
 
     /// Adds what holds of a family as a whole, or with a `sign` of -1 takes it off.
     fn count_family(&mut self, upload: TraceId, sign: i64) {
-        let (mut sizes, mut seals) = (BTreeMap::<Arc<str>, u64>::new(), BTreeMap::new());
+        let (mut sizes, mut seals) = (BTreeMap::<Arc<str>, [u64; 2]>::new(), BTreeMap::new());
         for trace in self.family(upload) {
-            let size_bytes = sizes.entry(trace.owner.as_str().into()).or_default();
-            *size_bytes = trace.stored_bytes.max(*size_bytes);
+            let [kept, all] = sizes.entry(trace.owner.as_str().into()).or_default();
+            *all = trace.stored_bytes.max(*all);
+            if !trace.is_temporary() {
+                *kept = trace.stored_bytes.max(*kept);
+            }
             seals.extend(trace.sealed().map(|seal| (trace.listed_under(), seal.chunks)));
         }
-        for (user, size_bytes) in sizes {
-            let [families, bytes] = self.usage.entry(user.clone()).or_default();
+        for (user, sizes_bytes) in sizes {
+            let (families, sums_bytes) = self.usage.entry(user.clone()).or_default();
             *families = families.strict_add_signed(sign);
-            *bytes = bytes.wrapping_add(size_bytes.wrapping_mul(sign as u64));
+            for (sum, bytes) in sums_bytes.iter_mut().zip(sizes_bytes) {
+                *sum = sum.wrapping_add(bytes.wrapping_mul(sign as u64));
+            }
             if *families == 0 {
                 self.usage.remove(&user);
             }

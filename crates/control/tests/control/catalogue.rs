@@ -107,6 +107,17 @@ fn users_take_turns_and_a_small_run_does_not_wait() {
     assert_eq!(catalogue.run(RunId(6)).unwrap().state, RunState::Running);
 }
 
+#[test]
+fn a_waiting_job_names_no_job_of_another_trace() {
+    let mut catalogue = catalogue();
+    (0..4).for_each(|_| _ = submit(&mut catalogue, "ana", fresh(LARGE)).unwrap());
+    (0..3).for_each(|at| import(&mut catalogue, "bo", format!("other-{at}"), LARGE));
+    let words = Vec::from_iter(catalogue.queue().iter().map(|it| catalogue.explain_wait(it)));
+    let names_one = |words: &String| words.contains("run-") || words.contains("build-");
+    assert!(words.iter().any(|it| it.contains("another trace")), "{words:?}");
+    assert!(words.iter().filter(|it| names_one(it)).all(|it| it.ends_with("run-3")), "{words:?}");
+}
+
 fn import(catalogue: &mut Catalogue, owner: &str, name: String, needs: Needs) {
     let (by, header, seal) = (user(owner), Default::default(), Default::default());
     let trace = apply(catalogue, Command::CreateTrace { by, name, header }).unwrap().trace();

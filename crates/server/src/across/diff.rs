@@ -11,6 +11,7 @@ use ripplecast_trace::StepChoice;
 use tokio::try_join;
 
 use super::questions::{FindRoutes, Price, Summarise, ask};
+use super::summary::BYTES_PER_STORED_BYTE;
 use crate::auth::{Auth, Caller};
 use crate::http::Answer;
 use crate::http::describe::find_run;
@@ -20,8 +21,6 @@ use crate::{Server, build, upgrade};
 
 /// What a diff holds for one region's times in one step or on one rank, from fetching them to its answer.
 const BYTES_PER_CELL: u64 = 128;
-/// The same for each byte of a stored summary, which is compressed.
-const BYTES_PER_STORED_BYTE: u64 = 32;
 
 /// One of the two traces.
 struct Side {
@@ -93,8 +92,7 @@ pub(crate) async fn diff(
         return Err(ApiError::invalid("max_slowdown_percent must be 0 or more, such as 3").into());
     }
     let bytes = try_join!(side_bytes(&server, &caller, &old), side_bytes(&server, &caller, &new))?;
-    // The estimate may make it run alone. Only the summaries themselves can show that it does not fit.
-    let bytes = (bytes.0 + bytes.1).min(memory::room_bytes(server.config.memory_bytes) / 2);
+    let bytes = memory::guess_bytes(&server, bytes.0 + bytes.1);
     let _holding = memory::hold(&server, Holder::Client, "this diff", bytes).await?;
     let (old, new) = try_join!(side(&server, &caller, &old), side(&server, &caller, &new))?;
     let (runs, sources) = ([old.run, new.run], [old.source, new.source]);
@@ -136,4 +134,24 @@ async fn gains_ns(
         Some(run) => Ok(ask(server, run, Price::of(scenarios)).await?.gains_ns),
         None => Ok(Vec::new()),
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_diff_waits_for_its_memory() {
+    use ripplecast_synth::{Pattern, Spec};
+
+    let (folder, spec) = (tempfile::tempdir().unwrap(), Spec::new(Pattern::Ocean, 4, 400, 1));
+    let (server, trace) = crate::testing::server_with(folder.path(), &spec).await;
+    server.control.until(|all| all.answers(&all.traces[&trace.id]).then_some(())).await;
+    let all =
+        memory::hold(&server, Holder::Client, "", server.config.memory_bytes / 4).await.unwrap();
+    let query = DiffQuery { old: "t".into(), new: "t".into(), ..DiffQuery::default() };
+    let call = tokio::spawn(diff(State(server.clone()), Auth(Caller::admin()), Query(query)));
+    while !memory::is_awaited_by_client(&server) {
+        assert!(!call.is_finished());
+        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+    }
+    drop(all);
+    assert!(call.await.unwrap().is_ok());
+    server.stop().await;
 }

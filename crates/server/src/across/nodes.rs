@@ -16,10 +16,14 @@ use ripplecast_trace::words::shorten;
 use super::summary;
 use crate::auth::{Auth, Caller};
 use crate::http::Answer;
+use crate::memory::{self, Holder};
 use crate::{Server, upgrade};
 
 /// How many missing summaries are made at a time.
 const MADE_AT_ONCE: usize = 4;
+
+/// What a call holds for each job, beside the hosts of the one that it is adding.
+const BYTES_PER_JOB: u64 = 1024;
 
 /// How many traces a note names.
 const NAMED: usize = 3;
@@ -56,7 +60,9 @@ async fn step_ends(
         bytes => bytes?,
     };
     let fingerprint = kept.fingerprint.clone();
+    let room = summary::room_to_open(server, kept.blob.bytes).await;
     let ends = server.compute(move || {
+        let _memory = room;
         Ok(Some(StepEnds::new(&Fingerprint::decode(&fingerprint)?, &TraceSummary::decode(&bytes)?)))
     });
     ends.await.map_err(unreadable(trace))
@@ -198,6 +204,11 @@ pub(super) async fn nodes(
         }
     }
     known.sort_by_key(|(trace, _)| trace.id);
+    let kept_bytes = known.iter().map(|(_, it)| (it.hosts.len() + it.fingerprint.len()) as u64);
+    let bytes = kept_bytes.max().unwrap_or(0) * summary::BYTES_PER_STORED_BYTE
+        + known.len() as u64 * BYTES_PER_JOB;
+    let bytes = memory::guess_bytes(&server, bytes);
+    let _holding = memory::hold(&server, Holder::Client, "this list of hosts", bytes).await?;
     let traces = Arc::<[_]>::from(known);
     let jobs = sort_into_jobs(&server, traces.clone()).await?;
     Ok(Json(server.compute(move || tally(&traces, &jobs, since)).await?))

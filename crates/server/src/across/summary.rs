@@ -10,10 +10,19 @@ use ripplecast_store::Owner;
 
 use super::fingerprint::TakeFingerprint;
 use super::questions::{Summarise, ask};
+use crate::memory::{self, Reservation, User};
 use crate::{Server, lull, upgrade};
 
 /// A large trace's summary takes as much as several runs, so it gives way to users' work.
 const LARGE_EVENTS: u64 = 50_000_000;
+/// The memory that an open summary takes for each of its stored bytes, which are compressed.
+pub(super) const BYTES_PER_STORED_BYTE: u64 = 32;
+
+/// Waits for the memory to open a summary of this size in.
+pub(super) async fn room_to_open(server: &Arc<Server>, stored_bytes: u64) -> Reservation {
+    let bytes = memory::guess_bytes(server, stored_bytes * BYTES_PER_STORED_BYTE);
+    memory::reserve(server, User::Other, bytes).await
+}
 
 /// Follows the fingerprint in a summary, and tells which of the trace's graphs that was made from.
 fn stamp(trace: &Trace) -> Vec<u8> {
@@ -59,13 +68,16 @@ async fn make(server: &Arc<Server>, id: TraceId) -> Result<KeptSummary, ApiError
     let owner = Owner::Summary(id.0);
     let store = async {
         let bytes = ask(server, run, Summarise).await?.bytes()?;
+        let held = memory::reserve_now(server, User::Holding, bytes.len() as u64);
         let fingerprint = ask(server, run, TakeFingerprint).await?.encode();
         let fingerprint = [fingerprint, stamp(&trace)].concat().into();
-        Ok((server.store.put(owner, bytes.clone()).await?, bytes, fingerprint))
+        Ok((server.store.put(owner, bytes.clone()).await?, bytes, fingerprint, held))
     };
-    let ((blob, bytes, fingerprint), diagnosis) =
+    let ((blob, bytes, fingerprint, held), diagnosis) =
         tokio::try_join!(store, ask(server, run, DiagnosisQuery::default()))?;
+    let room = room_to_open(server, blob.bytes).await;
     let hosts = server.compute(move || {
+        let _memory = (held, room);
         TraceSummary::decode(&bytes).map(|summary| JobHosts::new(&summary, &diagnosis).encode())
     });
     let hosts = hosts.await.map_err(ApiError::internal)?.into();

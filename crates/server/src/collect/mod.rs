@@ -6,6 +6,7 @@
 mod routes;
 mod save;
 mod seal;
+mod warrant;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,11 +21,15 @@ use ripplecast_store::{BlobRef, Health, Owner, Seal, SealedTrace, Settings, Stor
 pub(crate) use self::routes::parse_hash;
 pub use self::routes::routes;
 pub(crate) use self::seal::{build_needs, seal};
+pub(crate) use self::warrant::REVOCATION_WAIT;
 use crate::{Config, Folder, Server};
 
 /// The parts of `--memory` for the loaded indexes of packs, and for the tallies of all others.
 const INDEX_PART: u64 = 8;
 const TALLY_PART: u64 = 3;
+/// That for the uploads under way, and again for their copies from others. One full batch always fits.
+const UPLOAD_PART: u64 = 8;
+const LEAST_UPLOAD_BYTES: u64 = 48 << 20;
 const DRAIN_PERIOD: Duration = Duration::from_secs(1);
 
 /// The trace that was opened last, since one is usually opened many times in a row. Snapshots list
@@ -37,6 +42,8 @@ pub(crate) fn open_store(config: &Config, folder: &Folder, net: Net) -> std::io:
     let mut settings = Settings { single_copy: config.embedded, ..Settings::default() };
     settings.threads = config.threads.max(1);
     settings.index_bytes = settings.index_bytes.min(config.memory_bytes / INDEX_PART);
+    let upload_bytes = (config.memory_bytes / UPLOAD_PART).max(LEAST_UPLOAD_BYTES);
+    settings.admitted_bytes = upload_bytes.min(settings.admitted_bytes.into()) as u32;
     if config.unloads_eagerly {
         (settings.index_bytes, settings.idle_sweeps) = (0, 0);
     }
@@ -61,6 +68,7 @@ pub(crate) fn register(server: &Arc<Server>) {
             control.catalogue().traces.uploading().map(|trace| Owner::Trace(trace.id.0)).collect()
         });
     }
+    warrant::register(server);
     server.control.govern(&server.store);
     server.spawn(retire_when_drained(server.clone()));
     server.spawn(seal::seal_whole_traces(server.clone()));

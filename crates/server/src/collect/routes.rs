@@ -16,7 +16,7 @@ use ripplecast_api::upload::{
     SealRequest, UploadInfo, UploadRequest,
 };
 use ripplecast_api::{ApiError, Deleted, ErrorKind, Provenance, TraceId, TraceState};
-use ripplecast_control::{Command, Maker, Opening, Trace};
+use ripplecast_control::{Command, Deletable, Maker, Opening, Trace};
 use ripplecast_net::{Buffer, claim};
 use ripplecast_schedule::Cost;
 use ripplecast_store::{Admission, GROUP_RANKS, Owner, Upload};
@@ -30,6 +30,7 @@ use utoipa_axum::routes;
 use crate::Server;
 use crate::auth::{Auth, Caller, LocalAuth};
 use crate::http::{Answer, Failure, Routes};
+use crate::memory::{self, User};
 
 const COLLECTORS: usize = 8;
 /// A client that sends less than this in so long has stalled, and gives its admission back.
@@ -37,6 +38,7 @@ const BODY_PACE: (usize, Duration) = (64 << 10, Duration::from_secs(30));
 /// What a server's bookkeeping for one item takes, and the least that an item takes in a body.
 const ITEM_MEMORY_BYTES: usize = 400;
 const ITEM_BODY_BYTES: usize = 13;
+const LARGE_BODY_BYTES: usize = 1 << 20;
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -66,6 +68,14 @@ async fn create_upload(
     catalogue
         .find_trace(&by, &name)
         .map_or_else(|_| server.check_may_store_more(), |trace| refuse_snapshot(trace))?;
+    if catalogue.find_trace(&by, &name).is_err()
+        && let Err(refusal) = crate::quota::check(&server, &by.user).await
+        // Another host of the job may have begun it meanwhile.
+        && server.control.read().await?.find_trace(&by, &name).is_err()
+    {
+        by.may_follow(&name)?;
+        return Err(refusal.into());
+    }
     let (maker, forgets_steps) = (key.as_deref().map(Maker::of), forget_steps && steps.is_none());
     // All ranks of a job ask at once, and only the first needs an entry in the log.
     let changes_nothing = |trace: &Arc<Trace>| {
@@ -149,7 +159,7 @@ async fn upload_chunks(
         refuse_snapshot(&trace)?;
         Ok::<_, ApiError>((by, trace, admit(&server, size_bytes).await?))
     };
-    let (by, trace, admission) = match admitted.await {
+    let (by, trace, mut admission) = match admitted.await {
         Ok(admitted) => admitted,
         Err(error) => {
             // A client that is cut off while it writes never sees the reason.
@@ -157,6 +167,9 @@ async fn upload_chunks(
             return Err(error.into());
         }
     };
+    // It may be a job's only record, so it waits for no other work. Caches go, and later work waits for it.
+    let _memory = (size_bytes >= LARGE_BODY_BYTES)
+        .then(|| memory::reserve_now(&server, User::Holding, size_bytes as u64));
     let mut bytes = Buffer::new(size_bytes);
     read_body(body, |piece| bytes.extend_from_slice(piece)).await?;
     // A body may take any time, so only now does the leader's word on the token cover all of it.
@@ -172,9 +185,11 @@ async fn upload_chunks(
     let ranks = chunks.iter().map(|it| it.rank).chain(declarations.iter().map(|it| it.rank));
     let ranks: Vec<_> = ranks.collect();
     let upload = Upload { chunks, declarations };
+    admission.warrant = super::warrant::of(&server, &by);
     let save = super::save::save(&server, &trace, confirmed, upload, admission);
-    server.store.unless_cut_off(Owner::Trace(trace.id.0), ranks, save).await?;
+    let saved = server.store.unless_cut_off(Owner::Trace(trace.id.0), ranks, save).await;
     server.control.catalogue().check_token(&by, server.control.time().earliest)?;
+    saved?;
     Ok(Json(reply))
 }
 
@@ -303,7 +318,7 @@ async fn discard_trace(
 ) -> Answer<Deleted> {
     let catalogue = server.control.read().await?;
     let (trace, maker) = (catalogue.full_id(TraceId(id)), Maker::of(&key));
-    if !catalogue.trace_is_deleted(trace) {
+    if !catalogue.is_deleted_for(&by, Deletable::Trace(trace)) {
         catalogue.trace_for(&by, trace)?;
     }
     match server.control.propose(Command::DiscardTrace { by, trace, maker }).await {

@@ -95,13 +95,12 @@ pub(super) async fn runs(
     catalogue: &Catalogue,
     runs: &[Arc<Run>],
 ) -> Vec<RunInfo> {
-    let queue = &catalogue.queue();
     let describe = async |run: &Arc<Run>| {
         let (job, trace) = (JobId::Run(run.id), &catalogue.traces[&run.trace]);
-        let waiting = queue.iter().find(|waiting| waiting.job.id == job);
-        let progress = match waiting {
+        let waiting = server.waiting(catalogue, job);
+        let progress = match &waiting {
             Some(waiting) => {
-                Some(Progress { doing: waiting.reason.to_string(), done: 0, total: 0 })
+                Some(Progress { doing: catalogue.explain_wait(waiting), done: 0, total: 0 })
             }
             None if run.state == RunState::Running => server.progress(job).await,
             None => None,

@@ -68,13 +68,14 @@ async fn gather(server: &Server, by: &Caller) -> Registry {
         (server.control.last_known().await, server.net.traffic(), server.store.usage());
     let (leader, term) = server.control.leader().unwrap_or_default();
     let (log_term, log_index) = server.control.log_end().await;
-    let (all, by) = (catalogue.clone(), by.clone());
+    let (all, caller) = (catalogue.clone(), by.clone());
     // Not on the compute pool, where it would wait behind builds.
-    let counts = tokio::task::spawn_blocking(move || visible_counts(&all, &by));
+    let counts = tokio::task::spawn_blocking(move || visible_counts(&all, &caller));
     let [traces, published, failed] = counts.await.expect("counting cannot fail");
     let down = catalogue.members.values().filter(|member| !member.alive).count();
-    let queued = catalogue.jobs.values().filter(|job| !job.admitted).count();
-    let led = catalogue.jobs.values().filter(|job| job.leader == Some(server.id)).count();
+    let jobs = catalogue.jobs.values().filter(|job| by.can_see(&catalogue.traces[&job.trace]));
+    let (running, queued): (Vec<_>, Vec<_>) = jobs.partition(|job| job.admitted);
+    let led = running.iter().chain(&queued).filter(|job| job.leader == Some(server.id)).count();
     // Only the leader counts after every change of the members.
     let lost =
         if leader == server.id { server.control.lost_chunks(&catalogue).chunks() } else { 0 };
@@ -103,13 +104,9 @@ async fn gather(server: &Server, by: &Caller) -> Registry {
         ("lost_chunks", "On the leader, chunks of sealed traces that no server has", lost),
         ("runs_published", "Their published runs", published),
         ("runs_failed", "Their failed runs", failed),
-        ("jobs_queued", "Builds and runs that wait to start", queued as u64),
-        (
-            "jobs_running",
-            "Builds and runs that have started",
-            (catalogue.jobs.len() - queued) as u64,
-        ),
-        ("jobs_led", "Builds and runs that this server leads", led as u64),
+        ("jobs_queued", "Their builds and runs that wait to start", queued.len() as u64),
+        ("jobs_running", "Their builds and runs that have started", running.len() as u64),
+        ("jobs_led", "Their builds and runs that this server leads", led as u64),
         ("stored_bytes", "Chunks and blobs on this server", usage.stored_bytes),
         ("disk_free_bytes", "Free space on this server's disk", usage.free_bytes),
     ];

@@ -1,6 +1,6 @@
 //! Setting what expires and the users' quotas, and pinning traces.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,7 +30,7 @@ pub(super) fn routes() -> Routes {
 async fn get_retention(State(server): State<Arc<Server>>, Auth(by): Auth) -> Answer<RetentionInfo> {
     by.may_read()?;
     let catalogue = server.control.read().await?;
-    Ok(Json(server.compute(move || info(&catalogue, &by)).await))
+    Ok(Json(measured_info(&server, catalogue, by).await))
 }
 
 /// Sets what expires, and quotas. They also hold for what is stored already.
@@ -77,10 +77,20 @@ async fn set_retention(
     let rules = rules.into_iter().flatten().collect();
     server.control.propose(Command::SetRetention { by: by.clone(), rules }).await?;
     let catalogue = server.control.catalogue();
-    Ok(Json(server.compute(move || info(&catalogue, &by)).await))
+    Ok(Json(measured_info(&server, catalogue, by).await))
 }
 
-fn info(catalogue: &Catalogue, by: &Caller) -> RetentionInfo {
+async fn measured_info(server: &Server, catalogue: Arc<Catalogue>, by: Caller) -> RetentionInfo {
+    let only = by.may_administer().is_err().then_some(by.user.as_str());
+    let uncounted_bytes = crate::quota::uncounted_bytes(server, &catalogue, only).await;
+    server.compute(move || info(&catalogue, &by, &uncounted_bytes)).await
+}
+
+fn info(
+    catalogue: &Catalogue,
+    by: &Caller,
+    uncounted_bytes: &BTreeMap<String, u64>,
+) -> RetentionInfo {
     let (retention, mut users) = (&catalogue.retention, BTreeSet::from([by.user.as_str()]));
     if by.may_administer().is_ok() {
         users.extend(catalogue.traces.owners());
@@ -88,7 +98,7 @@ fn info(catalogue: &Catalogue, by: &Caller) -> RetentionInfo {
     }
     let usage = |user: &str| UserUsage {
         user: user.to_owned(),
-        used_bytes: catalogue.traces.used_bytes(user),
+        used_bytes: catalogue.traces.used_bytes(user) + uncounted_bytes.get(user).unwrap_or(&0),
         quota_bytes: retention.quota_bytes_of(user),
     };
     let nanos = |span: Duration| Nanos(span.as_nanos().try_into().unwrap_or(i64::MAX));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use ripplecast_api::{ApiError, Deleted, RunId, RunInfo, Wait};
-use ripplecast_control::{Command, JobId};
+use ripplecast_control::{Command, Deletable, JobId};
 use utoipa_axum::routes;
 
 use super::describe;
@@ -85,7 +85,7 @@ async fn delete_run(
 ) -> Answer<Deleted> {
     by.may_read()?;
     let catalogue = server.control.read().await?;
-    if !catalogue.run_is_deleted(run) {
+    if !catalogue.is_deleted_for(&by, Deletable::Run(run)) {
         catalogue.run_for(&by, run)?;
     }
     match server.control.propose(Command::DeleteRun { by, run }).await {

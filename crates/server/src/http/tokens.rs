@@ -138,6 +138,7 @@ async fn revoke(
         }
         outcome => drop(outcome?),
     }
+    tokio::time::sleep(crate::collect::REVOCATION_WAIT).await;
     if user == Caller::admin().user {
         let cause = format!(
             "the first token cannot be revoked, since it follows from the cluster's secret, and it \

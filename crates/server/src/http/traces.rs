@@ -8,7 +8,7 @@ use ripplecast_api::{
     ApiError, Deleted, ErrorKind, RestepRequest, SnapshotRequest, TraceId, TraceInfo, TraceState,
     Wait,
 };
-use ripplecast_control::{Command, Derivation, JobId};
+use ripplecast_control::{Command, Deletable, Derivation, JobId};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -129,7 +129,7 @@ async fn delete_trace(
     by.may_read()?;
     let catalogue = server.control.read().await?;
     let id = id.map(|id| catalogue.full_id(id));
-    if id.is_some_and(|id| catalogue.trace_is_deleted(id)) {
+    if id.is_some_and(|id| catalogue.is_deleted_for(&by, Deletable::Trace(id))) {
         return Ok(Json(Deleted { deleted: name }));
     }
     let (trace, shown) = catalogue.find_trace(&by, &name).map(|it| (it.id, it.public_id()))?;

@@ -4,9 +4,10 @@
 //! to itself instead, and a holding that is larger than that has it alone.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
-use ripplecast_api::ApiError;
+use ripplecast_api::{ApiError, Refusal};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{Reservation, User, check_fits, may_overdraw, reserve_now, reserve_within};
@@ -14,6 +15,9 @@ use crate::Server;
 
 /// Less than this is like a connection's own buffers, and waits for nothing.
 const SMALL_BYTES: u64 = 256 << 10;
+/// A call is refused with a time to retry if so many wait before it, or once it has waited so long.
+const MOST_WAITING: usize = 256;
+const LONGEST_WAIT: Duration = Duration::from_secs(25);
 
 /// Each waits only for those after it, on any server, so no two wait for each other.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,11 +38,38 @@ struct Pool {
     waiting: Arc<()>,
 }
 
+impl Pool {
+    fn new(bytes: u64) -> Self {
+        let kib = (bytes >> 10).clamp(1, u32::MAX.into()) as u32;
+        Self { free: Arc::new(Semaphore::new(kib as usize)), kib, waiting: Arc::new(()) }
+    }
+
+    async fn turn(&self, holder: Holder, bytes: u64) -> Result<OwnedSemaphorePermit, ApiError> {
+        let (waiting, kib) = (self.waiting.clone(), (bytes >> 10).min(self.kib.into()) as u32);
+        let turn = self.free.clone().acquire_many_owned(kib);
+        let permit = match holder {
+            // There is at most one for each job and each question that is under way.
+            Holder::Listener => Some(turn.await),
+            _ if Arc::strong_count(&waiting) - 1 > MOST_WAITING => None,
+            _ => tokio::time::timeout(LONGEST_WAIT, turn).await.ok(),
+        };
+        permit.ok_or_else(|| self.busy(bytes))?.map_err(ApiError::internal)
+    }
+
+    fn busy(&self, request: u64) -> ApiError {
+        let limit = u64::from(self.kib) << 10;
+        ApiError::full(Refusal {
+            resource: "bytes of this server's memory for replies".into(),
+            usage: limit - ((self.free.available_permits() as u64) << 10),
+            limit,
+            request,
+            retry_after_ms: Some(super::RETRY_AFTER_MS),
+        })
+    }
+}
+
 fn pool(server: &Server, holder: Holder) -> Arc<Pool> {
-    let new = |part: u64| {
-        let kib = ((server.config.memory_bytes / part) >> 10).clamp(1, u32::MAX.into()) as u32;
-        Arc::new(Pool { free: Arc::new(Semaphore::new(kib as usize)), kib, waiting: Arc::new(()) })
-    };
+    let new = |part: u64| Arc::new(Pool::new(server.config.memory_bytes / part));
     let pools = server.state::<OnceLock<[Arc<Pool>; 3]>>();
     pools.get_or_init(|| [8, 16, 16].map(new))[holder as usize].clone()
 }
@@ -57,9 +88,7 @@ pub(crate) async fn hold(
         return Ok(Holding(None));
     }
     check_fits(server, what, bytes)?;
-    let pool = pool(server, holder);
-    let (_waiting, kib) = (pool.waiting.clone(), (bytes >> 10).min(pool.kib.into()) as u32);
-    let permit = pool.free.clone().acquire_many_owned(kib).await.map_err(ApiError::internal)?;
+    let permit = pool(server, holder).turn(holder, bytes).await?;
     // A listener may be part of a question that has its memory, and no build may delay the news of a hang.
     let reservation = match holder == Holder::Listener || may_overdraw(server, bytes) {
         true => reserve_now(server, User::Holding, bytes),
@@ -91,4 +120,19 @@ impl Holding {
         }
         Bytes::from_owner(Tied { bytes, _holding: self })
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_wait_for_a_holding_only_so_long_and_only_so_many() {
+    let (pool, begun) = (Pool::new(1 << 20), tokio::time::Instant::now());
+    let held = pool.turn(Holder::Client, 2 << 20).await.unwrap();
+    let refused_after = async |_| {
+        assert!(pool.turn(Holder::Client, 1 << 19).await.unwrap_err().is_transient());
+        begun.elapsed()
+    };
+    let mut waits = futures::future::join_all((0..=MOST_WAITING).map(refused_after)).await;
+    waits.sort();
+    assert_eq!(waits, [&[Duration::ZERO][..], &[LONGEST_WAIT; MOST_WAITING]].concat());
+    drop(held);
+    assert!(pool.turn(Holder::Client, 1 << 20).await.is_ok());
 }

@@ -51,6 +51,11 @@ pub(crate) fn check_fits(server: &Server, what: &str, bytes: u64) -> Result<(), 
     if bytes > room_bytes { Err(refusal(what, bytes, room_bytes)) } else { Ok(()) }
 }
 
+/// What to reserve for a generous estimate. That may make its work run alone, but never has it refused.
+pub(crate) fn guess_bytes(server: &Server, estimate_bytes: u64) -> u64 {
+    estimate_bytes.min(room_bytes(server.config.memory_bytes) / 2)
+}
+
 /// Whether so much more stays within the room and the overdraft.
 pub(crate) fn may_overdraw(server: &Server, bytes: u64) -> bool {
     let memory_bytes = server.config.memory_bytes;

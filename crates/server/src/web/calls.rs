@@ -23,6 +23,8 @@ use crate::{Server, build, query, run};
 
 /// How many ranks, nodes and regions the top of a list has.
 const TOP: usize = 12;
+/// The durations of so many variants take as much memory as a list of the steps.
+const VARIANTS_PER_LIST: u64 = 12;
 
 pub(crate) fn routes() -> Routes {
     Routes::new()
@@ -56,9 +58,16 @@ pub(super) async fn chart_of(
     if !(1..=MAX_COLUMNS).contains(&most) {
         return Err(ApiError::invalid(format!("columns must be from 1 to {MAX_COLUMNS}")));
     }
-    let Reply { run, trace, partial, body } =
-        query::ask(server, id, StepsQuery { steps, ranks: None, group }).await?;
-    let published = run::open(server, id).await?;
+    let (question, published) =
+        (StepsQuery { steps, ranks: None, group }, run::open(server, id).await?);
+    let _holding = match published.summary.variants.len() as u64 {
+        ..=1 => query::hold_answers(server, id, &question, 1).await?,
+        variants => {
+            let lists = 1 + u64::from(group > Some(0)) + variants / VARIANTS_PER_LIST;
+            query::hold_answers(server, id, &StepsQuery::default(), lists).await?
+        }
+    };
+    let Reply { run, trace, partial, body } = query::ask(server, id, question).await?;
     let durations = published.variant_steps(server, body.group as usize).await?;
     let spread = match body.group > 0 && !durations.is_empty() {
         true => group_spread(server, id, body.group, &durations).await?,

@@ -375,3 +375,28 @@ async fn the_setup_of_a_new_secret_gives_the_clusters_own_token() {
     assert!(new != old && new == server.admin_token());
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_batch_that_was_let_in_before_its_tokens_revocation_is_not_stored_after_it() {
+    use ripplecast_store::{Owner, Upload, Warrant};
+
+    let folder = tempfile::tempdir().unwrap();
+    let servers = crate::common::cluster(folder.path(), 2).await;
+    let (store, admin) = (&servers[1].store, crate::collect::client(&servers));
+    let for_ana = TokenRequest { user: Some("ana".into()), ..TokenRequest::default() };
+    let token = ripplecast_api::hash_token(&block_in_place(|| make(&admin, for_ana)).unwrap());
+    let create =
+        Command::CreateTrace { by: Caller::admin(), name: "t".into(), header: Default::default() };
+    let owner = Owner::Trace(servers[1].control.propose(create).await.unwrap().trace().0);
+    let upload = async |number| {
+        let mut admission = store.admit(100).await?;
+        admission.warrant = Some(Warrant { token, goes_to_holders: true });
+        let chunks = vec![crate::collect::chunk(0, number)];
+        store.upload(owner, 1, Upload { chunks, ..Upload::default() }, admission).await
+    };
+    crate::collect::eventually("the token works", async || upload(0).await.is_ok()).await;
+    block_in_place(|| admin.delete::<Revoked>("/v1/tokens/ana")).unwrap();
+    assert!(upload(1).await.is_err());
+    assert!(!matches!(store.read_back(owner, Default::default(), 1, None).await, Ok(Some(_))));
+    futures::future::join_all(servers.iter().map(|server| server.stop())).await;
+}

@@ -81,7 +81,7 @@ fn all_chunks() -> Vec<Chunk> {
     (0..RANKS).flat_map(|rank| (0..CHUNKS).map(move |number| chunk(rank, number))).collect()
 }
 
-async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
     for _ in 0..1200 {
         if holds().await {
             return;

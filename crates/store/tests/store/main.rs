@@ -11,4 +11,5 @@ mod simulation;
 mod stock;
 mod unloading;
 mod variants;
+mod warrants;
 mod world;

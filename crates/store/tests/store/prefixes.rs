@@ -1,10 +1,10 @@
 //! Prefixes of an open trace, each sealed from the one before.
 
-use ripplecast_store::{Owner, SealedTrace, Upload};
+use ripplecast_store::{Owner, SealedTrace, Standing, Upload};
 use ripplecast_trace::{Chunk, ChunkHash, RankHasher, RankId};
 
 use crate::cases::TRACE;
-use crate::world::{World, simulate};
+use crate::world::{World, pause_ms, simulate};
 
 const RANKS: u32 = 2;
 
@@ -47,4 +47,37 @@ fn each_prefix_keeps_its_own_chunks_from_any_number_on_while_servers_are_replace
             }
         }
     });
+}
+
+#[test]
+fn a_prefix_does_not_wait_for_a_server_that_is_silent_or_has_been_marked_down() {
+    for down_after_ms in [300, 700, 1000, 60_000] {
+        simulate(async {
+            let world = World::start(1, &[1, 2, 3]).await;
+            world
+                .upload(TRACE, RANKS, Upload { chunks: chunks(0..3), ..Upload::default() })
+                .await
+                .unwrap();
+            world.repaired().await;
+            crate::cases::isolate(&world, 3, [1, 2]);
+            let (own, begun) = (world.clone(), tokio::time::Instant::now());
+            tokio::spawn(async move {
+                pause_ms(down_after_ms).await;
+                own.set_standing(3, Standing::Down);
+            });
+            let seal = loop {
+                match world.store(1).seal_prefix((TRACE, RANKS), Owner::Trace(2), None).await {
+                    Ok(seal) => break seal,
+                    Err(error) => assert!(error.is_transient() && begun.elapsed().as_secs() < 60),
+                }
+                pause_ms(50).await;
+            };
+            assert_eq!(seal.chunks, 3);
+            assert!(
+                begun.elapsed().as_secs() < 2,
+                "{down_after_ms}: {:?} of virtual time",
+                begun.elapsed()
+            );
+        });
+    }
 }

@@ -1,7 +1,8 @@
 //! Walks every route of `/openapi.json`, so that a new one is checked without being listed here.
 //!
 //! A stranger puts a trace's name, its id and its run into each parameter and each field of a body.
-//! The replies must be the same before that trace exists and after. So must those that name nothing.
+//! The replies must be the same before that trace exists, while it does, and once it is deleted.
+//! So must those that name nothing.
 
 use std::collections::BTreeMap;
 
@@ -204,9 +205,18 @@ fn no_route_tells_a_trace_of_another_group_from_none() {
 
     let lists = walk(&client, &calls, &absent);
     let named = walk(&client, &calls, &classified.map(Value::clone));
-    for (call, reply) in lists.iter().chain(named.iter().filter(|it| it.0.contains(" with name ")))
-    {
+    assert_eq!([owner.json("traces"), owner.json("runs")], kept);
+
+    let traces =
+        [&ready, &open].map(|it| format!("/v1/traces/{}?id={}", text(&it["trace"]), it["id"]));
+    for path in [format!("/v1/runs/{}", text(&run["run"]))].iter().chain(&traces) {
+        for _ in ["first", "repeat"] {
+            owner.client().delete::<Value>(path).unwrap();
+        }
+    }
+    let deleted = walk(&client, &calls, &classified.map(Value::clone));
+    let named = named.iter().chain(&deleted).filter(|it| it.0.contains(" with name "));
+    for (call, reply) in lists.iter().chain(named) {
         assert_eq!(*reply, before[call], "{call}");
     }
-    assert_eq!([owner.json("traces"), owner.json("runs")], kept);
 }

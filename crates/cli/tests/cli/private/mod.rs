@@ -37,7 +37,7 @@ impl<'a> User<'a> {
         serde_json::from_slice::<Value>(&output.stdout).unwrap()["error"]["kind"].clone()
     }
 
-    fn client(&self) -> Client {
+    pub fn client(&self) -> Client {
         let url = self.site.cluster.as_ref().unwrap()["url"].as_str().unwrap();
         Client::new(&ClientConfig::new(url, self.token["token"].as_str().map(Into::into))).unwrap()
     }
@@ -100,4 +100,24 @@ fn a_token_stops_working_when_it_expires() {
     });
     assert_eq!(brief.refusal(&format!("{GENERATE} --name t")), "unauthenticated");
     assert!(lasting.traces().is_empty());
+}
+
+#[test]
+fn metrics_count_only_the_traces_runs_and_jobs_that_a_token_may_see() {
+    let site = Site::cluster(2);
+    let [ana, bo] = ["ana --group sea", "bo"].map(|it| User::new(&site, &format!("--user {it}")));
+    let counts = |user: &User| {
+        let text = String::from_utf8(user.client().get_bytes("/metrics", &()).unwrap()).unwrap();
+        let lines =
+            text.lines().filter_map(|line| line.strip_prefix("ripplecast_")?.split_once(' '));
+        let own = lines
+            .filter(|line| ["traces", "runs_", "jobs_"].iter().any(|it| line.0.starts_with(it)));
+        own.map(|(_, count)| count.parse::<f64>().unwrap()).sum::<f64>()
+    };
+    ana.json("generate ocean --name t --ranks 64 --steps 100");
+    for seed in 0..3 {
+        ana.json(&format!("run t --jitter share=2% --seeds 256 --seed {seed} --detach"));
+        assert_eq!(counts(&bo), 0.0);
+    }
+    assert!(counts(&ana) >= 2.0);
 }

@@ -1,0 +1,49 @@
+//! Uploads whose token ends while they are under way.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
+
+use ripplecast_store::{StoreError, Warrant};
+use ripplecast_trace::RankId;
+
+use crate::cases::{TRACE, upload_at};
+use crate::history::{RANKS, chunk, single};
+use crate::world::{World, pause_ms, simulate};
+
+/// Whether the chunk is acknowledged, and whether it is stored, if its token passes so many checks.
+async fn upload(world: &World, checks: i32) -> (bool, bool) {
+    let left = Arc::new(AtomicI32::new(checks));
+    for (store, left) in world.stores().into_iter().zip(std::iter::repeat(left)) {
+        store.check_tokens_with(move |_| {
+            let works = left.fetch_sub(1, SeqCst) > 0;
+            Box::pin(
+                async move { works.then_some(()).ok_or(StoreError::Unavailable("revoked".into())) },
+            )
+        });
+    }
+    let store = world.store(1);
+    let mut admission = store.admit(100).await.unwrap();
+    admission.warrant = Some(Warrant { token: [1; 32], goes_to_holders: true });
+    let sent = store.upload(TRACE, RANKS, single(chunk(TRACE, 1, 0, 1)), admission).await;
+    pause_ms(10_000).await;
+    (sent.is_ok(), store.read_back(TRACE, RankId(1), 0, None).await.unwrap().is_some())
+}
+
+#[test]
+fn an_upload_whose_token_ends_before_it_writes_leaves_its_key_free() {
+    simulate(async {
+        let world = World::start(1, &[1, 2, 3]).await;
+        assert_eq!(upload(&world, 0).await, (false, false));
+        upload_at(&world.store(2), 0).await.unwrap();
+    });
+}
+
+#[test]
+fn holders_refuse_a_write_whose_token_ends_on_its_way() {
+    for (checks, is_saved) in [(1, false), (4, true)] {
+        simulate(async {
+            let world = World::start(1, &[1, 2, 3]).await;
+            assert_eq!(upload(&world, checks).await, (is_saved, is_saved));
+        });
+    }
+}
