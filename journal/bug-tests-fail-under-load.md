@@ -16,8 +16,12 @@ predictions were 231 to 257 ms and measurements 248 to 324 ms, which is too few 
 Its write also takes page faults, and `why` then may split the one call into two causes, and say "no single origin". On two busy cores that
 happened in 1 of 8 runs of 0.5.0, and 2 of 8 with the new recorder. A rank's only write was no entry of the loss table, which is [fixed](bug-no-fault-beside-a-loss.md).
 
-**`relay::a_relay_goes_on_without_servers_that_are_paused_or_killed`** did not fail in 32 tries under load. Its plan was the same each time, but only 3 to 12 of 17 sweeps counted a baton,
-since tasks outrun them, and the test demanded 2. So that cause is inferred. The test now tells a relay by its one partition on several servers.
+**`runs::the_default_plan_of_a_large_job_uses_several_groups_and_goes_on_without_a_paused_member`** failed in CI with 4 servers for 8, and in 6 of 9 tries by hand. Since [noise restarts less often](bug-restarts-lose-noise.md), its jitter has one segment.
+The logs show that a round trip under about 250 us then gives one group, and a longer one a relay. The test now demands several groups of a slower network, which has segments, and pauses a server under both what-ifs.
+
+**Nine tests asserted who won a race.** `relay::a_relay_goes_on_without_servers_that_are_paused_or_killed` failed once with too few batons. A published run counts only accepted work. A group that is held up for 60 ms can lose its task to a backup,
+and only 3 to 12 of 17 sweeps counted a baton in 32 tries, since tasks outrun them. Both are right behaviour.
+The leader now logs each such race. The tests keep their demands and workloads: a run that misses them fails the test unless its own log has a race, and then another must meet them with the same result (`cli/tests/cli/plans.rs`).
 
 **Two unrelated tests were killed by SIGKILL,** each once, while recorded jobs ran beside them. `strace` shows that MPICH's launcher looks up the group of a rank that has gone, to kill it.
 The suite then used up to 5,300 of 32,768 process ids a second. That this hit the two is inferred. The tests of recording now run after all others.

@@ -2,6 +2,8 @@
 
 use serde_json::json;
 
+use crate::plans::{self, run_as_planned};
+use crate::relay::was_relayed;
 use crate::support::{Site, int};
 
 /// An event table in which each rank's rows follow each other without gaps.
@@ -112,16 +114,14 @@ fn questions_answer_for_a_what_if_that_looks_like_a_task_farm() {
 
 #[test]
 fn a_relayed_balance_does_not_panic_over_ranks_that_never_wait() {
-    let (mut site, mut table) = (Site::embedded(), Table::new(8));
-    site.cluster = Some(site.json("cluster up --servers 2 --threads 16 --dir cluster"));
+    let (site, mut table) = (plans::cluster("--servers 2 --threads 16", 0), Table::new(8));
     for step in 0..200_000 {
         table.step = step;
         (0..8).for_each(|rank| table.compute(rank, 10_000_000 + 1000 * rank as i64));
         (0..4).for_each(|rank| table.message(rank, (rank + 1) % 4));
     }
     table.import(&site, "t");
-    let run = site.json("run t --balance region=work");
-    assert!(run["partitions"] == 1 && int(&run["effort"]["frames"]) > 1, "no relay: {run}");
+    run_as_planned(&site, "run t --balance region=work", was_relayed);
     let log = site.cluster.as_ref().unwrap()["servers"][0]["log"].as_str().unwrap();
     assert!(!std::fs::read_to_string(log).unwrap().contains("panicked"));
 }

@@ -28,6 +28,7 @@ mod lockstep;
 mod manual;
 mod nodes;
 mod own_work;
+mod plans;
 mod private;
 mod python;
 mod questions;

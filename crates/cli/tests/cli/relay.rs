@@ -3,26 +3,29 @@
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::support::{Site, int};
+use crate::plans::{self, run_as_planned};
+use crate::support::int;
 
 const ONE_CLOCK: &str = "--jitter share=2%,pattern=periodic --noise-clock exact";
 
 /// Tasks of one partition send no frames, so those are batons.
-fn was_relayed(run: &Value) -> bool {
+pub fn was_relayed(run: &Value) -> bool {
     run["partitions"] == 1 && int(&run["effort"]["frames"]) > 1
 }
 
 #[test]
 fn a_relay_gives_the_results_and_answers_of_one_partition() {
-    let site = Site::cluster(4);
+    let site = plans::cluster("--servers 4", 0);
     site.json("generate split --name t --ranks 96 --steps 70 --seed 5");
     for flags in [
         ONE_CLOCK.to_owned(),
         format!("{ONE_CLOCK} --slow-comm by=13% --slow-compute by=7% --seeds 2"),
         format!("{ONE_CLOCK} --slow-compute by=7% --delay rank=9,step=4..20,for=3s"),
     ] {
-        let runs = ["", "--partitions 1"].map(|how| site.json(&format!("run t {flags} {how}")));
-        assert!(was_relayed(&runs[0]) && !was_relayed(&runs[1]), "{}", runs[0]);
+        let run = format!("run t {flags}");
+        let runs =
+            [run_as_planned(&site, &run, was_relayed), site.json(&format!("{run} --partitions 1"))];
+        assert!(!was_relayed(&runs[1]), "{}", runs[1]);
         assert_eq!(runs[0]["variants"], runs[1]["variants"], "{flags}");
         for (question, field) in [("steps {}", "steps"), ("waits {} --steps 11..17", "ranks")] {
             let [relayed, alone] = (runs.each_ref())
@@ -35,16 +38,16 @@ fn a_relay_gives_the_results_and_answers_of_one_partition() {
 
 #[test]
 fn a_relay_goes_on_without_servers_that_are_paused_or_killed() {
-    let site = Site::cluster(5);
+    let site = plans::cluster("--servers 5", 0);
     site.json("generate split --name t --ranks 96 --steps 90 --seed 6");
     let alone = site.json(&format!("run t {ONE_CLOCK} --partitions 1"));
     let submit = || site.json(&format!("run t {ONE_CLOCK} --fresh --detach"));
     let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));
     site.signal(2, Signal::STOP);
-    let without = wait(submit());
+    let without = run_as_planned(&site, &format!("run t {ONE_CLOCK}"), |run| {
+        was_relayed(run) && int(&run["servers"]) > 1
+    });
     site.signal(2, Signal::CONT);
-    // Only a relay shares a segment among lone servers. A slab's task may outrun its sweep, so no baton need be counted.
-    assert!(without["partitions"] == 1 && int(&without["servers"]) > 1, "{without}");
     assert_eq!(without["digest"], alone["digest"]);
     for (server, signal) in [(3, Signal::STOP), (4, Signal::KILL)] {
         let run = submit();
@@ -56,19 +59,17 @@ fn a_relay_goes_on_without_servers_that_are_paused_or_killed() {
 
 #[test]
 fn sweeps_that_overlap_give_the_same_digest_through_faults() {
-    let mut site = Site::embedded();
     // With no delay the servers would split the ranks.
-    let mut up = site.command("--json cluster up --servers 10 --threads 1 --dir cluster");
-    let up = up.env("RIPPLECAST_TEST_DELAY_US", "2000").output().unwrap();
-    site.cluster = Some(serde_json::from_slice(&up.stdout).unwrap());
+    let site = plans::cluster("--servers 10 --threads 1", 2000);
     site.json("generate split-uncut --name t --ranks 16384 --steps 1 --seed 7");
     let flags = "--jitter share=2% --slow-compute by=7% --seeds 2";
     let alone = site.json(&format!("run t {flags} --partitions 1"));
     let submit = || site.json(&format!("run t {flags} --fresh --detach"));
     let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));
-    let whole = wait(submit());
     // It has at most a slab for each server, so their batons came in parts.
-    assert!(was_relayed(&whole) && int(&whole["effort"]["frames"]) > 20, "{whole}");
+    let whole = run_as_planned(&site, &format!("run t {flags}"), |run| {
+        was_relayed(run) && int(&run["effort"]["frames"]) > 20
+    });
     assert_eq!(whole["variants"], alone["variants"]);
     for (server, signal) in [(3, Signal::STOP), (4, Signal::KILL)] {
         let run = submit();
@@ -80,19 +81,19 @@ fn sweeps_that_overlap_give_the_same_digest_through_faults() {
 
 #[test]
 fn timetables_give_the_same_digest_through_faults() {
-    let mut site = Site::embedded();
     // Only with so many cores do timetables pay.
-    let mut up = site.command("--json cluster up --servers 5 --threads 4 --dir cluster");
-    let up = up.env("RIPPLECAST_TEST_DELAY_US", "2000").output().unwrap();
-    site.cluster = Some(serde_json::from_slice(&up.stdout).unwrap());
+    let site = plans::cluster("--servers 5 --threads 4", 2000);
     site.json("generate ocean --name t --ranks 4096 --steps 60 --seed 8");
     let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));
     for (ranks, server, signal) in [("node=17,", 3, Signal::STOP), ("", 4, Signal::KILL)] {
         let run = format!("run t --jitter {ranks}share=2%,pattern=periodic");
-        let (shared, alone) = (site.json(&run), site.json(&format!("{run} --partitions 1")));
         // Several servers shared its one segment, and sent each other neither frames nor batons.
-        assert!(int(&shared["partitions"]) <= 4 && int(&shared["servers"]) > 2, "{shared}");
-        assert_eq!(shared["effort"]["frame_bytes"], 0);
+        let shared = run_as_planned(&site, &run, |run| {
+            int(&run["partitions"]) <= 4
+                && int(&run["servers"]) > 2
+                && run["effort"]["frame_bytes"] == 0
+        });
+        let alone = site.json(&format!("{run} --partitions 1"));
         let is_difference = 4 * int(&shared["simulated_events"]) < int(&shared["events"]);
         assert_eq!(is_difference, !ranks.is_empty(), "{shared}");
         assert_eq!(shared["digest"], alone["digest"]);
@@ -105,11 +106,8 @@ fn timetables_give_the_same_digest_through_faults() {
 
 #[test]
 fn pruned_sweeps_give_the_same_digest_through_faults() {
-    let mut site = Site::embedded();
     // Only with so many cores does a run wait for its sweeps.
-    let mut up = site.command("--json cluster up --servers 5 --threads 4 --dir cluster");
-    let up = up.env("RIPPLECAST_TEST_DELAY_US", "2000").output().unwrap();
-    site.cluster = Some(serde_json::from_slice(&up.stdout).unwrap());
+    let site = plans::cluster("--servers 5 --threads 4", 2000);
     site.json("generate ocean --name t --ranks 4096 --steps 60 --seed 8");
     // So many detours have no timetables.
     let detours = (0..10_000).map(|at| format!("{}ms,1ms\n", at * 50));
@@ -117,11 +115,10 @@ fn pruned_sweeps_give_the_same_digest_through_faults() {
     let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));
     for (ranks, server, signal) in [("node=17,", 3, Signal::STOP), ("", 4, Signal::KILL)] {
         let run = format!("run t --jitter {ranks}file=detours.csv,period=500s");
-        let (relayed, alone) = (site.json(&run), site.json(&format!("{run} --partitions 1")));
-        assert!(
-            int(&relayed["partitions"]) <= 4 && int(&relayed["effort"]["frames"]) > 1,
-            "{relayed}"
-        );
+        let relayed = run_as_planned(&site, &run, |run| {
+            int(&run["partitions"]) <= 4 && int(&run["effort"]["frames"]) > 1
+        });
+        let alone = site.json(&format!("{run} --partitions 1"));
         assert_eq!(relayed["digest"], alone["digest"]);
         let again = site.json(&format!("{run} --fresh --detach"));
         site.signal(server, signal);
@@ -132,16 +129,13 @@ fn pruned_sweeps_give_the_same_digest_through_faults() {
 
 #[test]
 fn scouts_give_the_same_digest_through_faults() {
-    let mut site = Site::embedded();
     // Only with so many cores are scouts sent.
-    let mut up = site.command("--json cluster up --servers 5 --threads 16 --dir cluster");
-    let up = up.env("RIPPLECAST_TEST_DELAY_US", "2000").output().unwrap();
-    site.cluster = Some(serde_json::from_slice(&up.stdout).unwrap());
+    let site = plans::cluster("--servers 5 --threads 16", 2000);
     site.json("generate hotspot --name t --ranks 128 --steps 1000 --seed 10");
     let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));
     let run = "run t --jitter share=20%,pattern=periodic";
-    let (relayed, alone) = (site.json(run), site.json(&format!("{run} --partitions 1")));
-    assert!(was_relayed(&relayed), "{relayed}");
+    let relayed = run_as_planned(&site, run, was_relayed);
+    let alone = site.json(&format!("{run} --partitions 1"));
     assert_eq!(relayed["digest"], alone["digest"]);
     for (server, signal) in [(3, Signal::STOP), (4, Signal::KILL)] {
         let again = site.json(&format!("{run} --fresh --detach"));
@@ -153,20 +147,19 @@ fn scouts_give_the_same_digest_through_faults() {
 
 #[test]
 fn rehearsals_give_the_same_results_through_faults() {
-    let mut site = Site::embedded();
     // Only with so many cores do rehearsals pay.
-    let mut up = site.command("--json cluster up --servers 6 --threads 5 --dir cluster");
-    let up = up.env("RIPPLECAST_TEST_DELAY_US", "2000").output().unwrap();
-    site.cluster = Some(serde_json::from_slice(&up.stdout).unwrap());
+    let site = plans::cluster("--servers 6 --threads 5", 2000);
     site.json("generate coupled --name t --ranks 512 --steps 700 --seed 9");
     let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));
     for (flags, server, signal) in [
         ("--slow-comm region=halo --sweep slow-comm.by=13%,900%", 3, Signal::STOP),
         ("--slow-compute node=2,by=7%", 4, Signal::KILL),
     ] {
-        let runs = ["", "--partitions 1"].map(|how| site.json(&format!("run t {flags} {how}")));
+        let run = format!("run t {flags}");
         // Several servers shared its one segment, and sent each other neither frames nor batons.
-        assert!(int(&runs[0]["servers"]) > 3 && runs[0]["effort"]["frames"] == 0, "{}", runs[0]);
+        let is_shared = |run: &Value| int(&run["servers"]) > 3 && run["effort"]["frames"] == 0;
+        let runs =
+            [run_as_planned(&site, &run, is_shared), site.json(&format!("{run} --partitions 1"))];
         assert_eq!(runs[0]["variants"], runs[1]["variants"], "{flags}");
         for (question, field) in [("steps {}", "steps"), ("waits {} --steps 311..347", "ranks")] {
             let [shared, alone] = (runs.each_ref())

@@ -7,6 +7,7 @@ use ripplecast_sim::MemoryGraph;
 use ripplecast_synth::{Pattern, Spec};
 use rustix::process::Signal;
 
+use crate::plans::{self, run_as_planned};
 use crate::support::{Site, eventually, int};
 
 #[test]
@@ -31,19 +32,27 @@ fn a_cluster_gives_the_oracles_digest() {
 
 #[test]
 fn the_default_plan_of_a_large_job_uses_several_groups_and_goes_on_without_a_paused_member() {
-    let mut site = Site::embedded();
-    // The plan depends on the servers' threads, which are else a share of this machine's cores.
-    site.cluster = Some(site.json("cluster up --servers 8 --threads 4 --dir cluster"));
+    let site = plans::cluster("--servers 8 --threads 4", 0);
     site.json("generate ocean --name t --ranks 8192 --steps 12");
-    let run = |flags: &str| site.json(&format!("run t --jitter share=2% --fresh {flags}"));
-    let (planned, alone) = (run(""), run("--partitions 1"));
-    assert!(int(&planned["servers"]) > 4 && int(&planned["partitions"]) >= 4, "{planned}");
-    assert!(int(&planned["data_messages"]) > 0);
-    assert_eq!(planned["digest"], alone["digest"]);
-    site.signal(3, Signal::STOP);
-    let hit = run("");
-    site.signal(3, Signal::CONT);
-    assert_eq!(hit["digest"], alone["digest"]);
+    // The noise keeps one clock here, so whether it gets one group or a relay depends on the round trip.
+    let plans = [("--slow-comm by=9%", 5), ("--jitter share=2%", 4)];
+    let runs = plans.map(|(flags, servers)| {
+        let run = format!("run t {flags}");
+        let planned = run_as_planned(&site, &run, |run| {
+            int(&run["servers"]) >= servers
+                && int(&run["partitions"]) >= 4
+                && int(&run["data_messages"]) > 0
+        });
+        let alone = site.json(&format!("{run} --partitions 1"));
+        assert_eq!(planned["digest"], alone["digest"]);
+        (run, alone)
+    });
+    for (run, alone) in runs {
+        site.signal(3, Signal::STOP);
+        let hit = site.json(&format!("{run} --fresh"));
+        site.signal(3, Signal::CONT);
+        assert_eq!(hit["digest"], alone["digest"]);
+    }
 }
 
 #[test]

@@ -92,7 +92,15 @@ impl Leader<'_> {
         let up = self.fit(shape)?;
         let workers = self.server.net.health(|health, now| health.workers(now, &up));
         workers.out.iter().for_each(|&server| self.server.net.check_on(server));
+        if workers.together.len() < up.len() {
+            self.log_race("a slow server was set aside");
+        }
         Ok(workers)
+    }
+
+    /// Says that the servers' pace has changed who does what. It never changes a result.
+    pub fn log_race(&self, outcome: &str) {
+        tracing::debug!(target: "ripplecast_server::run::races", run = %self.terms.run, outcome);
     }
 
     /// The cores that should work now, and the partitions of a task that has one server to itself.

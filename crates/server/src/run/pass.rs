@@ -219,7 +219,12 @@ impl<'a> Pass<'a> {
         if self.workers.is_crowded || self.leader.server.config.embedded {
             self.tasks.scheduler.handle_crowding(Instant::now());
         }
-        while let Some(task) = self.tasks.poll_start(|sent| sent.give_up(self.leader.server)) {
+        let leader = self.leader;
+        let cancel = |sent: Sent| {
+            leader.log_race("a task was overtaken, or failed");
+            sent.give_up(leader.server);
+        };
+        while let Some(task) = self.tasks.poll_start(cancel) {
             self.start(task)?;
         }
         Ok(())
@@ -310,6 +315,9 @@ impl<'a> Pass<'a> {
             return Ok(());
         };
         if let Some((sweeps, end)) = self.sweeps.as_mut().zip(report.stretch.end.clone()) {
+            if sweeps.is_awaited(report.stretch.windows.end) {
+                self.leader.log_race("a task overtook its sweep");
+            }
             sweeps.handle_start(report.stretch.windows.end, end)?;
         }
         if self.tasks.scheduler.is_finished() {

@@ -101,6 +101,12 @@ impl<'a> Sweeps<'a> {
         self.starts.get(&window).cloned()
     }
 
+    /// Whether a sweep has yet to find the start of this window.
+    pub fn is_awaited(&self, window: u32) -> bool {
+        !self.starts.contains_key(&window)
+            && self.plan.slabs.binary_search_by_key(&window, |slab| slab.windows.end).is_ok()
+    }
+
     /// Takes the state at the start of a window, from a sweep or from the engine.
     pub fn handle_start(&mut self, window: u32, state: State) -> Result<(), ApiError> {
         match self.starts.entry(window) {

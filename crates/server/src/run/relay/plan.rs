@@ -230,7 +230,8 @@ pub(in crate::run) async fn wiring(
 ) -> Option<Arc<Wiring>> {
     let read = Read { window, shards: shard..shard + 1, part: Part::Program };
     let tiles = tokio::time::timeout(SAMPLE_TIMEOUT, leader.graph.fetch(leader.server, &read));
-    let tile = tiles.await.ok()?.ok()?.pop()?;
+    let tile =
+        tiles.await.inspect_err(|_| leader.log_race("a sample was late")).ok()?.ok()?.pop()?;
     Some(Decoder::default().program(ShardId(shard), &tile).ok()?.wiring)
 }
 
