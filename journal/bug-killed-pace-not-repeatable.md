@@ -1,4 +1,4 @@
-# A killed `generate --pace` cannot be repeated (open)
+# A killed `generate --pace` could not be repeated
 
 **Found by** a tester of the operator's tools (a model) that had not written the code.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A paced job's chunks hold the time of day at which it began, so the second try has other bytes.
 
-**No fix was tried.**
+**Fix.** The command takes that time from its first rank's first stored report, and catches up with the job. It is still refused if other ranks' first reports were saved and that one was not, or if its token may read no chunk.
 
-**Expected failure.** `tests/known_issues/cluster/killed-pace-not-repeatable.py`.
+**Test.** `uploads::a_paced_job_that_was_killed_goes_on_when_it_is_given_again`.
+
+**Cost.** One read of a chunk before the pacing begins.

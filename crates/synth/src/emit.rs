@@ -103,6 +103,9 @@ fn write_part(
         let first = schedule.step() as usize;
         if let Some(pace) = pace.filter(|_| first == paced_from) {
             let start = clocks(&ranks).min().unwrap_or_default();
+            if let Some(first) = ranks.first() {
+                pace.clock.resume(RankId(first.rank), first.writer.chunks())?;
+            }
             let epoch = player.insert(Player::start(pace, sink, start)?).epoch;
             for Rank { rank, clock, agent, .. } in &mut ranks {
                 *agent = Some(Box::new(Agent::new(RankId(*rank), epoch, Nanos(clock.real_ns))));

@@ -14,6 +14,10 @@ use ripplecast_trace::{
 
 /// Real time, and the way to the cluster.
 pub trait JobClock: Sync {
+    /// Looks for an earlier play of this job, whose reports began with this chunk, to go on in its time.
+    fn resume(&self, _rank: RankId, _chunk: u32) -> Result<(), SinkError> {
+        Ok(())
+    }
     /// The time of day at which a job began whose own clock now reads `now`.
     fn epoch(&self, now: Nanos) -> Nanos;
     /// Returns once so much time has passed since its first call.

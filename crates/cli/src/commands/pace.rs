@@ -4,31 +4,59 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant, SystemTime};
 
 use ripplecast_api::upload::Uploader;
+use ripplecast_api::{Client, ErrorKind};
 use ripplecast_synth::JobClock;
-use ripplecast_trace::{Nanos, SinkError};
+use ripplecast_trace::{Nanos, RankId, RankReport, SinkError};
 
 use crate::output::note;
 
 pub struct RealTime<'a> {
+    client: &'a Client,
     uploader: &'a Uploader,
     began: OnceLock<Instant>,
+    epoch: OnceLock<Nanos>,
+    /// How far the job had come when this process took it up.
+    head_start: OnceLock<Nanos>,
 }
 
 impl<'a> RealTime<'a> {
-    pub fn new(uploader: &'a Uploader) -> Self {
-        Self { uploader, began: OnceLock::new() }
+    pub fn new(client: &'a Client, uploader: &'a Uploader) -> Self {
+        let (began, epoch, head_start) = Default::default();
+        Self { client, uploader, began, epoch, head_start }
     }
 }
 
 impl JobClock for RealTime<'_> {
+    fn resume(&self, rank: RankId, mut chunk: u32) -> Result<(), SinkError> {
+        let Some(trace) = self.uploader.info().map(|info| info.id) else { return Ok(()) };
+        while self.epoch.get().is_none() {
+            match self.client.get_bytes(&format!("/v1/uploads/{trace}/chunks/{rank}/{chunk}"), &())
+            {
+                Ok(bytes) => match RankReport::in_chunk(&bytes) {
+                    Ok(Some(report)) => _ = self.epoch.set(report.epoch),
+                    _ => chunk += 1,
+                },
+                // An upload token may read nothing.
+                Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Forbidden) => {
+                    break;
+                }
+                Err(error) => return Err(SinkError(error.to_string())),
+            }
+        }
+        Ok(())
+    }
+
     fn epoch(&self, now: Nanos) -> Nanos {
         let time_of_day = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let epoch = Nanos(time_of_day.as_nanos() as i64) - now;
+        let fresh = Nanos(time_of_day.as_nanos() as i64) - now;
+        let epoch = *self.epoch.get_or_init(|| fresh);
+        self.head_start.get_or_init(|| fresh - epoch);
         note(format!("Playing a job that began at Unix time {:.3}", epoch.0 as f64 / 1e9));
         epoch
     }
 
     fn wait_until(&self, elapsed: Nanos) {
+        let elapsed = elapsed - self.head_start.get().copied().unwrap_or_default();
         let elapsed = Duration::from_nanos(elapsed.0.max(0) as u64);
         std::thread::sleep(elapsed.saturating_sub(self.began.get_or_init(Instant::now).elapsed()));
     }

@@ -30,3 +30,21 @@ pub fn upload(
 pub fn read(client: &Client, trace: u64, rank: u32, number: u32) -> Result<Vec<u8>, ApiError> {
     client.get_bytes(&format!("/v1/uploads/{trace}/chunks/{rank}/{number}"), &())
 }
+
+#[test]
+fn a_paced_job_that_was_killed_goes_on_when_it_is_given_again() {
+    let site = crate::support::Site::cluster(2);
+    for (name, pace, paced_chunk) in [("whole", "--pace", 0), ("end", "--pace-last 14s", 1)] {
+        let line = format!("generate ocean --name {name} --ranks 16 --steps 40 {pace}");
+        let job = crate::waits::Running(site.command(&line).spawn().unwrap());
+        let client = site.client();
+        crate::support::eventually("a report is saved", || {
+            let path = client
+                .trace(name)
+                .map(|it| format!("/v1/uploads/{}/chunks/0/{paced_chunk}", it.id));
+            path.and_then(|path| client.get_bytes(&path, &())).is_ok()
+        });
+        drop(job);
+        assert_eq!(site.json(&line)["steps"], 40);
+    }
+}
