@@ -6,9 +6,10 @@
 
 **Cause.** The importer dropped the request from both rows, so the build saw a wait that completes nothing. In OTF2 such a request has no record, with the same result.
 
-**Fix.** In a table, a wait or a test that completes only file requests is imported as a file call. In OTF2, so is a wait with no record while a request of `MPI_File_iread` or
-`MPI_File_iwrite`, in any of their independent forms, may be open. A trace that is stored already must be imported again.
+**Fix.** In a table, a wait or a test that completes only file requests is imported as a file call. In OTF2, so is one with the record of a file operation, or with no record while a file request may be open.
+Paraver has no record of a request's end, so its reader counts the open file requests and sends. A wait that may be for either a file or a large send is the same in both cases, and the health report counts it as in doubt.
+A trace that is stored already must be imported again.
 
-**Test.** `combined::the_wait_for_a_file_request_in_a_table_follows_slow_io_alone`, in `crates/cli`. No archive with such a wait was tried.
+**Tests.** `combined::the_wait_for_a_file_request_in_a_table_follows_slow_io_alone` in `crates/cli`, and `waits_and_tests_for_file_requests_are_file_calls` for OTF2 and for Paraver in `crates/formats`. Their files are made up.
 
 **Cost.** One look-up for each wait that is imported.

@@ -1,4 +1,4 @@
-# Extrae's scaled sizes are read as bytes (open)
+# Extrae's scaled sizes were read as bytes
 
 **Found by** a tester of the clients and connectors (a model) that had not written the code.
 
@@ -6,6 +6,9 @@
 
 **Cause.** With `EXTRAE_MPI_SIZE_UNIT`, Extrae scales sizes as it traces. Its source uses that variable in no other place, so neither the `.prv` nor the `.pcf` says so. Such a trace is also that of small messages on a slow network.
 
-**No fix was tried.** It needs a flag for the unit, and a refusal where the fitted bandwidth is too low to believe.
+**Fix.** Two truths give one file, so `import` refuses it and names `--size-unit B`, `KB` and `MB`. It does so if the largest messages are slower than any network, and no allreduce has the size of a few numbers.
+Extrae rounds down, so such an allreduce has size 0 in a scaled trace, and that alone is a defect in the health report. A scaled trace with neither sign, such as one whose transfers are all hidden and which has no allreduce, is still read as bytes.
 
-**Expected failure.** `tests/known_issues/cluster/paraver-scaled-sizes-reverse-prediction.py`.
+**Test.** `paraver::sizes_that_may_be_scaled_are_refused_until_their_unit_is_given`, in `crates/formats`.
+
+**Cost.** One look-up for each call that receives. It was not measured.

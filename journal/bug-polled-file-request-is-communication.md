@@ -6,12 +6,9 @@
 
 **Cause.** Only the test that completed the request was imported as a file call.
 
-**Fix.** So is a test that fails while the rank has only file requests open. A trace that is stored already must be imported again.
+**Fix.** A failed test names no request, so it goes with the test or wait that ends its loop. The table's first pass notes those loops, and OTF2's reader looks ahead.
+A first fix took only the tests that fail while no other request is open. A trace that is stored already must be imported again.
 
-**Test.** `table::a_failed_test_is_a_file_call_while_only_file_requests_are_open`, in `crates/formats`.
+**Tests.** `table::a_failed_test_is_a_file_call_if_it_polls_a_file_request`, and `waits_and_tests_for_file_requests_are_file_calls` for OTF2 and Paraver, in `crates/formats`.
 
-**Still open.** A failed test names no request. If a message's request is open too, only the test that ends the run of polls shows what was polled, and the importer does not look ahead.
-`tests/known_issues/explanations/polled-file-request-is-communication.beside-receive.py` shows that.
-By reading, tests of a file request in OTF2 are no file calls either, and once one has completed it, the next wait without a record is taken for a file call. No fix of that was tried.
-
-**Cost.** Two more look-ups for each request in a table, in sets that are mostly empty. It was not measured.
+**Cost.** A few look-ups for each request and test. In OTF2, a loop of tests is read twice while both kinds of request are open. It was not measured.

@@ -1,7 +1,8 @@
 //! What readers do with a call that they cannot link: mark it, and count it in the health report.
 
-use ripplecast_trace::{Collective, Function, MpiCall, Op, Unmodelled};
+use ripplecast_trace::{Collective, Function, MpiCall, Op, Quirk, Unmodelled};
 
+pub(crate) const FILE_CALL: Op = Op::Unmodelled(Unmodelled::FileIo);
 /// Common libraries send up to this much without waiting for the receive.
 pub(crate) const EAGER_BYTES: u64 = 4096;
 pub(crate) const UNAWAITED: &str =
@@ -35,6 +36,11 @@ pub(crate) fn counter(op: Op) -> Option<&'static str> {
 pub(crate) fn is_blocking(function: Function) -> bool {
     let word = function.word();
     !(word.starts_with("file_i") || word.ends_with("_begin") || word.ends_with("_end"))
+}
+
+pub(crate) fn starts_file_request(call: MpiCall) -> bool {
+    call.quirk == Quirk::FileRequest
+        || matches!(call.op, Op::Named(function) if function.word().starts_with("file_i"))
 }
 
 pub(crate) fn has_root(collective: Collective) -> bool {

@@ -37,6 +37,8 @@ pub struct ImportOptions {
     pub is_excerpt: bool,
     /// Whether two visits to the step region meet wherever a table's rows allow that, or nowhere.
     pub splits_visits: Option<bool>,
+    /// What a size of 1 stands for in a Paraver trace. It is not 0.
+    pub size_unit_bytes: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -117,12 +119,14 @@ pub fn import(
         let read = File::open(path).and_then(|file| file.take(8).read_to_end(&mut start));
         read.map_err(ImportError::io(path))?;
     }
+    let is_paraver = start == paraver::MAGIC || paraver::stem(path).is_some();
     match start[..] {
+        _ if options.size_unit_bytes > Some(1) && !is_paraver => {
+            refuse!("{name} is no Paraver trace, so its sizes are bytes; leave --size-unit out")
+        }
         _ if path.extension().is_some_and(|end| end == "otf2") => otf2::import(path, &job),
         [3, _, b'O', b'T', b'F', b'2', ..] => otf2::import(path, &job),
-        _ if start == paraver::MAGIC || paraver::stem(path).is_some() => {
-            paraver::import(path, &job)
-        }
+        _ if is_paraver => paraver::import(path, &job),
         [3, 0x42, ..] => refuse!("{name} is one file of an OTF2 archive; give its .otf2 anchor"),
         [0x1f, 0x8b, ..] | [0x28, 0xb5, 0x2f, 0xfd, ..] => {
             refuse!("{name} is compressed; unpack it first")

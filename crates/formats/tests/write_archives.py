@@ -6,11 +6,12 @@ write_archives.py long FOLDER    files of many chunks, and a receive that stays 
 write_archives.py gaps FOLDER    Score-P 8.1's records of nothing, and calls that it has none for
 write_archives.py tau FOLDER     TAU's names, and calls for which TAU or EZTrace write no record
 write_archives.py race FOLDER    calls of two threads that overlap
+write_archives.py files FOLDER   waits and tests for file requests, with and without records
 """
 
 import importlib
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
@@ -289,9 +290,39 @@ def long(job: Job) -> None:
         job.ranks[1].mpi_send(0, 0, job.world, 3, 64)
 
 
+def files(job: Job) -> None:
+    rank, ticks = job.ranks[0], iter(range(100))
+
+    def call(name: str, record: Callable[[int], object] = int) -> None:
+        now = next(ticks)
+        with job.visit(rank, f"MPI_{name}", now, now + 1):
+            record(now)
+
+    def post(now: int) -> None:
+        rank.mpi_irecv_request(now, 7)
+        with job.visit(job.ranks[1], "MPI_Send", now, now + 1):
+            job.ranks[1].mpi_send(now, 0, job.world, 3, 64)
+
+    def receive(now: int) -> None:
+        rank.mpi_irecv(now, 1, job.world, 3, 64, 7)
+
+    for name in ("File_iwrite_all", "Wait", "File_iread", "Test", "Test"):
+        call(name)
+    call("Irecv", post)
+    call("Test")
+    call("Test", receive)
+
+    call("Irecv", post)
+    call("File_iwrite")
+    call("Test")
+    call("Test", lambda now: raw.EvtWriter_IoOperationComplete(rank.handle, None, now, 0, 8, 1))
+    call("Test")
+    call("Wait", receive)
+
+
 def main() -> None:
     archives = ((odd, 4), (eight, 3), (long, 2), (gaps, 2), (tau, 1), (race, 2))
-    archives += ((overtaken, 2), (polling, 2))
+    archives += ((overtaken, 2), (polling, 2), (files, 2))
     write, ranks = next(one for one in archives if one[0].__name__ == sys.argv[1])
     with otf2.writer.open(sys.argv[2], archive_name="job", timer_resolution=10**6) as trace:
         write(Job(trace, ranks))

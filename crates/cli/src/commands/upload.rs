@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, bail};
-use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::{Args, ValueEnum};
 use ripplecast_agent::spool::{SendOptions, Spool};
 use ripplecast_api::upload::Uploader;
 use ripplecast_api::{
@@ -77,6 +77,17 @@ struct Reading {
     /// A table's visit to --step-region ends only at a row outside the region
     #[arg(long, requires = "step_region")]
     join_visits: bool,
+    /// The unit of a Paraver trace's sizes: that of EXTRAE_MPI_SIZE_UNIT, or B if it was not set
+    #[arg(long, value_name = "UNIT", ignore_case = true)]
+    size_unit: Option<SizeUnit>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+#[value(rename_all = "UPPER")]
+enum SizeUnit {
+    B = 1,
+    Kb = 1000,
+    Mb = 1_000_000,
 }
 
 impl Import {
@@ -88,7 +99,7 @@ impl Import {
         if Spool::is_at(&path) {
             if reading != Reading::default() {
                 bail!(
-                    "a recording has one reading; leave out the flags for clocks, excerpts and visits"
+                    "a recording has one reading; leave out the flags for clocks, excerpts, visits and sizes"
                 );
             }
             let (session, options) = (Session::open()?, SendOptions { partial, first_step, part });
@@ -100,7 +111,8 @@ impl Import {
         }
         // A file's reader sees where a region is entered and left, which events alone may not show.
         let (step_region, count) = (steps.step_region, steps.step_count.map(StepChoice::Count));
-        let Reading { keep_clocks, repair_clocks, excerpt, split_visits, join_visits } = reading;
+        let Reading { keep_clocks, repair_clocks, excerpt, split_visits, join_visits, size_unit } =
+            reading;
         let options = ImportOptions {
             step_region,
             first_step,
@@ -111,6 +123,7 @@ impl Import {
                 .or(repair_clocks.then_some(Clocks::Differ)),
             is_excerpt: excerpt,
             splits_visits: (split_visits || join_visits).then_some(split_visits),
+            size_unit_bytes: size_unit.map(|unit| unit as u64),
         };
         let session = Session::open()?;
         let uploader = Uploader::new(session.client.clone(), &name)
@@ -215,7 +228,7 @@ pub fn generate(
 ) -> anyhow::Result<TraceInfo> {
     let uploader = Uploader::new(client.clone(), name).with_provenance(provenance);
     upload(client, name, spec.part, uploader, |sink, meter| {
-        let clock = &RealTime::new(sink);
+        let clock = &RealTime::new(client, sink);
         ripplecast_synth::generate_paced(
             spec,
             paced.map(|last| Pace { last, clock }),

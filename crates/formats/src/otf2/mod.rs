@@ -9,6 +9,7 @@ mod anchor;
 mod clock;
 mod definitions;
 mod file;
+mod file_requests;
 mod rank;
 mod records;
 mod stream;

@@ -59,6 +59,22 @@ pub(super) enum Mpi {
     },
 }
 
+impl Mpi {
+    /// How many more requests are open after it.
+    pub fn opens(self) -> i32 {
+        use Mpi::*;
+        match self {
+            Send(_, Some(_)) | RecvPosted(_) | CollectivePosted(_) | HandlePosted { .. } => 1,
+            SendDone(_)
+            | Recv(_, Some(_))
+            | Cancelled(_)
+            | Collective(_, Some(_))
+            | HandleDone { .. } => -1,
+            _ => 0,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Record {
     /// Holds an index into the definitions' regions.
@@ -73,6 +89,10 @@ pub(super) enum Record {
     RecordingOff,
     /// A collective call on a window or a file.
     Collective(Handle),
+    /// A file operation was found to be unfinished, or has ended.
+    FileProgress {
+        is_done: bool,
+    },
     /// One-sided, of MPI or of another model.
     RemoteAccess,
     /// Of a version of the format that is newer than this reader.
@@ -234,6 +254,7 @@ fn decode(
         69 | 70 | 75 => {
             return Ok(Record::Collective(Handle::File(mapped(&mappings.files, f.id()?))));
         }
+        76 | 78 | 79 => return Ok(Record::FileProgress { is_done: kind != 76 }),
         46..=48 => return Ok(Record::RemoteAccess),
         66 => return Ok(context(f.id()?).map_or(Record::UndefinedRegion, Record::Enter)),
         67 => return Ok(context(f.id()?).map_or(Record::UndefinedRegion, Record::Leave)),

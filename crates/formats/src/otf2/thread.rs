@@ -8,6 +8,7 @@ use super::Archive;
 use super::acts::{Act, Translator};
 use super::definitions::{Location, Region};
 use super::file::Damage;
+use super::file_requests::{FileRequests, Others};
 use super::records::{Mpi, Record, Records};
 use crate::ImportError;
 use crate::calls;
@@ -81,8 +82,9 @@ pub(super) struct Thread<'a> {
     off: bool,
     /// Whether it has made a request of which the tracer records neither start nor end.
     has_blind_requests: bool,
-    /// At most so many requests of file calls are open. They have no records.
-    file_requests: u32,
+    file_requests: FileRequests,
+    /// At most so many requests of messages and collectives are open.
+    requests: u32,
     has_persistent_messages: bool,
     /// What is left of [`SET_UP_COMMS`].
     set_up_comms: u32,
@@ -113,7 +115,8 @@ impl<'a> Thread<'a> {
             resume: false,
             off: false,
             has_blind_requests: false,
-            file_requests: 0,
+            file_requests: FileRequests::default(),
+            requests: 0,
             has_persistent_messages: false,
             has_peeked: false,
             set_up_comms: SET_UP_COMMS,
@@ -223,6 +226,7 @@ impl<'a> Thread<'a> {
                     self.call.acts.extend(self.translator.synchronise(handle));
                 }
             }
+            Record::FileProgress { is_done } if in_call => self.file_requests.note_record(is_done),
             Record::RecordingOff => self.off = true,
             Record::RecordingOn if std::mem::take(&mut self.off) => {
                 counters.add(calls::SWITCHED_OFF);
@@ -231,7 +235,10 @@ impl<'a> Thread<'a> {
             Record::RemoteAccess if !in_call => counters.add("transfers to or from devices"),
             Record::UndefinedRegion => counters.add("defect: records of an undefined region"),
             Record::Unknown => counters.add("not modelled: records of an unknown kind"),
-            Record::RecordingOn | Record::RemoteAccess | Record::Other => {}
+            Record::RecordingOn
+            | Record::RemoteAccess
+            | Record::FileProgress { .. }
+            | Record::Other => {}
         }
         None
     }
@@ -247,6 +254,7 @@ impl<'a> Thread<'a> {
             flush.before_call = matches!(mpi, Mpi::Send(..) | Mpi::CollectiveBegin);
         }
         self.set_up_comms *= u32::from(!matches!(mpi, Mpi::Send(..) | Mpi::Recv(..)));
+        self.requests = self.requests.saturating_add_signed(mpi.opens());
         call.recorded = true;
         call.described |= !matches!(mpi, Mpi::CollectiveBegin);
         match self.translator.act(mpi, call.function, &self.records, counters) {
@@ -277,7 +285,22 @@ impl<'a> Thread<'a> {
         {
             counters.add("not modelled: polls of a request whose outcome has no record");
         }
-        if call.acts.is_empty()
+        let others = match call.recorded {
+            true => Others::Recorded,
+            false if self.has_blind_requests => Others::Blind,
+            false => Others::None,
+        };
+        // Some tracers record a non-blocking receive only where it completes.
+        self.requests = self.requests.saturating_add(u32::from(op == Op::Irecv && !call.recorded));
+        let Self { records, regions, damage_ahead, requests, file_requests, call, .. } = self;
+        let is_of_file = file_requests.claim(call.function, others, || {
+            *requests > 0
+                && leads_to_message(records.clone(), regions)
+                    .unwrap_or_else(|damage| damage_ahead.set(damage).is_ok())
+        });
+        if is_of_file {
+            self.call.function.op = calls::FILE_CALL;
+        } else if self.call.acts.is_empty()
             || matches!(op, Op::Unmodelled(Unmodelled::OneSided | Unmodelled::FileIo))
         {
             self.call.function.op = self.unlinked(counters);
@@ -293,7 +316,6 @@ impl<'a> Thread<'a> {
             && quirk != Quirk::Exchange
             && (op != Op::Start || self.has_persistent_messages)
             && (flush.is_some() || end.0.saturating_sub(start.0) < NULL_CALL_NS);
-        self.file_requests += u32::from(quirk == Quirk::FileRequest);
         let counter = match (op, quirk) {
             (_, Quirk::SendInit(_) | Quirk::RecvInit) => {
                 if let Quirk::SendInit(mode) = quirk {
@@ -326,10 +348,6 @@ impl<'a> Thread<'a> {
                 "defect: matched receives with no record, as before Score-P 9"
             }
             (Op::Wait, _) if self.has_blind_requests => return BLIND,
-            (Op::Wait, _) if self.file_requests > 0 => {
-                self.file_requests -= 1;
-                return Op::Unmodelled(Unmodelled::FileIo);
-            }
             // Some tracers record a non-blocking receive only where it completes.
             (Op::Send | Op::Ssend | Op::Bsend | Op::Isend | Op::Issend | Op::Ibsend, _)
             | (Op::Recv | Op::Sendrecv | Op::Start, _)
@@ -344,4 +362,18 @@ impl<'a> Thread<'a> {
             || matches!(op, Op::Icollective(_) | Op::Irecv | Op::Isend | Op::Issend | Op::Start);
         BLIND
     }
+}
+
+/// Whether the tests from here on, or a wait after them, first complete a message or a collective.
+fn leads_to_message(mut records: Records<'_>, regions: &[Region]) -> Result<bool, Damage> {
+    let is_apart = |call: MpiCall| !matches!(call.op, Op::Test | Op::Wait | Op::Other);
+    loop {
+        match records.next()? {
+            Some(Record::Mpi(_)) => return Ok(true),
+            Some(Record::Enter(at)) if regions[at as usize].function.is_some_and(is_apart) => break,
+            Some(Record::FileProgress { is_done: true }) | None => break,
+            _ => {}
+        }
+    }
+    Ok(false)
 }

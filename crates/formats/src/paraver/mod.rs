@@ -5,12 +5,14 @@
 //! first [put aside by rank](records), and then each rank's become [rows](rank) of an event table.
 
 mod collectives;
+mod file_requests;
 mod header;
 mod line_up;
 mod names;
 mod polls;
 mod rank;
 mod records;
+mod size_unit;
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, ErrorKind, Read};
@@ -74,10 +76,16 @@ impl Lines<'_> {
     }
 }
 
-fn read(lines: &mut Lines, labels: &Labels, path: &Path) -> Result<Records, ImportError> {
+fn read(
+    lines: &mut Lines,
+    labels: &Labels,
+    path: &Path,
+    job: &Job<'_>,
+) -> Result<Records, ImportError> {
     let fault = |line| move |cause| Fault { line, cause }.of(path);
     lines.advance().map_err(fault(1))?;
-    let mut records = Records::new(Header::parse(lines.line.trim_ascii()).map_err(fault(1))?);
+    let header = Header::parse(lines.line.trim_ascii()).map_err(fault(1))?;
+    let mut records = Records::new(header, job.options.size_unit_bytes.unwrap_or(1));
     while lines.advance().map_err(|cause| fault(lines.number)(cause))? {
         let line = (lines.number, lines.line.trim_ascii());
         records.add(line, labels).map_err(fault(lines.number))?;
@@ -100,7 +108,7 @@ pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError
         _ => Box::new(file),
     };
     let mut lines = Lines { text, line: Vec::new(), number: 0, is_cut_off: false };
-    let records = read(&mut lines, &labels, path)?;
+    let records = read(&mut lines, &labels, path, job)?;
     let cut_off = lines.is_cut_off || records.ends_early();
     if cut_off && !job.options.partial {
         let cause = format!("the trace is cut off here. Copy or merge it again, {TRY_PARTIAL}");
@@ -114,6 +122,9 @@ pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError
     }
     let mut table = Table::new(path, "Paraver trace", bytes);
     (table.cut_off, table.has_regions) = (cut_off, true);
-    rank::add_rows(&records, (&labels, &hosts), &mut table)?;
+    let signs = rank::add_rows(&records, (&labels, &hosts), &mut table)?;
+    if job.options.size_unit_bytes.is_none() && signs.check()? {
+        table.counters.extend([(size_unit::IN_DOUBT.to_owned(), 1)]);
+    }
     table.send(job)
 }

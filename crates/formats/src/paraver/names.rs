@@ -20,6 +20,8 @@ pub(super) const CALLER: u64 = 70_000_001;
 pub(super) struct Labels {
     /// By type and value, each with whether, as a collective, its members may have shares of different sizes.
     pub calls: FxHashMap<(u64, u64), (MpiCall, bool)>,
+    /// Those of the calls that end all the requests of a list.
+    pub ending_all: Vec<(u64, u64)>,
     pub functions: FxHashMap<(u64, u64), String>,
     /// The types that give the time between polls, and not that in them.
     pub times_outside_polls: Vec<u64>,
@@ -95,6 +97,7 @@ impl Labels {
             let word = MpiCall::word(label).unwrap_or_default();
             let varies = word.ends_with(['v', 'w']) || word.starts_with("reduce_scatter");
             self.starts.extend(["init", "init_thread"].contains(&&*word).then_some(key));
+            self.ending_all.extend(["waitall", "testall"].contains(&&*word).then_some(key));
             self.end = self.end.or((word == "finalize").then_some(key));
             self.calls.insert(key, (MpiCall::named(label).unwrap_or(MpiCall::UNKNOWN), varies));
         } else if key.1 != 0 && !["Unresolved", "_NOT_Found"].contains(&label) {

@@ -7,11 +7,15 @@ use ripplecast_trace::{Collective, CommId, MpiCall, Op, Part, PartKind, Quirk, R
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::collectives::{Communicator, Entry};
+use super::file_requests::{Awaited, FileRequests};
 use super::names::{CALLER, Labels, USER_FUNCTION};
 use super::polls::{self, Polling, Polls};
 use super::records::{End, Mark, Record, Records};
+use super::size_unit::Signs;
 use crate::ImportError;
-use crate::calls::{self, EAGER_BYTES, SWITCHED_OFF, UNAWAITED, UNRECORDED, VARYING_ALLTOALLS};
+use crate::calls::{
+    self, EAGER_BYTES, FILE_CALL, SWITCHED_OFF, UNAWAITED, UNRECORDED, VARYING_ALLTOALLS,
+};
 use crate::table::row::{Names, Row};
 use crate::table::spill::{BINS, Bins};
 use crate::table::{Fault, Table};
@@ -19,6 +23,7 @@ use crate::table::{Fault, Table};
 const BLIND: Op = MpiCall::UNKNOWN.op;
 /// A send or receive with no message that takes less was with `MPI_PROC_NULL`.
 const NULL_NS: i64 = 100_000;
+const FILE_OR_SEND: &str = "not modelled: waits that may be for a file or for a send";
 const BATCH_ROWS: u64 = 1 << 16;
 
 /// What all ranks read, and the rows that they have made.
@@ -29,12 +34,14 @@ struct Context<'a> {
     communicators: &'a FxHashMap<u64, Communicator>,
     names: &'a Names,
     bins: Bins,
+    signs: Signs,
     rows: u64,
 }
 
 struct Call {
     function: MpiCall,
     varies: bool,
+    ends_all: bool,
     start_ns: i64,
 }
 
@@ -60,6 +67,7 @@ struct Rank {
     /// A blocking probe that waits for the next call to tell its message, and the compute since.
     held: Vec<Row>,
     polls: Polls,
+    file_requests: FileRequests,
     /// Until when the tracer records no calls.
     unseen_until_ns: i64,
     now_ns: Option<i64>,
@@ -72,10 +80,17 @@ impl Rank {
     fn take(&mut self, record: Record<Mark>, context: &mut Context) -> Result<(), String> {
         let Record { line, time_ns, what, .. } = record;
         self.line = line;
-        let call = |(function, varies)| Some(Call { function, varies, start_ns: time_ns });
+        let call = |(function, varies), ends_all| {
+            Some(Call { function, varies, ends_all, start_ns: time_ns })
+        };
         match (what, &mut self.call) {
-            (Mark::Enter(kind, value), _) => self.call = call(context.labels.calls[&(kind, value)]),
-            (Mark::Flush, _) => self.call = call((MpiCall::plain(Op::Flush), false)),
+            (Mark::Enter(kind, value), _) => {
+                self.call = call(
+                    context.labels.calls[&(kind, value)],
+                    context.labels.ending_all.contains(&(kind, value)),
+                )
+            }
+            (Mark::Flush, _) => self.call = call((MpiCall::plain(Op::Flush), false), false),
             (Mark::Leave(entry), _) => self.leave(time_ns, entry, context)?,
             (Mark::Caller(value), _) => self.caller = Some((value, time_ns)),
             (Mark::Function(value), call) => {
@@ -217,7 +232,7 @@ impl Rank {
                 self.requests.insert(end.line, request);
                 parts.push(Part { request: Some(request), ..part });
             }
-            End::Done => {
+            End::Done { .. } => {
                 self.received.remove(&end.line);
                 let request = self.requests.remove(&end.line);
                 self.free_requests.extend(request);
@@ -238,7 +253,7 @@ impl Rank {
                     End::Post { done_ns, .. } => {
                         (op == Op::Irecv || done_ns <= end_ns && can_receive(op)) && !has(false)
                     }
-                    End::Done => {
+                    End::Done { .. } => {
                         self.received.contains(&end.line)
                             || self.requests.contains_key(&end.line) && can_receive(op)
                     }
@@ -251,6 +266,16 @@ impl Rank {
             parts.sort_by_key(|part| (part.kind, part.request));
         }
         parts
+    }
+
+    /// If a call completes receives: when the last of their messages was sent, and their size together.
+    fn received_in(&self, op: Op, [start_ns, end_ns]: [i64; 2]) -> Option<(i64, u64)> {
+        let ends = self.ends.iter().take_while(|end| end.time_ns <= end_ns && can_receive(op));
+        let messages = ends.filter_map(|end| match end.what {
+            End::Done { sent_ns, bytes } if end.time_ns >= start_ns => Some((sent_ns, bytes)),
+            _ => None,
+        });
+        messages.reduce(|all, one| (all.0.max(one.0), all.1.saturating_add(one.1)))
     }
 
     fn collective_part(&self, entry: &Entry, context: &Context) -> Option<Part> {
@@ -272,7 +297,15 @@ impl Rank {
         let before = site.map(|site| format!("before {site}")).unwrap_or_default();
         let region = self.region(site.map_or("", String::as_str), context)?;
         let polling = self.polls.end(self.now_ns.unwrap_or(call.start_ns), call.start_ns);
+        let received = self.received_in(function.op, times);
+        if let Some((sent_ns, bytes)) = received {
+            context.signs.note_transfer(bytes, end_ns - sent_ns.max(call.start_ns));
+        }
+        let length_ns = end_ns - polling.as_ref().map_or(call.start_ns, |it| it.start_ns);
+        let awaited =
+            self.file_requests.end(function.op, length_ns, received.is_some(), call.ends_all);
         if let Some(Polling { op, start_ns, counter }) = polling {
+            let op = if (op, awaited) == (Op::Test, Awaited::File) { FILE_CALL } else { op };
             self.compute_until(start_ns, &before, context)?;
             let counter = context.names.index(counter)?;
             self.push(
@@ -283,8 +316,13 @@ impl Rank {
         }
         self.compute_until(call.start_ns, &before, context)?;
         let mut parts = self.message_parts(function.op, times);
+        entry.inspect(|entry| context.signs.note_collective(entry));
         parts.extend(entry.and_then(|entry| self.collective_part(&entry, context)));
-        let (op, counter) = self.settle(&call, end_ns, &parts);
+        let (op, counter) = match awaited {
+            Awaited::File if parts.is_empty() => (FILE_CALL, ""),
+            Awaited::Either if parts.is_empty() => (BLIND, FILE_OR_SEND),
+            _ => self.settle(&call, end_ns, &parts),
+        };
         let row = Row { counter: context.names.index(counter)?, ..self.row(op, region, times) };
         if parts.is_empty() && matches!(function.quirk, Quirk::Probe { blocks: true, .. }) {
             self.release(None, context);
@@ -303,6 +341,14 @@ impl Rank {
             let may_wait = part.kind == PartKind::SyncSend || part.bytes > EAGER_BYTES;
             part.kind.sends() && part.request.is_some() && may_wait
         };
+        for send in parts.iter().filter(|part| part.kind.sends() && part.request.is_some()) {
+            self.file_requests.start_other(is_unawaited(send));
+        }
+        match op {
+            Op::Icollective(_) => self.file_requests.start_other(true),
+            _ if calls::starts_file_request(call.function) => self.file_requests.start_file(),
+            _ => {}
+        }
         self.has_communicated |= !parts.is_empty();
         self.has_unawaited |= parts.iter().any(is_unawaited) || matches!(op, Op::Icollective(_));
         match op {
@@ -350,13 +396,20 @@ pub(super) fn add_rows(
     records: &Records,
     (labels, hosts): (&Labels, &[String]),
     table: &mut Table<'_>,
-) -> Result<(), ImportError> {
+) -> Result<Signs, ImportError> {
     let Table { path, names, spill, .. } = table;
     let (nodes, all) = (&records.header.nodes, &records.communicators);
     let of_all_ranks = all.iter().filter(|it| it.1.is_world(nodes.len()));
     let world = of_all_ranks.map(|it| *it.0).min();
-    let context =
-        &mut Context { labels, world, communicators: all, names, bins: Bins::default(), rows: 0 };
+    let context = &mut Context {
+        labels,
+        world,
+        communicators: all,
+        names,
+        bins: Bins::default(),
+        signs: Signs::default(),
+        rows: 0,
+    };
     let path = *path;
     let fault = |line| move |cause| Fault { line, cause }.of(path);
     let (mut spilled, mut open_loops) = (0, 0);
@@ -392,5 +445,5 @@ pub(super) fn add_rows(
     table.rows = context.rows;
     table.counters.extend((open_loops > 0).then(|| (polls::UNPLACED.to_owned(), open_loops)));
     table.counters.extend(records.counters.iter().map(|(name, total)| (name.to_owned(), total)));
-    Ok(())
+    Ok(std::mem::take(&mut context.signs))
 }

@@ -63,7 +63,7 @@ pub(super) enum Mark {
 pub(super) enum End {
     Send(Part),
     Post { part: Part, done_ns: i64 },
-    Done,
+    Done { sent_ns: i64, bytes: u64 },
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -108,6 +108,8 @@ pub(super) struct Records {
     pub communicators: FxHashMap<u64, Communicator>,
     pub counters: Counters,
     pub has_calls: bool,
+    /// What a size of 1 stands for.
+    unit_bytes: u64,
     tasks: Vec<Task>,
     /// For each lane of a channel, when its last message was sent and posted.
     channels: FxHashMap<(RankId, RankId, i32), Vec<[i64; 2]>>,
@@ -125,10 +127,11 @@ fn number(field: &[u8]) -> Result<u64, String> {
 }
 
 impl Records {
-    pub fn new(header: Header) -> Self {
+    pub fn new(header: Header, unit_bytes: u64) -> Self {
         Self {
             tasks: vec![Task::default(); header.nodes.len()],
             header,
+            unit_bytes,
             marks: Spill::default(),
             ends: Spill::default(),
             communicators: FxHashMap::default(),
@@ -267,6 +270,8 @@ impl Records {
                 let unnamed = || format!("the .pcf has no name for the call {kind}:{value}");
                 let &(call, varies) = labels.calls.get(&(kind, value)).ok_or_else(unnamed)?;
                 if let Op::Collective(collective) = call.op {
+                    // In a larger unit, a share of 0 need not be empty.
+                    let varies = varies && self.unit_bytes == 1;
                     task.entry = Some(Entry::new(collective, varies, task.stretch));
                 }
                 task.has_started |= labels.starts.contains(&(kind, value));
@@ -294,9 +299,10 @@ impl Records {
                 Mark::Polls(kind, if kind % 2 == 0 { Figure::Count(value) } else { time })
             }
             _ => {
+                let bytes = Some(value.saturating_mul(self.unit_bytes).min(MAX_BYTES));
                 match (kind, &mut task.entry) {
-                    (SENT_BYTES, Some(entry)) => entry.sent = Some(value.min(MAX_BYTES)),
-                    (RECEIVED_BYTES, Some(entry)) => entry.received = Some(value.min(MAX_BYTES)),
+                    (SENT_BYTES, Some(entry)) => entry.sent = bytes,
+                    (RECEIVED_BYTES, Some(entry)) => entry.received = bytes,
                     (IS_ROOT, Some(entry)) => entry.is_flagged |= value != 0,
                     (COMMUNICATOR, Some(entry)) => _ = entry.communicator.get_or_insert(value),
                     _ => self.counters.add(UNREAD),
@@ -339,9 +345,10 @@ impl Records {
         let [sent_ns, posted_ns, done_ns] = [4, 10, 11].map(|at| self.header.time_ns(fields[at]));
         let (sent_ns, done_ns) = (sent_ns?, done_ns?);
         let (posted_ns, bytes, tag) = (posted_ns?.min(done_ns), fields[12], fields[13] as i32);
-        if bytes > MAX_BYTES {
+        if bytes > MAX_BYTES / self.unit_bytes {
             return Err(format!("no message has {} bytes", bytes.cast_signed()));
         }
+        let bytes = bytes * self.unit_bytes;
         let (Some(from), Some(to)) = (from?, to?) else {
             self.counters.add("not modelled: messages of further threads or applications");
             return Ok(());
@@ -362,7 +369,7 @@ impl Records {
         for (rank, time_ns, what) in [
             (from, sent_ns, End::Send(part(PartKind::Send, to))),
             (to, posted_ns, End::Post { part: part(PartKind::Recv, from), done_ns }),
-            (to, done_ns, End::Done),
+            (to, done_ns, End::Done { sent_ns, bytes }),
         ] {
             self.batch.0[1].push_value(rank, &Record { rank, line, time_ns, what });
         }

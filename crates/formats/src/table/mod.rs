@@ -7,6 +7,7 @@
 mod arrivals;
 pub(crate) mod cells;
 mod excerpt;
+mod file_polls;
 mod header;
 mod lines;
 mod mentions;

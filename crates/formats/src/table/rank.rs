@@ -13,6 +13,7 @@ use rustc_hash::{FxHashMap, FxHasher};
 
 use super::cells::NO_EVENTS;
 use super::excerpt::{self, Ends, Filter, LEFT_OUT, Plan, Scan};
+use super::file_polls::FilePolls;
 use super::mentions::Mentions;
 use super::probes::Probes;
 use super::row::Row;
@@ -47,6 +48,7 @@ struct Checker {
     /// The line that opened each request, and whether its peer is still to be given.
     open: FxHashMap<u64, (u64, bool)>,
     mentions: Mentions,
+    file_polls: FilePolls,
     probes: Probes,
     sizes: Sizes,
     unopened: u64,
@@ -103,7 +105,8 @@ impl Checker {
             None => self.check_step(row)?,
         }
         let is_open = |request| self.open.contains_key(&request) || self.probes.is_open(request);
-        row.op = self.mentions.op_of(row.op, parts, is_open, !self.open.is_empty());
+        let taken = self.mentions.op_of(row.op, parts, is_open, !self.open.is_empty());
+        self.file_polls.push(std::mem::replace(&mut row.op, taken), taken, parts);
         parts.retain_mut(|part| self.mentions.settle(part, is_open));
         self.probes.number(parts);
         parts.iter().for_each(|part| self.sizes.note(rank, part));
@@ -421,7 +424,8 @@ pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, Impo
                 events += 1;
                 parts.iter_mut().for_each(|part| sizes.settle(part));
                 let step = step(row, so_far, whole);
-                Ok(writer.push(Event { op: row.op, region, parts, step, start, end }, job.sink)?)
+                let op = so_far.file_polls.op_of(row.op, &whole.file_polls);
+                Ok(writer.push(Event { op, region, parts, step, start, end }, job.sink)?)
             },
         )?;
         writers.into_iter().flatten().try_for_each(|(writer, ..)| writer.finish(job.sink))?;

@@ -274,3 +274,12 @@ fn a_score_p_archive_needs_the_definitions_of_every_thread() {
         fs::copy(own("data/odd").join(&name), dir.path().join(&name)).unwrap();
     }
 }
+
+#[test]
+fn waits_and_tests_for_file_requests_are_file_calls() {
+    let Some(rows) = rows_of("files") else { return };
+    let ops = Vec::from_iter(rows.iter().map(|row| row.split(',').next().unwrap()));
+    let file = ripplecast_trace::Op::Unmodelled(ripplecast_trace::Unmodelled::FileIo).word();
+    assert_eq!(ops[..8], [file, file, file, file, file, "irecv", "test", "test"]);
+    assert_eq!(ops[8..], ["irecv", file, file, file, "test", "wait"]);
+}

@@ -80,3 +80,83 @@ fn a_trace_that_is_cut_off_anywhere_needs_partial() {
     let cut = import("run.1.prv.gz", &packed[..packed.len() - 4], &ImportOptions::default());
     assert_refused(cut, &["cut off"]);
 }
+
+/// Rank 0 makes these calls, of 1 ms each. Rank 1 receives the size that follows a name, if any does.
+fn made_up(calls: &[(&str, u64)], options: &ImportOptions) -> Result<Trace, String> {
+    const NAMES: [&str; 8] =
+        ["Recv", "Send", "Isend", "Wait", "Waitall", "Test", "File_iwrite", "Allreduce"];
+    let mut text =
+        format!("#Paraver (1/1/2027 at 1:00):{}000000_ns:1(2):1:2(1:1,1:1),1\n", calls.len());
+    text += "c:1:1:2:1:2\n";
+    for (start, &(name, size)) in (0..).step_by(1_000_000).zip(calls) {
+        let (value, end) =
+            (1 + NAMES.iter().position(|it| *it == name).unwrap(), start + 1_000_000);
+        let mut call = |task, start, value: String| {
+            text += &format!(
+                "2:1:1:{task}:1:{start}:50000001:{value}\n2:1:1:{task}:1:{end}:50000001:0\n"
+            );
+        };
+        let sizes = format!("{value}:50100001:{size}:50100002:{size}:50100004:1");
+        match name {
+            "Allreduce" => [1, 2].into_iter().for_each(|task| call(task, start, sizes.clone())),
+            "Test" => call(1, end - 1000, format!("{value}:50000304:900:50000305:990000")),
+            _ => call(1, start, value.to_string()),
+        }
+        if name.ends_with("end") {
+            call(2, start, "1".into());
+            text += &format!("3:1:1:1:1:{start}:{end}:1:1:2:1:{start}:{end}:{size}:7\n");
+        }
+    }
+    let labels = String::from_iter((1..).zip(NAMES).map(|(at, name)| format!("{at} MPI_{name}\n")));
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(
+        folder.path().join("t.pcf"),
+        format!("EVENT_TYPE\n9 50000001 MPI\nVALUES\n{labels}"),
+    )
+    .unwrap();
+    std::fs::write(folder.path().join("t.prv"), text).unwrap();
+    read(&folder.path().join("t.prv"), options)
+}
+
+#[test]
+fn waits_and_tests_for_file_requests_are_file_calls() {
+    let file_ms = |calls: &[(&str, u64)]| {
+        let trace = made_up(calls, &ImportOptions::default()).unwrap();
+        let (bodies, doubts) =
+            (trace.bodies(0), trace.counters().keys().any(|it| it.contains("for a file or")));
+        let files = bodies[0].events().filter(|it| it.op.is_file_call());
+        (files.map(|it| (it.end - it.start).0).sum::<i64>() / 1_000_000, doubts)
+    };
+    let [write, wait, test, all] = ["File_iwrite", "Wait", "Test", "Waitall"].map(|name| (name, 0));
+    let [small, large] = [8, 1 << 20].map(|size| ("Isend", size));
+    assert_eq!(file_ms(&[write, wait, wait]), (2, false));
+    assert_eq!(file_ms(&[write, test, wait]), (2, false));
+    assert_eq!(file_ms(&[large, large, all, write, write, all, large, wait]), (3, false));
+    assert_eq!(file_ms(&[small, write, wait]), (2, false));
+    assert_eq!(file_ms(&[large, write, wait, wait]), (2, true));
+}
+
+/// The same file comes of 4 MB at 4 GB/s with sizes in kB, and of 4 kB on a very slow network.
+#[test]
+fn sizes_that_may_be_scaled_are_refused_until_their_unit_is_given() {
+    let (mut calls, plain) = (vec![("Send", 4000); 10], ImportOptions::default());
+    assert_refused(made_up(&calls, &plain), &["--size-unit B", "--size-unit KB"]);
+    for (unit, sent) in [(1, ",7,0,4000,"), (1000, ",7,0,4000000,")] {
+        let options = ImportOptions { size_unit_bytes: Some(unit), ..plain.clone() };
+        assert_eq!(made_up(&calls, &options).unwrap().csv().matches(sent).count(), 20);
+    }
+    calls.push(("Allreduce", 8));
+    made_up(&calls, &plain).unwrap();
+    made_up(&[("Send", 4_000_000); 10], &plain).unwrap();
+
+    // Extrae rounds down, so the sum of a few numbers has no size in either unit.
+    let in_mb = [&[("Allreduce", 0)][..], &[("Send", 4); 10]].concat();
+    assert_refused(made_up(&in_mb, &plain), &["MB"]);
+    assert!(
+        made_up(&in_mb[..2], &plain)
+            .unwrap()
+            .counters()
+            .keys()
+            .any(|it| it.contains("--size-unit"))
+    );
+}

@@ -496,7 +496,7 @@ fn partial_takes_a_table_that_is_cut_anywhere_in_its_last_cell() {
 }
 
 #[test]
-fn a_failed_test_is_a_file_call_while_only_file_requests_are_open() {
+fn a_failed_test_is_a_file_call_if_it_polls_a_file_request() {
     let tests_left = |calls: &[&str]| {
         let mut text = "rank,step,start_ns,end_ns,op,request,peer,bytes\n".to_owned();
         for (at, call) in calls.iter().enumerate() {
@@ -508,4 +508,7 @@ fn a_failed_test_is_a_file_call_while_only_file_requests_are_open() {
     assert_eq!(tests_left(&[write, fails, fails, ends]), 0);
     assert_eq!(tests_left(&[write, ends, fails]), 1);
     assert_eq!(tests_left(&[write, "irecv,2,0,8", fails, "send,,0,8", "wait,2,,", ends]), 1);
+    let [post, send] = ["irecv,2,0,8", "send,,0,8"];
+    assert_eq!(tests_left(&[post, write, fails, "compute,,,", fails, ends, send, "wait,2,,"]), 0);
+    assert_eq!(tests_left(&[post, write, send, fails, fails, "test,2,,", fails, ends]), 3);
 }

@@ -1,0 +1,65 @@
+//! Looks for signs that Extrae wrote sizes in kB or MB, which neither of its files says.
+
+use std::collections::BTreeMap;
+
+use ripplecast_trace::words::{count, time};
+use ripplecast_trace::{Collective, Nanos};
+
+use super::collectives::Entry;
+use crate::ImportError;
+use crate::import::refuse;
+
+pub(super) const IN_DOUBT: &str =
+    "defect: reductions of no size, as if sizes were in kB or MB; give --size-unit";
+/// Fewer transfers may all have been held up.
+const FEWEST: u32 = 8;
+/// No network's latency is so long.
+const LONG_NS: i64 = 100_000;
+/// No network's bandwidth lies here, in bytes a nanosecond, but most do if those are kB.
+const SCALED_PACES: std::ops::Range<f64> = 0.0003..0.1;
+/// Programs reduce a few numbers all the time, and seldom so few kB.
+const FEW_NUMBERS: [u64; 4] = [4, 8, 16, 24];
+
+#[derive(Default)]
+pub(super) struct Signs {
+    /// By the logarithm of the size: how many calls received that much, and the shortest with its size.
+    transfers: BTreeMap<u32, (u32, (i64, u64))>,
+    has_empty_reduction: bool,
+    reduces_few_numbers: bool,
+}
+
+impl Signs {
+    /// A call went on for `ns` after the last of its messages was sent.
+    pub fn note_transfer(&mut self, size: u64, ns: i64) {
+        let Some(class) = size.checked_ilog2() else { return };
+        let (calls, shortest) = self.transfers.entry(class).or_insert((0, (ns, size)));
+        (*calls, *shortest) = (calls.saturating_add(1), (ns, size).min(*shortest));
+    }
+
+    pub fn note_collective(&mut self, entry: &Entry) {
+        if let (Collective::Allreduce, false, Some(size)) =
+            (entry.kind, entry.varies, entry.sent.max(entry.received))
+        {
+            self.has_empty_reduction |= size == 0;
+            self.reduces_few_numbers |= FEW_NUMBERS.contains(&size);
+        }
+    }
+
+    /// Refuses sizes that are hardly bytes. Otherwise it says whether they are in doubt.
+    pub fn check(&self) -> Result<bool, ImportError> {
+        let largest = self.transfers.values().rfind(|(calls, _)| *calls >= FEWEST);
+        if let Some(&(_, (ns @ LONG_NS.., size))) = largest.filter(|_| !self.reduces_few_numbers) {
+            let pace = size as f64 / ns as f64;
+            if SCALED_PACES.contains(&pace) || pace < SCALED_PACES.end && self.has_empty_reduction {
+                refuse!(
+                    "messages of size {} take {} at best, so either the network is that slow, or \
+                     EXTRAE_MPI_SIZE_UNIT was set. Add --size-unit B for the first, or else \
+                     --size-unit KB or MB",
+                    count(size),
+                    time(Nanos(ns))
+                );
+            }
+        }
+        Ok(self.has_empty_reduction && !self.reduces_few_numbers)
+    }
+}

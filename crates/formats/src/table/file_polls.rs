@@ -1,0 +1,43 @@
+//! Finds the failed tests that polled a file request. They name none, so only the test that ends
+//! their loop tells.
+
+use std::ops::Range;
+
+use ripplecast_trace::{Op, Part};
+
+use crate::calls::FILE_CALL;
+
+/// One rank's. Rows count from 1.
+#[derive(Default)]
+pub(super) struct FilePolls {
+    rows: u64,
+    /// The first failed test of the loop that the rank is in.
+    since: Option<u64>,
+    loops: Vec<Range<u64>>,
+}
+
+impl FilePolls {
+    /// Takes the next row, which was `written` as one op and is `taken` for another if it ends a file request.
+    pub fn push(&mut self, written: Op, taken: Op, parts: &[Part]) {
+        self.rows += 1;
+        match written {
+            Op::Test if !parts.iter().any(|part| part.kind.ends_request()) => {
+                self.since.get_or_insert(self.rows);
+            }
+            Op::Test | Op::Wait if taken == FILE_CALL => {
+                self.loops.extend(self.since.take().map(|first| first..self.rows));
+            }
+            Op::Compute | Op::Other | Op::Flush | Op::OffCpu(_) => {}
+            _ => self.since = None,
+        }
+    }
+
+    /// What the latest row is, by the `whole` rank.
+    pub fn op_of(&self, op: Op, whole: &Self) -> Op {
+        let is_in_loop = || {
+            let next = whole.loops.partition_point(|rows| rows.end <= self.rows);
+            whole.loops.get(next).is_some_and(|rows| rows.contains(&self.rows))
+        };
+        if op == Op::Test && is_in_loop() { FILE_CALL } else { op }
+    }
+}
