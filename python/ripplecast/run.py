@@ -34,9 +34,12 @@ class Run:
         return reply
 
     def _check_same_run(self) -> None:
-        """A cluster that has taken over the addresses may have another run of this name."""
+        """A cluster that has taken over the addresses may have another run of this name.
+
+        Servers without a secret do not say which cluster they are, so those are always asked.
+        """
         cluster = self._transport.cluster
-        if cluster != self._cluster:
+        if not cluster or cluster != self._cluster:
             now = self._transport.json(f"/v1/runs/{self.id}", {})
             if any(now.get(name) != self.info[name] for name in ("trace", "digest")):
                 raise Error("not_found", f"another cluster answers now, and lacks this {self.id}")

@@ -28,6 +28,15 @@ def cluster(name):
     return reply
 
 
+def exporting(form):
+    def reply(call):
+        if "/export" not in call.path:
+            return f"200 X\r\n\r\n{json.dumps(INFO)}"
+        return form.format(call.headers["Ripplecast-End"])
+
+    return reply
+
+
 class Strangers:
     def server(self, script):
         class Handler(BaseHTTPRequestHandler):
@@ -44,7 +53,7 @@ class Strangers:
         for head in "", "Ripplecast-End: {0}\r\n":
             for end in "", "{0}":
                 form = f"200 X\r\n{head}\r\nrows{end}"
-                url = self.server(lambda it, form=form: form.format(it.headers["Ripplecast-End"]))
+                url = self.server(exporting(form))
                 Path("cut.csv").write_text("earlier")
                 if end:
                     run_at(url).export("cut.csv", "csv")
@@ -73,6 +82,13 @@ class Strangers:
             self.assertRaises(ripplecast.Error, run.ask, "steps")
         scripts[:] = [cluster("a, recovered")] * 2
         self.assertEqual(run.ask("steps")["digest"], "a")
+
+    def test_nor_by_a_server_that_names_no_cluster(self):
+        info = dict(INFO)
+        run = run_at(self.server(lambda _: f"200 X\r\n\r\n{json.dumps(info)}"))
+        run.ask("steps")
+        info["digest"] = "b"
+        self.assertRaises(ripplecast.Error, run.ask, "steps")
 
     def test_an_address_whose_port_is_no_port_is_refused(self):
         for port in "74200", "", "74x":

@@ -174,6 +174,8 @@ pub fn run_with_groups(text: &mut Text, run: &RunInfo, others: &[(GroupSteps, Co
 
 /// Its flags, or the first of them if they would push the result off the screen.
 pub fn scenario(scenario: &Scenario) -> String {
+    let mut scenario = scenario.clone();
+    scenario.read_stalls();
     let flags = scenario.to_string();
     match flags.char_indices().nth(MOST_SCENARIO_CHARS) {
         Some((end, _)) => format!("{}... (--json has all of it)", &flags[..end]),

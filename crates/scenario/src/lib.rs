@@ -300,6 +300,23 @@ impl Scenario {
         self.clauses_mut(flag).map(|list| list.push(clause))
     }
 
+    /// As replies spell it: each removed stall is a mend `of=stall`, since clients may refuse a key that they do not know.
+    #[must_use]
+    pub fn for_reply(mut self) -> Self {
+        let mut stalls = std::mem::take(&mut self.remove_stall);
+        stalls.iter_mut().for_each(|it| drop(it.0.insert("of".into(), "stall".into())));
+        Self { origins: None, mend: [stalls, self.mend].concat(), ..self }
+    }
+
+    /// Undoes [`Self::for_reply`].
+    pub fn read_stalls(&mut self) {
+        let stalls = self.mend.extract_if(.., |it| it.0.get("of").is_some_and(|of| of == "stall"));
+        self.remove_stall.extend(stalls.map(|mut clause| {
+            clause.0.remove("of");
+            clause
+        }));
+    }
+
     /// With another's clauses after its own.
     #[must_use]
     pub fn and(&self, other: &Self) -> Self {

@@ -102,6 +102,7 @@ impl ScenarioFlags {
             texts.iter().try_for_each(|text| scenario.add_flag(flag, text))?;
         }
         scenario.inline_files(|file| read_text(Path::new(file)))?;
+        scenario.read_stalls();
         scenario.check()?;
         Ok(scenario)
     }

@@ -84,7 +84,15 @@ fn a_job_without_its_stall_answers_further_changes_as_one_that_never_stalled() {
                 (int(&run["total_ns"]) - right_ns).abs() < right_ns / 10_000,
                 "{name} {change}: {run}"
             );
-            assert_eq!(run["scenario"]["remove_stall"], json!([{"step": "5"}]));
+            let scenario = &run["scenario"];
+            assert_eq!(scenario["mend"][0], json!({"of": "stall", "step": "5"}));
+            // The command of 0.5.0 refuses a reply with either key.
+            assert!(scenario["remove_stall"].is_null() && scenario["origins"].is_null());
+            let alone = |how| site.json(&format!("run {} {how}", run["trace"].as_str().unwrap()));
+            assert_eq!(
+                alone("--mend of=stall,step=5")["run"],
+                alone("--remove-stall step=5")["run"]
+            );
             let why = site.json(&format!("why {} --step 5", run["run"].as_str().unwrap()));
             assert_eq!(why["origin"]["rank"] == 3, change.contains("--delay"), "{why}");
         }

@@ -133,7 +133,7 @@ pub(super) async fn runs(
             partial: build::summary(trace).and_then(|summary| summary.partial),
             state: run.state,
             owner: run.owner.clone(),
-            scenario,
+            scenario: scenario.for_reply(),
             protocol,
             attempt: run.attempt,
             queue_position: waiting.map(|waiting| waiting.position),

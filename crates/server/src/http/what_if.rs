@@ -37,6 +37,7 @@ async fn submit_run(
     let trace = catalogue.find_trace(&caller, &request.trace)?;
     trace.check_has_events()?;
     add_flags(&mut request)?;
+    request.scenario.read_stalls();
     request.scenario.remove_stall.extend(request.remove_stalls.drain(..).map(Into::into));
     request.scenario.origins = match stalls_of(&request.scenario)? {
         stalls if stalls.is_empty() => None,
