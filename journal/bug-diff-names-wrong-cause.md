@@ -1,8 +1,6 @@
-# `diff` named a cause that had not changed (partly open)
+# `diff` named a cause that had not changed
 
 **Found by** a tester of reports (a model) that had not written the code, and by [the judge](diff.md).
-
-## Fixed
 
 | What showed | Cause | Fix |
 |---|---|---|
@@ -10,8 +8,9 @@
 | A shorter run "computed 18% longer", or its one restart file "took 400% longer" | What happens once was divided by each run's number of steps | `once.rs` [sets it aside](bug-diff-has-wrong-sign.md) |
 | Six times as many writes "took 500% longer" | The number and the pace of file calls had one label | They are two findings |
 | More output by one rank was a stall | A rank above its peers in a rare region has only delays, which have no count | Delays in every visit of a region that is visited more or less often are that rank's work |
+| Slower `transfers`, beside a slow rank that was the only change | Calls also grow when work hides less of a transfer, or a polling rank oversleeps, and they shared the price | Unless some transfer is seen to be slower, they are taken back last, and cost only what is left. A hidden transfer has no time in the trace, so the test builds both twins |
 
-The tests are in `cli/tests/cli/like_work.rs`. The tester's scripts showed the first three rows on 0.5.0. The cost was not measured: each is one more pass over the summaries.
+The tests are in `cli/tests/cli/like_work.rs` and `diff.rs`. The tester's scripts showed the first three rows on 0.5.0. The cost was not measured: each is one more pass over the summaries.
 
 ## Open
 

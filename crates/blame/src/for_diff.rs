@@ -24,7 +24,7 @@ impl Run {
         self.gains_of_cuts(cuts.try_collect().map_err(SimError::from)?)
     }
 
-    /// The transfers between nodes around the middle step.
+    /// The transfers around the middle step.
     pub fn routes(&self) -> Result<Vec<Route>> {
         let (plan, group) = (&self.summary.plan, self.summary.group());
         let middle = match group.steps.len() {
@@ -32,6 +32,7 @@ impl Run {
             steps => group.phase_at(steps / 2),
         };
         let mut routes = BTreeMap::<(RegionId, RouteClass, Vec<u32>), Waits>::new();
+        let mut overslept = BTreeMap::<RegionId, Nanos>::new();
         for window in self.summary.windows_of(&(middle..=middle)).take(ROUTE_WINDOWS) {
             let view = self.view(WindowId(window))?.afresh();
             view.expand(0..plan.ranks())?;
@@ -39,10 +40,19 @@ impl Run {
             let mut collectives = BTreeMap::<(RegionId, RouteClass, Arrival, u32), Waits>::new();
             for (rank, &node) in (0..).zip(&plan.rank_node) {
                 for call in view.calls(RankId(rank))? {
-                    for (link, start) in call.links().filter(|it| it.0.off_node) {
+                    if call.action.events > 1
+                        && let Some(last) = call.links().map(|(_, start)| start.time).max()
+                    {
+                        let most = overslept.entry(call.action.region).or_default();
+                        *most = (Nanos(call.end_ns) - last).max(*most);
+                    }
+                    for (link, start) in call.links() {
                         let Some(class) = class_of(link) else { continue };
                         let region = call.action.region;
                         let waits = match (link.kind, plan.rank_node.get(start.rank.index())) {
+                            _ if class.is_local => {
+                                routes.entry((region, class, vec![node])).or_default()
+                            }
                             (LinkKind::Collective(group), Some(_))
                                 if shows_members(group, plan) =>
                             {
@@ -57,7 +67,9 @@ impl Run {
                             }
                         };
                         let has_crossed =
-                            plan.rank_node.get(start.rank.index()).is_some_and(|&it| it != node);
+                            plan.rank_node.get(start.rank.index()).is_some_and(|&it| {
+                                it != node || class.is_local && start.rank.0 != rank
+                            });
                         waits.add(node, has_crossed.then_some(Nanos(call.end_ns) - start.time));
                     }
                 }
@@ -84,6 +96,7 @@ impl Run {
             class,
             nodes,
             waiting_nodes: waits.0.keys().copied().collect(),
+            overslept_ns: overslept.get(&region).copied().unwrap_or_default(),
             fastest_ns: waits.0.into_values().flatten().min(),
         };
         Ok(routes.into_iter().map(route).collect())
@@ -113,7 +126,7 @@ fn class_of(link: &Link) -> Option<RouteClass> {
         },
         _ => return None,
     };
-    Some(RouteClass { kind, log_bytes: link.bytes.checked_ilog2() })
+    Some(RouteClass { kind, log_bytes: link.bytes.checked_ilog2(), is_local: !link.off_node })
 }
 
 /// The nodes that wait, each with its fastest transfer from another.

@@ -39,10 +39,11 @@ fn describe(run: &TraceSummary, source: &Source) -> DiffSide {
         run: source.run.clone(),
         ranks: run.ranks.len() as u32,
         nodes: run.nodes.len() as u32,
+        group: run.group,
         steps: run.steps_ns.len() as u32,
         mean_step_ns: nanos(run.mean_step_ns()),
         median_step_ns: nanos(median(run.steps_ns.iter().map(|&ns| ns as f64))),
-        outside_steps_ns: Nanos(run.total_ns - run.steps_ns.iter().sum::<i64>()),
+        outside_steps_ns: Nanos(run.total_ns - run.set_aside_ns - run.steps_ns.iter().sum::<i64>()),
         total_ns: Nanos(run.total_ns),
     }
 }

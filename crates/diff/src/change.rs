@@ -8,6 +8,7 @@ use crate::cut::{Cut, Taken};
 use crate::factors::Pair;
 use crate::summary::SeriesKey;
 use crate::thresholds::{LISTED_SHARE, MAIN_SHARE, PRICED_SHARE};
+use crate::uncovered::Uncovered;
 use crate::{NEW, OLD, SIDES};
 
 /// What tells changes of one region apart.
@@ -57,6 +58,8 @@ pub struct Change {
     pub sizes_ns: BTreeMap<SeriesKey, f64>,
     /// The same for its delays alone, in all.
     pub delays_ns: f64,
+    /// For transfers, if none was seen to be slower.
+    pub uncovered: Option<Uncovered>,
     /// For links, all the ranks of their nodes.
     pub culprits: BTreeSet<u32>,
     /// For each run, the variance of the delays in its mean step.
@@ -97,6 +100,7 @@ impl Change {
             |side: usize| delayed.clone().map(|pair| pair.times[side].delay_error_ns.powi(2)).sum();
         Self {
             label,
+            uncovered: None,
             culprits: BTreeSet::new(),
             cuts,
             ranks,
@@ -120,6 +124,7 @@ impl Change {
         for (series, ns) in other.sizes_ns {
             *self.sizes_ns.entry(series).or_default() += ns;
         }
+        self.uncovered = self.uncovered.min(other.uncovered);
         self.culprits.append(&mut other.culprits);
         self.delays_ns += other.delays_ns;
     }

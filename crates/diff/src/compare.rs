@@ -13,6 +13,7 @@ use crate::scatter::Scatter;
 use crate::stats::{common, spread};
 use crate::summary::{Kind, RankTime, TraceSummary};
 use crate::thresholds::{LISTED_PART_SHARE, NAMED_PARTS, RANK_ERRORS};
+use crate::uncovered::Uncovered;
 use crate::{NEW, OLD, Plan, SIDES, UnlikeSteps, calls, like_steps, once, renames};
 
 /// What differs between two runs.
@@ -50,7 +51,7 @@ impl Comparison {
         has_same_ranks.then(|| Affected::new(&self.runs[side], side, &self.factors))?
     }
 
-    /// Whether the runs' routes could tell whose links changed.
+    /// Whether the runs' routes could tell whether transfers changed, and whose links.
     pub fn needs_routes(&self) -> bool {
         SIDES.into_iter().any(|side| self.affected(side).is_some())
     }
@@ -64,7 +65,10 @@ impl Comparison {
                 route.region_path.clone_from(path);
             }
         }
-        let links = SIDES.into_iter().filter_map(|side| self.affected(side)?.links(&routes));
+        let between_nodes = routes
+            .each_ref()
+            .map(|all| all.iter().filter(|it| !it.class.is_local).cloned().collect_vec());
+        let links = SIDES.into_iter().filter_map(|side| self.affected(side)?.links(&between_nodes));
         let links = links.collect_vec();
         let delayed = self.delayed_ranks();
         let (mut changes, mut chance_ns) = (Vec::new(), 0.);
@@ -100,9 +104,12 @@ impl Comparison {
         };
         let changes = joined(changes, |change| (change.label, region(change)));
         // A host that is slow in both runs is no cause, whichever ranks it has.
-        let changes = joined(changes, |it| {
+        let mut changes = joined(changes, |it| {
             (Label { slower: None, ..it.label }, region(it), self.slower_hosts(it))
         });
+        for change in changes.iter_mut().filter(|it| it.label.cause == DiffCause::Transfers) {
+            change.uncovered = Uncovered::of(change, &self.runs, &routes);
+        }
         let scatters = self.factors.iter().filter_map(Scatter::of).collect();
         Plan::new(
             self.runs,

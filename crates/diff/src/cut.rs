@@ -67,10 +67,16 @@ impl Cut {
             == self.ranks.len()
     }
 
-    /// The flags and clauses that give `other` what this takes out of `run`. None if no clause can.
-    fn lengthening(&self, [run, other]: [&TraceSummary; 2]) -> Option<Vec<(&'static str, Clause)>> {
+    /// The flags and clauses that give `other` what this takes out of `run`, or else take it out of
+    /// `run` itself. None if no clause can.
+    fn paces(
+        &self,
+        run: &TraceSummary,
+        other: Option<&TraceSummary>,
+    ) -> Option<Vec<(&'static str, Clause)>> {
         let Taken::Millionths(parts) = self.taken else { return None };
-        let factor = MILLION / (MILLION - f64::from(parts));
+        let kept = 1. - f64::from(parts) / MILLION;
+        let (other, factor) = other.map_or((run, kept.max(1. / MOST_FACTOR)), |it| (it, 1. / kept));
         let has_all = self.has_all(run);
         other.series(&self.series).filter(|_| factor <= MOST_FACTOR)?;
         if !has_all && run.ranks.len() != other.ranks.len() {
@@ -158,12 +164,21 @@ pub fn mends(run: &TraceSummary, cuts: &[Cut]) -> Scenario {
     Scenario { mend: mend.collect(), ..Scenario::default() }
 }
 
+/// The steady cuts as paces, which unlike [`mends`] can share a replay with [`lengthenings`].
+pub fn shortenings<'a>(run: &TraceSummary, cuts: impl Iterator<Item = &'a Cut>) -> Scenario {
+    let mut scenario = Scenario::default();
+    for (flag, clause) in cuts.filter_map(|cut| cut.paces(run, None)).flatten() {
+        scenario.add_clause(flag, clause).expect("it is a flag");
+    }
+    scenario
+}
+
 /// For cuts of the first run: what makes the second as slow, and the most that any rank spends in a step on
 /// what no clause can give it.
 pub fn lengthenings(runs: [&TraceSummary; 2], cuts: &[Cut]) -> (Scenario, f64) {
     let (mut scenario, mut left_ns) = (Scenario::default(), BTreeMap::<u32, f64>::new());
     for cut in cuts {
-        let Some(clauses) = cut.lengthening(runs) else {
+        let Some(clauses) = cut.paces(runs[0], Some(runs[1])) else {
             cut.measured_ns(runs[0]).for_each(|(rank, ns)| *left_ns.entry(rank).or_default() += ns);
             continue;
         };

@@ -34,6 +34,7 @@ mod stats;
 mod stored;
 mod summary;
 mod thresholds;
+mod uncovered;
 mod verdict;
 mod words;
 

@@ -132,7 +132,7 @@ fn choose_model(runs: &mut [TraceSummary; 2]) -> Result<(), UnlikeSteps> {
     };
     let (groups, first_ranks) = (chosen.map(|it| it.group), chosen.map(|it| it.first_rank));
     for (run, group) in runs.iter_mut().zip(groups) {
-        run.steps_ns = run.groups.steps_ns[group].clone();
+        (run.group, run.steps_ns) = (group as u32, run.groups.steps_ns[group].clone());
     }
     if groups != [0; 2] {
         let [old, new] = first_ranks;
@@ -192,7 +192,7 @@ impl Loop {
     }
 }
 
-/// They are if a step holds as many pieces of work in both runs. They are not if the whole runs do.
+/// They are if a step holds as many pieces of work in both runs. They are not if the whole runs do, for most of their work.
 fn are_of_one_loop(runs: &[TraceSummary; 2]) -> Result<bool, UnlikeSteps> {
     let steps = runs.each_ref().map(|run| run.steps_ns.len() as u64);
     if steps[OLD] == steps[NEW] {
@@ -204,6 +204,7 @@ fn are_of_one_loop(runs: &[TraceSummary; 2]) -> Result<bool, UnlikeSteps> {
     // A round may be cut in two at either end of a run.
     let rounding = (1. / steps[OLD].min(steps[NEW]) as f64).min(libm::log(UNLIKE_RATIO));
     let is_same = |it: &Loop| it.in_run.abs() <= SAME_SHARE.min(it.in_step.abs() / 4.);
+    let all_share = unlike.iter().map(|it| it.share).sum::<f64>();
     unlike.retain(|it| match it.is_regular {
         true if is_same(it) => it.in_step.abs() > SAME_SHARE,
         true => it.in_step.abs() > ALIKE_SHARE.max(rounding / 2.),
@@ -212,7 +213,7 @@ fn are_of_one_loop(runs: &[TraceSummary; 2]) -> Result<bool, UnlikeSteps> {
     let share = unlike.iter().map(|it| it.share).sum::<f64>();
     let same_share = unlike.iter().filter(|it| is_same(it)).map(|it| it.share).sum::<f64>();
     match unlike.iter().max_by(|a, b| a.share.total_cmp(&b.share)) {
-        _ if same_share >= LOOP_SHARE => Ok(false),
+        _ if same_share >= LOOP_SHARE.max(all_share - same_share) => Ok(false),
         Some(most) if share >= LOOP_SHARE => Err(UnlikeSteps(format!(
             "they have {} and {}, and a step of the second has {:.2} times as many pieces of work, so \
              their steps may be rounds of different loops",

@@ -108,7 +108,7 @@ impl<'a> Affected<'a> {
         let computing = all.iter().filter(|it| it.key.1 == Kind::Compute).flat_map(|it| &it.pairs);
         let late = computing.filter(|pair| pair.stands_out && sign * pair.own > 0.);
         let late_nodes = late.filter_map(|pair| Some(run.node_of(pair.ranks[slower]?))).collect();
-        (matters && run.nodes.len() > 2).then_some(Self { run, slower, cells, late_nodes })
+        matters.then_some(Self { run, slower, cells, late_nodes })
     }
 
     fn call_ns(&self, cell: &Cell) -> f64 {
@@ -170,6 +170,9 @@ impl<'a> Affected<'a> {
 
     /// None unless a few nodes account for most of it.
     pub fn links(&self, routes: &'a [Vec<Route>; 2]) -> Option<Links<'a>> {
+        if self.run.nodes.len() <= 2 {
+            return None;
+        }
         let (wide, known): (Vec<_>, Vec<_>) =
             routes[self.slower].iter().partition(|it| it.nodes.is_empty());
         // Their collectives can pass any node's change on to any other.

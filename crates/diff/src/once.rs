@@ -8,8 +8,9 @@ use itertools::Itertools;
 use ripplecast_trace::Nanos;
 use ripplecast_trace::words::time;
 
+use crate::factors::factor;
 use crate::stats::median;
-use crate::summary::{RankTime, Series, TraceSummary};
+use crate::summary::{RankTime, Series, StepTime, TraceSummary};
 use crate::thresholds::{LISTED_PART_SHARE, RANK_ERRORS};
 use crate::{NEW, OLD, SIDES};
 
@@ -17,6 +18,7 @@ use crate::{NEW, OLD, SIDES};
 const ALIKE: i64 = 2;
 /// What lasts for more than one step in so many is no single event.
 const STEP_PARTS: usize = 4;
+const GROWTH_SHARE: f64 = 0.1;
 
 /// The numbers of the steps of each group that has some region in all its steps, with the main one first.
 fn numberings(run: &TraceSummary) -> Vec<Vec<u32>> {
@@ -28,8 +30,8 @@ fn numberings(run: &TraceSummary) -> Vec<Vec<u32>> {
 /// The place of a step among its group's, and how many those are.
 type Position = (usize, usize);
 
-fn position(numberings: &[Vec<u32>], series: &Series, step: u32) -> Option<Position> {
-    let own = numberings.iter().find(|it| it.len() == series.steps.len()).or(numberings.first())?;
+fn position(numberings: &[Vec<u32>], steps: &[StepTime], step: u32) -> Option<Position> {
+    let own = numberings.iter().find(|it| it.len() == steps.len()).or(numberings.first())?;
     Some((own.binary_search(&step).ok()?, own.len()))
 }
 
@@ -45,6 +47,12 @@ fn are_alike([old_ns, new_ns]: [i64; 2]) -> bool {
     old_ns.max(new_ns) < ALIKE * old_ns.min(new_ns)
 }
 
+/// Whether two lengths go with the runs' numbers of steps, as a history that is written at the end does.
+fn grow_with_steps(ns: [i64; 2], positions: [Position; 2]) -> bool {
+    let steps = factor(positions.map(|it| it.1 as f64));
+    (factor(ns.map(|it| it as f64)) - steps).abs() < GROWTH_SHARE.min(steps.abs() / 2.)
+}
+
 /// A step in which a series' median rank has far more than usual.
 #[derive(Clone, Copy, PartialEq)]
 struct Peak {
@@ -53,17 +61,17 @@ struct Peak {
     pieces: u64,
 }
 
-fn peaks(numberings: &[Vec<u32>], series: &Series, least_ns: i64) -> Vec<Peak> {
-    let is_usual = numberings.iter().any(|it| it.len() == series.steps.len())
-        || numberings.first().is_some_and(|all| 2 * series.steps.len() > all.len());
-    let usual = series.steps.iter().filter(|_| is_usual);
+fn peaks(numberings: &[Vec<u32>], steps: &[StepTime], least_ns: i64) -> Vec<Peak> {
+    let is_usual = numberings.iter().any(|it| it.len() == steps.len())
+        || numberings.first().is_some_and(|all| 2 * steps.len() > all.len());
+    let usual = steps.iter().filter(|_| is_usual);
     let usual_ns = median(usual.clone().map(|it| it.ns as f64));
     let scatter_ns = median(usual.clone().map(|it| (it.ns as f64 - usual_ns).abs()));
     let usual_pieces = median(usual.map(|it| it.pieces as f64)) as u64;
     let least_ns = least_ns.max((2. * RANK_ERRORS * scatter_ns) as i64);
-    let all = series.steps.iter().filter_map(|step| {
+    let all = steps.iter().filter_map(|step| {
         let ns = Some(step.ns - usual_ns as i64).filter(|&ns| ns > least_ns)?;
-        let position = position(numberings, series, step.step)?;
+        let position = position(numberings, steps, step.step)?;
         Some(Peak { position, ns, pieces: step.pieces.saturating_sub(usual_pieces) })
     });
     all.collect()
@@ -90,45 +98,81 @@ fn single(all: &[Vec<Peak>; 2]) -> [Vec<Peak>; 2] {
             alike.any(|it| pairs.iter().all(|pair| pair[side] != *it))
         })
     };
-    pairs.iter().copied().filter(|pair| !recurs(pair)).map(<(_, _)>::from).unzip().into()
+    // Of a peak that grows with the run, only the pieces come once.
+    let once = |pair: [Peak; 2]| {
+        let grows = grow_with_steps(pair.map(|it| it.ns), pair.map(|it| it.position));
+        pair.map(|it| Peak { ns: if grows { 0 } else { it.ns }, ..it })
+    };
+    pairs.iter().copied().filter(|pair| !recurs(pair)).map(once).map(<(_, _)>::from).unzip().into()
 }
 
-/// Takes a share of some peaks out of each rank's sums.
-fn take_out(series: &mut Series, peaks: &[Peak], share: f64) {
-    let all_ns = series.steps.iter().map(|it| it.ns).sum::<i64>();
+/// Takes a share of some peaks out of each rank's sums. Gives the most that a rank loses of each.
+fn take_out(series: &mut Series, peaks: &[Peak], share: f64) -> Vec<i64> {
+    let all_ns = series.steps.iter().map(|it| it.ns).sum::<i64>() as f64;
     let all_pieces = series.steps.iter().map(|it| it.pieces).sum::<u64>();
-    let kept = 1. - share * peaks.iter().map(|it| it.ns).sum::<i64>() as f64 / all_ns as f64;
+    let kept = 1. - share * peaks.iter().map(|it| it.ns).sum::<i64>() as f64 / all_ns;
     series.once.steady = 1. - kept * (1. - series.once.steady);
     series.once.pieces =
         share * peaks.iter().map(|it| it.pieces).sum::<u64>() as f64 / all_pieces.max(1) as f64;
+    let most_ns = series.ranks.iter().map(|time| time.steady_ns).max().unwrap_or(0);
     for time in &mut series.ranks {
         time.steady_ns = part(time.steady_ns, kept);
     }
+    peaks.iter().map(|peak| part(most_ns, share * peak.ns as f64 / all_ns)).collect()
 }
 
 fn part(ns: i64, share: f64) -> i64 {
     (ns as f64 * share) as i64
 }
 
-/// Where a rank's only delay in a series lies.
-fn single_delay(numberings: &[Vec<u32>], series: &Series, time: &RankTime) -> Option<Position> {
-    let is_single = 10 * time.delay_ns < 11 * time.delay_error_ns;
-    position(numberings, series, time.delay_step.filter(|_| is_single)?)
+/// The steps that hold a rank's delays in a series: that of its only one, or else the run's `long` ones.
+fn steps_of_delays(largest: Position, time: &RankTime, long: &[Peak]) -> Option<Vec<Position>> {
+    // So many equal delays would have the same sum and variance.
+    let count = (time.delay_ns as f64 / time.delay_error_ns as f64).powi(2);
+    let fit = |steps: usize| count < steps as f64 + 0.2;
+    if fit(1) {
+        return Some(vec![largest]);
+    }
+    let steps = long.iter().map(|peak| peak.position).collect_vec();
+    (fit(steps.len()) && steps.contains(&largest)).then_some(steps)
 }
 
-/// Shortens the steps by what was taken out of them, but none below the median step. Gives the sum.
-fn shorten(run: &mut TraceSummary, taken_ns: &BTreeMap<Position, i64>) -> i64 {
-    let (all, before_ns) = (run.steps_ns.len(), run.steps_ns.iter().sum::<i64>());
+/// By the steps that it may lie in.
+type Taken = BTreeMap<Vec<Position>, i64>;
+
+/// Shortens the steps by what was taken out of them. Series may have run side by side, so no step loses
+/// more than the `share` of what it has over the median step.
+fn shorten(run: &mut TraceSummary, taken_ns: &Taken, share: f64) -> i64 {
+    let all = run.steps_ns.len();
     let usual_ns = median(run.steps_ns.iter().map(|&ns| ns as f64)) as i64;
-    for (&(at, count), &(mut left_ns)) in taken_ns {
-        // Another model's step may hold up the one that follows it.
-        let end = ((at + 1) * all).div_ceil(count) + usize::from(count != all);
-        for step_ns in &mut run.steps_ns[at * all / count..end.min(all)] {
-            let ns = left_ns.min(*step_ns - usual_ns).max(0);
-            (*step_ns, left_ns) = (*step_ns - ns, left_ns - ns);
+    let mut rooms_ns =
+        run.steps_ns.iter().map(|ns| part(ns - usual_ns, share).max(0)).collect_vec();
+    for (positions, &(mut left_ns)) in taken_ns.iter().sorted_by_key(|it| it.0.len()) {
+        let steps = positions.iter().flat_map(|&(at, count)| {
+            // Another model's step may hold up the one that follows it.
+            let end = ((at + 1) * all).div_ceil(count) + usize::from(count != all);
+            at * all / count..end.min(all)
+        });
+        for at in steps {
+            let ns = left_ns.min(rooms_ns[at]);
+            for own_ns in [&mut run.steps_ns[at], &mut rooms_ns[at], &mut left_ns] {
+                *own_ns -= ns;
+            }
+            run.set_aside_ns += ns;
         }
     }
-    before_ns - run.steps_ns.iter().sum::<i64>()
+    run.set_aside_ns
+}
+
+/// The steps that are far longer than usual.
+fn long_steps(run: &TraceSummary, least_ns: i64) -> Vec<Peak> {
+    let steps = (0..).zip(&run.steps_ns).map(|(step, &ns)| StepTime {
+        step,
+        ns,
+        pieces: 1,
+        longest_ns: ns,
+    });
+    peaks(&[(0..run.steps_ns.len() as u32).collect()], &steps.collect_vec(), least_ns)
 }
 
 pub fn set_aside(runs: &mut [TraceSummary; 2]) {
@@ -140,11 +184,12 @@ pub fn set_aside(runs: &mut [TraceSummary; 2]) {
     let most_steps = runs[OLD].step_count().max(runs[NEW].step_count());
     let shares = runs.each_ref().map(|run| 1. - run.step_count() / most_steps);
     let numberings = runs.each_ref().map(numberings);
-    let mut taken_ns = [BTreeMap::<Position, i64>::new(), BTreeMap::new()];
+    let long = single(&runs.each_ref().map(|run| long_steps(run, least_ns)));
+    let mut taken_ns = [Taken::new(), Taken::new()];
     let [old, new] = runs.each_mut().map(|run| run.series.iter_mut());
     let both = old.merge_join_by(new, |a, b| (&a.region, a.kind).cmp(&(&b.region, b.kind)));
     for both in both.filter_map(|it| it.both()).map(<[_; 2]>::from) {
-        let mut delays_ns = [BTreeMap::<Position, i64>::new(), BTreeMap::new()];
+        let mut delays_ns = [Taken::new(), Taken::new()];
         let all_delays_ns =
             SIDES.map(|it| both[it].ranks.iter().map(|it| it.delay_ns).sum::<i64>());
         for at in 0..both[OLD].ranks.len() {
@@ -153,18 +198,24 @@ pub fn set_aside(runs: &mut [TraceSummary; 2]) {
                 continue;
             };
             let times = [both[OLD].ranks[at], both[NEW].ranks[other]];
-            if let [Some(old), Some(new)] =
-                SIDES.map(|it| single_delay(&numberings[it], both[it], &times[it]))
-                && is_same_step([old, new])
-                && times[OLD].delay_ns > least_ns
-                && are_alike(times.map(|time| time.delay_ns))
+            let steps = SIDES.map(|it| {
+                let largest = position(&numberings[it], &both[it].steps, times[it].delay_step?)?;
+                steps_of_delays(largest, &times[it], &long[it])
+            });
+            let lengths_ns = times.map(|time| time.delay_ns);
+            if let [Some(old), Some(new)] = steps
+                && old.len() == new.len()
+                && is_same_step([old[0], new[0]])
+                && lengths_ns[OLD] > least_ns
+                && are_alike(lengths_ns)
+                && !grow_with_steps(lengths_ns, [old[0], new[0]])
             {
-                for (side, at, position) in [(OLD, at, old), (NEW, other, new)] {
+                for (side, at, steps) in [(OLD, at, old), (NEW, other, new)] {
                     let Series { ranks, once, .. } = &mut *both[side];
                     let RankTime { delay_ns, delay_error_ns, stretch_ns, steady_ns, .. } =
                         &mut ranks[at];
                     let out_ns = part(*delay_ns, shares[side]);
-                    let most_ns = delays_ns[side].entry(position).or_default();
+                    let most_ns = delays_ns[side].entry(steps).or_default();
                     *most_ns = out_ns.max(*most_ns);
                     once.steady =
                         once.steady.max(*delay_ns as f64 / (*delay_ns + *steady_ns) as f64);
@@ -175,19 +226,20 @@ pub fn set_aside(runs: &mut [TraceSummary; 2]) {
                 }
             }
         }
-        let single = single(&SIDES.map(|side| peaks(&numberings[side], both[side], least_ns)));
-        for side in SIDES {
-            let peaks =
-                single[side].iter().map(|peak| (peak.position, part(peak.ns, shares[side])));
-            for (position, ns) in peaks.chain(std::mem::take(&mut delays_ns[side])) {
-                *taken_ns[side].entry(position).or_default() += ns;
-            }
-            if !single[side].is_empty() {
-                take_out(both[side], &single[side], shares[side]);
+        let single = single(&SIDES.map(|it| peaks(&numberings[it], &both[it].steps, least_ns)));
+        for (side, delays_ns) in SIDES.into_iter().zip(delays_ns) {
+            let peaks_ns = match &single[side][..] {
+                [] => Vec::new(),
+                peaks => take_out(both[side], peaks, shares[side]),
+            };
+            let peaks = single[side].iter().map(|peak| vec![peak.position]).zip(peaks_ns);
+            for (steps, ns) in peaks.chain(delays_ns) {
+                *taken_ns[side].entry(steps).or_default() += ns;
             }
         }
     }
-    let out_ns = SIDES.map(|side| shorten(&mut runs[side], &taken_ns[side])).into_iter().sum();
+    let out_ns =
+        SIDES.map(|it| shorten(&mut runs[it], &taken_ns[it], shares[it])).into_iter().sum();
     if out_ns > 0 {
         runs[NEW].notes.push(format!(
             "What both runs do equally often, such as a long first or last step, is spread over as many \

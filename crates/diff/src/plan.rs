@@ -11,8 +11,10 @@ use ripplecast_wire::DiffCause;
 use crate::chance::Chance;
 use crate::change::{Change, joined};
 use crate::scatter::Scatter;
+use crate::stats::toward_zero;
 use crate::summary::TraceSummary;
 use crate::thresholds::{MOST_PRICED, MOST_REORDERED, PRICED_SHARE, PRICED_TRANSFER_SHARE};
+use crate::uncovered::Uncovered;
 use crate::{NEW, OLD, SIDES, cut};
 
 /// Scenarios whose gains are wanted: how much shorter each makes one recording.
@@ -67,6 +69,8 @@ enum Turn {
     DelaysOfBoth,
     /// What both runs have, in other places. Other changes would hide it in only one of them.
     Moved,
+    /// Longer calls with no slower transfer. They cost only what is left once all that uncovered them is taken back.
+    Uncovered,
 }
 
 impl Turn {
@@ -78,6 +82,7 @@ impl Turn {
         let is_in_both = 2. * old_ns.min(new_ns) > old_ns.max(new_ns);
         match change.is_mostly_delays() {
             _ if change.label.is_waiting => Self::Waiting,
+            _ if change.uncovered.is_some() => Self::Uncovered,
             true if is_in_both => Self::DelaysOfBoth,
             false if is_in_both => Self::Moved,
             true => Self::Delays,
@@ -87,7 +92,8 @@ impl Turn {
 }
 
 impl Pricing {
-    /// A run without events is not cut. The other one is made as slow instead.
+    /// A run without events is not cut. The other one loses its own changes, which would hide
+    /// this one's, and is made as slow instead.
     fn new(
         runs: &[TraceSummary; 2],
         changes: &[Change],
@@ -119,11 +125,16 @@ impl Pricing {
         let orders = [forward, reverse];
         let mut sets = Vec::from_iter(orders.iter().flat_map(|order| beginnings(order)));
         sets.extend(Some(all_delays(&orders[0], ends)).filter(|set| !set.is_empty()));
+        let own_cuts = changes.iter().flat_map(|change| &change.cuts[other]);
+        let base = cut::shortenings(
+            &runs[other],
+            own_cuts.filter(|_| !has_events[side] && !sets.is_empty()),
+        );
+        sets.extend((base != Scenario::default()).then(Vec::new));
         sets.sort();
         sets.dedup();
-        let together = |set: &Vec<usize>| {
-            set.iter().fold(Scenario::default(), |all, &at| all.and(&clauses[at]))
-        };
+        let together =
+            |set: &Vec<usize>| set.iter().fold(base.clone(), |all, &at| all.and(&clauses[at]));
         let run = if has_events[side] { side } else { other };
         let replays = Replays { run, scenarios: sets.iter().map(together).collect() };
         Self { replays, sets, orders, ends, measured_ns }
@@ -132,9 +143,10 @@ impl Pricing {
     /// By change, what taking it back gains the whole run.
     fn gains_ns(&self, of_sets_ns: &[i64]) -> Vec<f64> {
         assert_eq!(of_sets_ns.len(), self.sets.len(), "every replay has a gain");
+        let base_ns = if self.sets.first().is_some_and(Vec::is_empty) { of_sets_ns[0] } else { 0 };
         let of_set = |set: &[usize]| match self.sets.binary_search_by(|it| it[..].cmp(set)) {
             _ if set.is_empty() => 0.,
-            at => of_sets_ns[at.expect("it is listed")] as f64,
+            at => (of_sets_ns[at.expect("it is listed")] - base_ns) as f64,
         };
         let mut gains_ns = vec![0.; self.measured_ns.len()];
         for order in &self.orders {
@@ -225,16 +237,37 @@ impl Plan {
         if let Some(waiting) = self.changes.iter().position(|change| change.label.is_waiting) {
             share_out(std::mem::take(&mut prices[waiting]), &mut prices);
         }
+        // A replay keeps what a polling rank overslept, though that came of its longer wait.
+        for (at, change) in self.changes.iter().enumerate() {
+            if change.uncovered == Some(Uncovered::Pauses) {
+                let (others, own) = prices.split_at_mut(at);
+                own[0].step_ns -= share_out(own[0], others);
+            }
+        }
+        let [old_ns, new_ns] = self.runs.each_ref().map(TraceSummary::mean_step_ns);
+        take_off_slack(&mut prices, new_ns - old_ns);
         prices
     }
 }
 
+/// A price that was only measured is the most that its change can cost. So where all prices together
+/// pass the change of the step, those give way.
+fn take_off_slack(prices: &mut [Price], change_ns: f64) {
+    let over_ns = prices.iter().map(|it| it.step_ns).sum::<f64>() - change_ns;
+    let doubtful_ns = |it: &Price| (it.step_ns * over_ns.signum()).clamp(0., it.measured_ns);
+    let all_ns = prices.iter().map(doubtful_ns).sum::<f64>();
+    for price in prices.iter_mut().filter(|_| all_ns > 0.) {
+        price.step_ns -= doubtful_ns(price) * (over_ns / all_ns).clamp(-1., 1.);
+    }
+}
+
 /// Gives the price of more polls to the changes that ranks waited for, which it at most doubles. Unless it was
-/// replayed, most of it is slack.
-fn share_out(polls: Price, prices: &mut [Price]) {
+/// replayed, most of it is slack. Returns what it gave.
+fn share_out(polls: Price, prices: &mut [Price]) -> f64 {
     let is_alike = |price: &Price| price.step_ns * polls.step_ns > 0. && polls.measured_ns == 0.;
     let alike_ns = prices.iter().filter(|it| is_alike(it)).map(|it| it.step_ns).sum::<f64>();
     for price in prices.iter_mut().filter(|it| is_alike(it)) {
         price.step_ns *= 1. + (polls.step_ns / alike_ns).min(1.);
     }
+    toward_zero(polls.step_ns, alike_ns)
 }

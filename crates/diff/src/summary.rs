@@ -22,6 +22,12 @@ pub struct TraceSummary {
     /// It is stored as an addition.
     #[serde(skip)]
     pub(crate) groups: Groups,
+    /// The step group whose steps were chosen for a comparison.
+    #[serde(skip)]
+    pub(crate) group: u32,
+    /// What was [taken out](crate::once) of its steps for a comparison.
+    #[serde(skip)]
+    pub(crate) set_aside_ns: i64,
     /// Sentences on what was done to it for a comparison.
     #[serde(skip)]
     pub(crate) notes: Vec<String>,

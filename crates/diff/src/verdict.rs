@@ -52,6 +52,9 @@ pub struct Fleet<'a> {
     sick_spots: FxHashMap<Spot, usize>,
     /// For each spot, the hosts that were sick with it.
     sick_hosts: FxHashMap<Spot, usize>,
+    /// The hosts that were sick with ranks that other hosts kept up with, and for each spot their jobs.
+    /// Such a job says nothing about a program's load.
+    proven: (FxHashSet<String>, FxHashMap<Spot, usize>),
     loads: FxHashSet<Place<'a>>,
     /// Other bad hosts must not raise the rate that a host is held to, so each counts for what chance could do.
     most_hurts: usize,
@@ -97,13 +100,46 @@ impl<'a> Fleet<'a> {
             kinds_of_job,
             sick_spots: sick_spots.into_iter().collect(),
             sick_hosts: sick_hosts.counts().into_iter().collect(),
+            proven: Default::default(),
             loads: loads(hosts),
             most_hurts: 1 + 3 * incidents.count() / hosts.len().max(1),
             by_chance: [0; 2],
         };
+        fleet.prove(hosts);
         let each = hosts.iter().map(|host| fleet.by_chance(host));
         fleet.by_chance = each.fold([0; 2], |sum, it| [sum[0] + it[0], sum[1] + it[1]]);
         fleet
+    }
+
+    /// Of the jobs in which another host had a spot: how many tell of its load, and in how many of those it was sick.
+    fn elsewhere(&self, host: &Host<'a>, spot: &Spot, own: usize) -> [usize; 2] {
+        let own = if self.proven.0.contains(&host.name) { 0 } else { own };
+        let left_out = own + self.proven.1.get(spot).unwrap_or(&0);
+        [self.kinds_of_job[&spot.kind_of_job()], self.sick_spots[spot]]
+            .map(|jobs| jobs.saturating_sub(left_out))
+    }
+
+    /// Sick neighbours pass ranks on to each other, so each that is proven may prove the next.
+    fn prove(&mut self, hosts: &[Host<'a>]) {
+        let is_always_sick =
+            |host: &&Host| host.sick().count() >= (host.judged_jobs as usize).max(2);
+        let mut suspects = hosts.iter().filter(is_always_sick).collect_vec();
+        loop {
+            let is_proven = |host: &mut &Host<'a>| {
+                host.sick().map(|it| it.spot).counts().iter().any(|(spot, &own)| {
+                    let [jobs, sick] = self.elsewhere(host, spot, own);
+                    2 * sick < jobs
+                })
+            };
+            let proven = suspects.extract_if(.., is_proven).collect_vec();
+            if proven.is_empty() {
+                return;
+            }
+            for host in proven {
+                self.proven.0.insert(host.name.clone());
+                host.sick().for_each(|it| *self.proven.1.entry(it.spot).or_default() += 1);
+            }
+        }
     }
 
     /// Those of its incidents that its ranks' own work does not account for.
@@ -111,8 +147,8 @@ impl<'a> Fleet<'a> {
         let spots = host.sick().map(|it| (it.spot, it.onset)).into_group_map();
         let is_load = |spot: &&Spot| {
             let (own, onsets) = (spots[*spot].len(), spots[*spot].iter().flatten());
-            let [jobs, sick] = [self.kinds_of_job[&spot.kind_of_job()], self.sick_spots[*spot]];
-            match jobs.saturating_sub(own) {
+            let [jobs, sick] = self.elsewhere(host, spot, own);
+            match jobs {
                 // No other host had these ranks, so it goes by how this one did with them at first, or with others.
                 0 if 2 * onsets.clone().count() > own => false,
                 0 => spots.len() == 1 && 2 * own <= (host.judged_jobs - host.clean_jobs) as usize,
@@ -120,7 +156,7 @@ impl<'a> Fleet<'a> {
                 _ if self.sick_hosts[*spot] <= 2 && 2 * onsets.unique().count() > own.max(2) => {
                     false
                 }
-                elsewhere => 2 * (sick - own) >= elsewhere,
+                _ => 2 * sick >= jobs,
             }
         };
         let heavy = FxHashSet::from_iter(spots.keys().filter(is_load));

@@ -287,7 +287,7 @@ pub fn notes(plan: &Plan, diff: &Diff, sources: &[Source; 2]) -> Vec<String> {
     if !measured.is_empty() {
         notes.push(
             "A price with ~ could not be replayed. It is the change on the rank that changed most, \
-             which is too much if that rank had slack."
+             as far as the step's change leaves room for it, and is too much if that rank had slack."
                 .to_owned(),
         );
     }

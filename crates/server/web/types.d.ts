@@ -74,7 +74,7 @@ interface Hang { text: string; is_deadlock: boolean; places: { text: string }[];
 interface Diagnosis { answer: string; judged_ns: number; findings: Finding[]; exclude: string[]; notes: string[]; hang: Hang | null }
 
 interface DiffSide {
-  trace: string; run: string | null; ranks: number; nodes: number; steps: number;
+  trace: string; run: string | null; ranks: number; nodes: number; group: number; steps: number;
   mean_step_ns: number; median_step_ns: number; outside_steps_ns: number; total_ns: number;
 }
 interface DiffFinding extends Placed {

@@ -54,7 +54,10 @@ pub struct DiffSide {
     pub run: Option<String>,
     pub ranks: u32,
     pub nodes: u32,
-    /// Of its main step group. A trace without steps counts as one.
+    /// The step group that is compared.
+    #[serde(default)]
+    pub group: u32,
+    /// Of that group. A trace without steps counts as one.
     pub steps: u32,
     pub mean_step_ns: Nanos,
     pub median_step_ns: Nanos,
@@ -132,8 +135,10 @@ pub struct Route {
     pub nodes: Vec<u32>,
     /// Ascending: those whose calls wait for it.
     pub waiting_nodes: Vec<u32>,
-    /// The shortest time from a transfer's start to the end of a call on another node that needed it.
+    /// The shortest time from a transfer's start to the end of a call that needed it: on another node, unless it is local.
     pub fastest_ns: Option<Nanos>,
+    /// The most by which a loop of polls in this region ended after its last transfer began.
+    pub overslept_ns: Nanos,
 }
 
 /// Transfers of one class take about as long as each other on like links.
@@ -141,6 +146,8 @@ pub struct Route {
 pub struct RouteClass {
     pub kind: RouteKind,
     pub log_bytes: Option<u32>,
+    /// Whether they stay within a node.
+    pub is_local: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

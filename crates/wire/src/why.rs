@@ -437,6 +437,14 @@ pub struct Stall {
     pub why_step: Option<Step>,
 }
 
+impl Stall {
+    /// The question that explains it, if it was listed for this step group.
+    pub fn why(&self, group: Option<u32>) -> WhyQuery {
+        let (step, group) = (self.why_step.unwrap_or(self.step), self.why_group.or(group));
+        WhyQuery { step, group, rank: self.rank, ..WhyQuery::default() }
+    }
+}
+
 /// Neighbouring steps that lost time alike: to no one rank, or for eight steps or more to one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AlikeSteps {

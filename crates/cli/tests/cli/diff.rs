@@ -163,3 +163,37 @@ fn the_judges_pairs_get_their_causes() {
     }
     assert!(scores.iter().any(|score| score.names_links == Some(true)));
 }
+
+/// Rank 0 computes and then sends. Rank 1 computes for 20 ms and then receives.
+fn import_transfer(site: &Site, name: &str, [work_ms, transfer_ms]: [i64; 2]) -> String {
+    let mut table = "rank,node,step,op,region,start_ns,end_ns,peer,bytes\n".to_owned();
+    let mut start = 0;
+    for step in 1..=40 {
+        let (sent, posted) = (start + work_ms * 1_000_000, start + 20_000_000);
+        let (left, received) = (sent + 500, (sent + transfer_ms * 1_000_000).max(posted + 500));
+        let end = received + 20_000;
+        table += &format!(
+            "0,0,{step},compute,work,{start},{sent},,\n0,0,{step},send,halo,{sent},{left},1,1024\n\
+             0,0,{step},barrier,sync,{left},{end},,\n1,1,{step},compute,work,{start},{posted},,\n\
+             1,1,{step},recv,halo,{posted},{received},0,1024\n1,1,{step},barrier,sync,{received},{end},,\n"
+        );
+        start = end;
+    }
+    std::fs::write(site.path("job.csv"), &table).unwrap();
+    site.json(&format!("import job.csv --name {name} --keep-clocks"));
+    table
+}
+
+#[test]
+fn a_transfer_that_slower_compute_uncovers_is_a_cause_only_if_it_is_seen_to_be_slower() {
+    let site = Site::embedded();
+    // Work hides the transfer, so the old run is the same on a faster network.
+    assert_eq!(import_transfer(&site, "old", [5, 10]), import_transfer(&site, "twin", [5, 1]));
+    for (name, times_ms, is_cause) in [("late", [20, 10], false), ("both", [20, 30], true)] {
+        import_transfer(&site, name, times_ms);
+        let diff = site.json(&format!("diff old {name}"));
+        let findings = diff["findings"].as_array().unwrap();
+        assert_eq!(findings.iter().any(|it| it["cause"] == "transfers"), is_cause, "{diff}");
+        assert!(diff["unexplained_ns"].as_i64().unwrap().abs() < 10_000_000, "{diff}");
+    }
+}

@@ -180,3 +180,72 @@ fn namesakes_under_parents_that_both_runs_have_are_other_work() {
     let diff = site.json("diff old new");
     assert!(first_text(&diff).contains("new work"), "{diff}");
 }
+
+#[test]
+fn a_long_step_is_spread_by_what_it_took_however_its_work_lies() {
+    let site = Site::embedded();
+    // Each takes a rank, a step and the last step, and gives a region and its milliseconds.
+    type Once = fn(u32, u32, u32) -> Option<(&'static str, f64)>;
+    let cases: [Once; 4] = [
+        |rank, step, _| (step == 1).then_some((if rank < 8 { "sea" } else { "ice" }, 3_000.)),
+        |_, step, _| (step == 1).then_some(("run/dyn", 3_000.)),
+        |rank, step, last| {
+            [1, last].contains(&step).then_some(("io", if rank == 0 { 3_000. } else { 0.1 }))
+        },
+        |_, step, last| (step == last).then_some(("history", 10. * f64::from(last))),
+    ];
+    for (case, once) in cases.iter().enumerate() {
+        let job = |name: &str, steps: u32, pace: fn(u32) -> f64| {
+            import(&site, &format!("{name}{case}"), [16, steps], host, |rank, step| {
+                let once = once(rank, step, steps)
+                    .map(|it| (Some(step), "compute", it.0, it.1 * pace(rank)));
+                once.into_iter().chain(model(step, pace(rank))).collect()
+            })
+        };
+        let old_ns = job("old", 200, |_| 1.);
+        type Pace = fn(u32) -> f64;
+        let paces: [(_, Pace, &[_]); 3] = [
+            ("same", |_| 1., &[]),
+            ("all", |_| 1.1, &["compute", "nodes"]),
+            ("node", |rank| if rank / 4 == 1 { 1.3 } else { 1. }, &["nodes"]),
+        ];
+        for (name, pace, causes) in paces {
+            job(name, 40, pace);
+            let diff = site.json(&format!("diff old{case} {name}{case}"));
+            assert_change(&diff, job(&format!("long-{name}"), 200, pace) / old_ns);
+            let mut found = diff["findings"].as_array().unwrap().iter();
+            assert!(found.all(|it| causes.contains(&it["cause"].as_str().unwrap())), "{diff}");
+            assert_eq!(diff["new"]["outside_steps_ns"], 0);
+        }
+    }
+}
+
+#[test]
+fn whole_runs_are_not_compared_for_the_sake_of_a_lesser_loop() {
+    let site = Site::embedded();
+    for (name, steps, iterations) in [("old", 100, 10), ("new", 50, 20)] {
+        import(&site, name, [4, steps * (iterations + 2)], host, |_, round| {
+            match (round - 1) % (iterations + 2) {
+                0 | 1 => vec![(None, "compute", OUTPUT, 30.)],
+                _ => vec![(None, "compute", "solve", 2.)],
+            }
+        });
+    }
+    assert!(site.error("diff old new --max-slowdown 3%").contains("restep"));
+}
+
+#[test]
+fn the_causes_of_an_expired_run_are_not_hidden_by_those_of_the_other() {
+    let site = Site::cluster(2);
+    for (name, node, slow) in [("old", 5, 1.6), ("new", 2, 1.8)] {
+        import(&site, name, [32, 24], host, |rank, step| {
+            model(step, if rank / 4 == node { slow } else { 1. })
+        });
+    }
+    site.text("pin new");
+    site.text("retention --events 1s");
+    crate::support::eventually("it has expired", || site.json("traces old")["state"] == "expired");
+    let diff = site.json("diff old new");
+    assert!(diff["findings"].to_string().contains("cn5"), "{diff}");
+    assert!(10 * int(&diff["unexplained_ns"]).abs() < int(&diff["extra_ns"]), "{diff}");
+}

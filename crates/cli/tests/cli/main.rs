@@ -36,6 +36,7 @@ mod ranges;
 mod real_traces;
 mod record;
 mod relay;
+mod report_groups;
 mod restores;
 mod retention;
 mod runs;

@@ -147,3 +147,36 @@ fn a_host_is_charged_with_a_write_that_stalls_and_not_with_the_only_one() {
         assert_eq!(site.json("nodes")["nodes"][0]["jobs_hurt"], jobs_hurt);
     }
 }
+
+#[test]
+fn sick_neighbours_do_not_excuse_each_other_as_the_job_moves_over_them() {
+    for (follows_hosts, sick) in [(1, json!(["cn6", "cn7", "cn8"])), (0, json!([]))] {
+        let site = Site::embedded();
+        for job in 0..3 {
+            let is_slow = |rank| (6..=8).contains(&(rank / 4 + follows_hosts * job));
+            let work = |rank, step| model(step, if is_slow(rank) { 1.5 } else { 1. });
+            import(
+                &site,
+                &format!("j{job}"),
+                [48, 20],
+                |rank| format!("cn{}", rank / 4 + job),
+                work,
+            );
+        }
+        let mut found = excluded(&site, "nodes");
+        found.as_array_mut().unwrap().sort_by_key(Value::to_string);
+        assert_eq!(found, sick);
+    }
+}
+
+#[test]
+fn a_partial_job_is_said_to_be_so() {
+    let site = Site::embedded();
+    job(&site, "whole", 5, |node| format!("cn{node}"));
+    assert!(!site.text("nodes").contains("partial"));
+    site.text("delete whole");
+    let table = std::fs::read(site.path("job.csv")).unwrap();
+    std::fs::write(site.path("job.csv"), &table[..table.len() - 400]).unwrap();
+    site.text("import job.csv --name cut --partial");
+    assert!(site.text("nodes").contains("partial"));
+}

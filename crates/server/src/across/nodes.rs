@@ -11,13 +11,13 @@ use ripplecast_api::queries::{Nodes, NodesQuery};
 use ripplecast_api::{ApiError, Timestamp};
 use ripplecast_control::{Catalogue, KeptSummary, Trace};
 use ripplecast_diff::{Fingerprint, HostTally, JobHosts, Jobs, StepEnds, TraceSummary, Unreadable};
-use ripplecast_trace::words::shorten;
+use ripplecast_trace::words::{counted, shorten};
 
 use super::summary;
 use crate::auth::{Auth, Caller};
 use crate::http::Answer;
 use crate::memory::{self, Holder};
-use crate::{Server, upgrade};
+use crate::{Server, build, upgrade};
 
 /// How many missing summaries are made at a time.
 const MADE_AT_ONCE: usize = 4;
@@ -129,7 +129,14 @@ fn tally(traces: &[Summarised], jobs: &Jobs, since: Timestamp) -> Result<Nodes, 
     let pairs = pairs.filter(|[_, job]| times.contains_key(job));
     let pairs = pairs.map(|pair| pair.map(|at| &*traces[at].0));
     let copies = Vec::from_iter(pairs.filter(|[copy, job]| copy.chunks_of != job.chunks_of));
+    let is_partial =
+        |at: &&usize| build::summary(&traces[**at].0).is_some_and(|it| it.partial.is_some());
+    let partial = Vec::from_iter(times.keys().filter(is_partial));
     let notes = [
+        partial.first().map(|&&at| {
+            let (jobs, name) = (counted(partial.len() as u64, "job"), &traces[at].0.name);
+            format!("Of {jobs}, such as {name}, there is only a partial trace.")
+        }),
         note("Counted once, since they have the same times on the same hosts", "with", &copies),
         note("Left out, as tables that lack ranks", "may be a part of", &left_out),
     ];

@@ -86,17 +86,17 @@ async fn chain(
 ) -> Result<Vec<ChainEntry>, ApiError> {
     let &ExportQuery { steps, chain_step, chain_rank, chain_group: group, .. } = query;
     let asked = match (chain_step, chain_rank) {
-        (Some(step), rank) => Some((step, rank)),
+        (Some(step), rank) => Some(WhyQuery { step, rank, group, ..WhyQuery::default() }),
         (None, Some(_)) => return Err(ApiError::invalid("`chain_rank` needs `chain_step`")),
         (None, None) => {
             let worst =
                 ask(server, run, StallsQuery { steps, group, offset: None, limit: Some(1) })
                     .await?;
-            worst.body.stalls.first().map(|stall| (stall.step, stall.rank))
+            worst.body.stalls.first().map(|stall| stall.why(group))
         }
     };
-    let Some((step, rank)) = asked else { return Ok(Vec::new()) };
-    Ok(ask(server, run, WhyQuery { step, rank, group, ..WhyQuery::default() }).await?.body.chain)
+    let Some(why) = asked else { return Ok(Vec::new()) };
+    Ok(ask(server, run, why).await?.body.chain)
 }
 
 fn narrow_to(chain: &[ChainEntry], query: &mut ExportQuery) -> Result<(), ApiError> {

@@ -12,8 +12,8 @@ async function answer(visit, old, now) {
   /** @type {Diff} */
   const diff = await get(visit, 'diff', { old, new: now });
   const charts = later(visit, 'Reading the steps', async () => {
-    const both = await Promise.all([diff.old, diff.new].map(({ run }) => run && get(visit, `runs/${run}/step-chart`)));
-    return diffCharts(visit, diff, both, ({ run }, step) => run && go(runAddress(run, 'why', { step })));
+    const both = await Promise.all([diff.old, diff.new].map(({ run, group }) => run && get(visit, `runs/${run}/step-chart`, { group })));
+    return diffCharts(visit, diff, both, ({ run, group }, step) => run && go(runAddress(run, 'why', { step, group: group || null })));
   });
   return [diffCards(diff, ({ trace, run }) => (run ? link(runAddress(run), trace) : trace)), charts];
 }

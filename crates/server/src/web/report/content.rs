@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Query, State};
 use ripplecast_api::queries::{
     Diagnosis, DiagnosisQuery, DiffQuery, HeatMapQuery, Interval, Stalls, StallsQuery,
-    TimelinesQuery, Why, WhyQuery,
+    TimelinesQuery, Why,
 };
 use ripplecast_api::{ApiError, CompareQuery, RunId, TraceSummary};
 use ripplecast_sim::Variants;
@@ -38,8 +38,9 @@ pub(super) struct Reporter {
 }
 
 impl Reporter {
-    async fn step_chart(&self, run: RunId, detail: Detail) -> Result<Value, ApiError> {
-        let query = StepChartQuery { steps: None, group: None, columns: Some(detail.columns) };
+    async fn step_chart(&self, run: RunId, group: u32, detail: Detail) -> Result<Value, ApiError> {
+        let query =
+            StepChartQuery { steps: None, group: Some(group), columns: Some(detail.columns) };
         let mut chart = chart_of(&self.server, run, query).await?.body;
         chart.groups.truncate(MOST_GROUPS);
         Ok(json!(chart))
@@ -53,7 +54,7 @@ impl Reporter {
         let mut charts = Vec::new();
         for side in [&diff.old, &diff.new] {
             charts.push(match side.run.as_ref().and_then(|run| run.parse().ok()) {
-                Some(run) => self.step_chart(run, detail).await?,
+                Some(run) => self.step_chart(run, side.group, detail).await?,
                 None => Value::Null,
             });
         }
@@ -86,14 +87,16 @@ impl Reporter {
         });
         if size.steps > 0 {
             (data["steps"], data["wave"]) =
-                tokio::try_join!(self.step_chart(id, detail), self.wave(id, &size, detail))?;
+                tokio::try_join!(self.step_chart(id, 0, detail), self.wave(id, &size, detail))?;
         }
         if let Some(against) = run.against_recording.filter(|it| it.base != id && size.steps > 0) {
-            data["recorded"] = self.step_chart(against.base, detail).await?;
+            data["recorded"] = self.step_chart(against.base, 0, detail).await?;
         }
         let groups = data.pointer_mut("/steps/groups").and_then(Value::as_array_mut);
         let groups = groups.filter(|all| all.len() > 1 && !scenario.is_as_recorded());
         for (group, figures) in (0..).zip(groups.into_iter().flatten()) {
+            let query = StepChartQuery { steps: None, group: Some(group), columns: Some(1) };
+            figures["spread"] = json!(chart_of(&self.server, id, query).await?.body.spread);
             let query = CompareQuery { base: None, group: Some(group) };
             figures["against"] = json!(
                 compared(&self.server, &self.caller, &id.to_string(), query)
@@ -123,13 +126,8 @@ impl Reporter {
         let Some(worst) = stalls.first() else {
             return Ok(json!({ "map": ask(&self.server, run, whole).await? }));
         };
-        let mut why: Why = ask(
-            &self.server,
-            run,
-            WhyQuery { step: worst.step, rank: worst.rank, ..Default::default() },
-        )
-        .await?;
-        let query = wave_query(&why, size, whole);
+        let mut why: Why = ask(&self.server, run, worst.why(None)).await?;
+        let query = wave_query(&why, size, HeatMapQuery { group: worst.why_group, ..whole });
         let map = ask(&self.server, run, query).await?;
         let timelines = match chain_query(&why, detail) {
             Some(query) => Some(ask(&self.server, run, query).await?),
