@@ -27,7 +27,7 @@ the mark, a length or chunks. JSON needs no mark: a cut reply does not parse, an
 socket was rejected. A killed server closes in good order, and a relay can turn a reset into a close. Refusing HTTP/1.0
 would have broken the documented proxies.
 
-**Test.** `export_files::over_http_1_0_an_export_states_its_length`.
+**Test.** `export_files::over_http_1_0_an_export_states_its_length_or_ends_with_the_callers_mark`.
 
 **Cost.** Over HTTP/1.0 an export is made twice, and its first byte comes after the first time. A proxy may time out on
 a very large one.
