@@ -8,9 +8,9 @@ use std::ops::Range;
 use fastrand::Rng;
 
 use crate::fault::ONCE_A_STEP;
-use crate::generate::{APART, pick};
+use crate::generate::{APART, FIRST_WIDER_SEED, pick};
 use crate::score::{Ask, Trouble};
-use crate::{Execution, Family, Fault, Machine, Program, Scale, Shape, Size, Truth};
+use crate::{Execution, Family, Fault, Machine, Program, Scale, Shape, Size, Table, Truth};
 use crate::{execute, generate};
 
 /// A wait that is asked about has grown by at least this much.
@@ -273,6 +273,30 @@ impl Case {
             uneven: all.filter(|rank| self.oversleeps() || serves(rank)).collect(),
             noisy: false,
         }
+    }
+
+    /// For a job of two models or with servers: its rows if it is killed in the last third of its run, and the
+    /// truth about them. None if that leaves no step to ask about.
+    pub fn killed(&self, seed: u64) -> Option<(Table, Truth)> {
+        if seed < FIRST_WIDER_SEED
+            || !matches!(self.program.shape, Shape::Coupled | Shape::OutputServers)
+        {
+            return None;
+        }
+        let end_ns =
+            self.disturbed.total_ns() * Rng::with_seed(seed ^ 0x6b69_6c6c).i64(67..99) / 100;
+        // The last whole steps may lack their partners, and so be left out.
+        let kept_ns = self.program.groups.iter().map(|group| {
+            let steps = self.disturbed.steps(&group.ranks);
+            steps.iter().rev().filter(|step| step.end <= end_ns).nth(2).map_or(0, |step| step.end)
+        });
+        let (kept_ns, mut truth) = (kept_ns.min()?, self.truth(false));
+        let Ask::During(times) = &mut truth.ask else { return None };
+        times.retain(|time| time.end <= kept_ns);
+        truth.beside.retain(|time| time.end <= kept_ns);
+        let mut table = Table { is_partial: true, ..self.disturbed.table.clone() };
+        table.ranks.iter_mut().for_each(|rank| rank.rows.retain(|row| row.end_ns <= end_ns));
+        (!times.is_empty()).then_some((table, truth))
     }
 
     /// The step and rank of the call that a stall lengthened most, if that dwarfs the longest call

@@ -14,6 +14,8 @@ pub struct Table {
     pub(crate) ranks: Vec<RankRows>,
     /// Whether its nodes' clocks were set apart.
     pub has_wrong_clocks: bool,
+    /// Whether the job was killed.
+    pub(crate) is_partial: bool,
     /// It makes each node's number the name of a host.
     pub(crate) host_prefix: &'static str,
 }
@@ -114,7 +116,7 @@ impl Table {
         let trace = MemoryTrace::default();
         import(
             file.path(),
-            &ImportOptions { clocks, ..ImportOptions::default() },
+            &ImportOptions { clocks, partial: self.is_partial, ..ImportOptions::default() },
             &trace,
             &|_| (),
         )?;

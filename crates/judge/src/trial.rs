@@ -75,8 +75,10 @@ impl Prediction {
         (low_ns - room_ns..=high_ns + room_ns).contains(&self.true_ns)
     }
 
+    /// A range excuses a wrong figure only in a farm, and under estimated clocks.
     pub fn is_miss(&self) -> bool {
-        self.error() > 0.1 && (self.kind == JobKind::Plain || !self.holds())
+        self.error() > 0.1
+            && (matches!(self.kind, JobKind::Plain | JobKind::Polling) || !self.holds())
     }
 }
 

@@ -180,10 +180,12 @@ fn add_stay(cell: &mut Cell, rows: &Rows, own: &[Row], stay: Range<usize>) {
                 if is_pause(rows, own, at) { &mut cell.pauses_ns } else { &mut cell.pieces_ns };
             pieces.push(std::mem::take(&mut piece_ns));
         }
-        cell.off_cpu_ns += rows.off_cpu(row).map(|(_, ns)| ns).sum::<i64>();
+        cell.off_cpu_ns += rows.off_cpu(row).map(|(_, part)| part.bytes as i64).sum::<i64>();
         match rows.text(row.op) {
             "compute" => {}
-            "tracer" => cell.agent_ns += rows.off_cpu(row).map(|(_, ns)| ns).sum::<i64>(),
+            "tracer" => {
+                cell.agent_ns += rows.off_cpu(row).map(|(_, part)| part.bytes as i64).sum::<i64>()
+            }
             "flush" => cell.tracer_ns += row.length_ns(),
             op if op.starts_with("file_") => cell.files_ns += row.length_ns(),
             _ => cell.calls_ns += row.length_ns(),

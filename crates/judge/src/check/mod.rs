@@ -147,11 +147,14 @@ impl<'a> Checker<'a> {
     ) {
         // Exports do not have the processor time that `running` rests on.
         let Some(cause) = answer["cause"].as_str().filter(|&it| it != "running") else { return };
-        let cause = cause.trim_start_matches("thread_");
+        let (is_of_thread, cause) =
+            (cause.starts_with("thread_"), cause.trim_start_matches("thread_"));
         let rows =
             ranks.iter().flat_map(|&rank| self.rows.of(rank)).filter(|row| is_then(row.step));
         let records = rows.flat_map(|row| self.rows.off_cpu(row)).filter(|it| it.0 == cause);
-        let recorded_ns: i64 = records.map(|(_, ns)| ns).sum();
+        // Another thread's wait comes in no stretch for which MPI's thread was away.
+        let records = records.filter(|(_, part)| !is_of_thread || part.tag == 0);
+        let recorded_ns: i64 = records.map(|(_, part)| part.bytes as i64).sum();
         self.hold(Claim::Cause, recorded_ns >= least_ns.max(1), || {
             format!("ranks {ranks:?} have {recorded_ns} ns of records for {cause:?}")
         });

@@ -151,16 +151,19 @@ impl Rows {
         Ok(reader.rows.settled())
     }
 
-    /// The same events in another run. Takes a rank, an event's number, its step and its times.
+    /// The same events in another run. Takes a rank, an event's number, its step and its times. Events after a rank's last
+    /// are left out, as those of a killed job are.
     pub fn retimed(
         &self,
         times: impl IntoIterator<Item = (u32, u64, Option<u32>, Range<i64>)>,
     ) -> Self {
-        let mut rows = self.clone();
+        let (mut rows, mut kept) = (self.clone(), vec![0; self.ranks.len()]);
         for (rank, event, step, time) in times {
+            kept[rank as usize] = kept[rank as usize].max(event as usize + 1);
             let row = &mut rows.ranks[rank as usize][event as usize];
             (row.step, row.start_ns, row.end_ns) = (step, time.start, time.end);
         }
+        rows.ranks.iter_mut().zip(kept).for_each(|(own, kept)| own.truncate(kept));
         rows.settled()
     }
 
@@ -201,10 +204,13 @@ impl Rows {
     }
 
     /// The row's records of time off the processor: each `cause`, and how long it lasted.
-    pub(crate) fn off_cpu<'a>(&'a self, row: &'a Row) -> impl Iterator<Item = (&'static str, i64)> {
+    pub(crate) fn off_cpu<'a>(
+        &'a self,
+        row: &'a Row,
+    ) -> impl Iterator<Item = (&'static str, &'a Part)> {
         row.parts.iter().filter_map(|part| {
             let (_, cause) = OFF_CPU.iter().find(|(word, _)| *word == self.text(part.kind))?;
-            Some((*cause, part.bytes as i64))
+            Some((*cause, part))
         })
     }
 

@@ -114,11 +114,7 @@ pub(crate) fn execute_changed(
     let work_rows = processes.iter().map(|process| process.work_rows.clone()).collect();
     let rows =
         |(rank, process): (u32, Process)| RankRows { node: machine.node(rank), rows: process.rows };
-    let table = Table {
-        ranks: (0..).zip(processes).map(rows).collect(),
-        has_wrong_clocks: false,
-        host_prefix: "",
-    };
+    let table = Table { ranks: (0..).zip(processes).map(rows).collect(), ..Table::default() };
     Execution { table, stalls, work_rows }
 }
 

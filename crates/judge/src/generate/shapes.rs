@@ -1,5 +1,7 @@
 //! Puts phases together into whole programs.
 
+use std::cmp::Reverse;
+
 use super::{APART, Phase, START_UP, Shape, Writer, at, pick};
 use crate::fault::WORK;
 use crate::program::{ANY_PEER, ANY_TAG, Call, Group, LAST_PEER, Message, Mode};
@@ -173,8 +175,8 @@ impl Writer {
         let mut fast = self.members(WORLD);
         let slow = fast.split_off(self.rng.usize(2..=fast.len() - 2));
         let ratio = self.rng.u32(1..=3);
-        // Answers go by the steps of the larger group, and so must the truth if the two lose apart.
-        let meeting = if fast.len() > slow.len() && self.may_have(APART) {
+        let are_apart = self.may_have(APART);
+        let meeting = if are_apart {
             Phase::new()
         } else if self.chance(0.4) {
             self.program.features.push("intercommunicator");
@@ -202,6 +204,10 @@ impl Writer {
         self.mark(&self.members(WORLD), None);
         self.program.groups.push(Group { ranks: fast, steps: rounds * ratio });
         self.program.groups.push(Group { ranks: slow, steps: rounds });
+        // Answers go by the steps of the larger group, and so must the truth if the two lose apart.
+        if are_apart {
+            self.program.groups.sort_by_key(|group| Reverse(group.ranks.len()));
+        }
     }
 
     fn subcommunicators(&mut self) {

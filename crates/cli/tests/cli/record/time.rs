@@ -115,13 +115,15 @@ fn so_it_does_for_a_rank_that_only_polls() {
 #[test]
 fn a_rank_whose_worker_waits_for_a_disk_does_so_whether_it_spins_or_sleeps() {
     // A thread that spins leaves the trace of one that works.
-    for (policy, cause) in [("active", "thread_io"), ("passive", "io")] {
+    for (policy, work, cause) in
+        [("active", "", "thread_io"), ("passive", " work", "thread_io"), ("passive", "", "io")]
+    {
         let (site, source) = (Site::embedded(), format!("{PROGRAMS}/worker.c"));
         if compile(&site, "/usr/bin/mpicc.openmpi", &[&source, "-fopenmp"]) {
             record(
                 &site,
                 "t",
-                &format!("env OMP_WAIT_POLICY={policy} {} ./a.out", launcher("openmpi", 2)),
+                &format!("env OMP_WAIT_POLICY={policy} {} ./a.out{work}", launcher("openmpi", 2)),
             );
             assert_eq!(
                 losers(&Recorded::new(&site, "t", 1), OffCpu::Io),
