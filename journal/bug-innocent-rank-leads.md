@@ -1,4 +1,4 @@
-# An answer leads with a rank that has no fault (partly fixed)
+# An answer leads with a rank that has no fault
 
 **Found by** the judge, on seeds 52000000..52004999.
 
@@ -8,13 +8,13 @@
 | 52001254 | It lists a step of usual length | One cell of 1,400 passed four deviations by chance | Fixed: a step that is not long needs five, unless its rank has three such delays. Without that exception, seed 61000387 lost its real stalls |
 | 52000743 | A clean job's rhythm has an origin | Such a cell gave back 4% of the step's excess | Fixed: under five deviations, an origin must give back an eighth |
 | 52003213 | `why` leads with small delays of another rank | They were weighed against the origin's gain, which the answer itself doubted | Fixed: a doubted origin goes by its excess |
-| 52001733 | A finding of slower calls on one rank | Its calls really take longer than its peers', until the drift's longer work hides the transfers | Open |
-| 52003086 | A clean job that polls has a finding of slower calls | Its calls really do end later in 55 steps, and the sentence gives oversleeping as a reading | Open |
+| 52001733 | A finding of slower calls on one rank | Its calls really take longer than its peers', until the drift's longer work hides the transfers | Fixed: a few ranks' loss in calls is ordinary if only longer work ever ends it. The slowdown's range allows for what it hides |
+| 52003086 | A clean job that polls has a finding of slower calls | Late polls kept each other going, and filled a stretch of steps | Fixed: a few ranks' late polls must begin sharply or keep to the same ranks. The time stays in `unexplained_ns` |
+| 61000182 | In a drift of all ranks, one without peers has stalls. 0.5.0 was right | Its slowdown stood out eight steps before the others' | Fixed: it is its own only if the others' compute rose by under half as much, whether or not that stands out |
+| 110001109 | A farm's worker has "many small delays" | Its tasks were compared with those that it had in the usual step | No longer wrong, and undecided: the culprit is named second. Its stalls are within the tasks' own spread |
 
-The last two were read, and no fix was tried: their rows are much like those of links that are slow in those steps, and a rule that drops them would also drop those.
+The last two came from later seeds. Asking only that late polls keep to the same ranks lost the real network of 45000521.
 
-Fresh seeds gave two more, which are open: 61000182, in which one rank of a drift stands out some steps before the others, and which 0.5.0 got right; and 110001109, in a task farm.
+**Tests.** `judged::no_innocent_rank_leads`, and the seeds of `judged::costly_faults_...` and `judged::seeds_that_are_undecided_...`.
 
-**Tests.** `judged::no_innocent_rank_leads`, and for what is open `tests/known_issues/explanations/innocent-rank-leads.calls.py`.
-
-**Cost.** No time. A real delay of four to five deviations that leaves its step at the usual length is no longer in `stalls`.
+**Cost.** Not measured. A slower network of a few links, in a job that already oversleeps, may pass for that. A real delay of four to five deviations that leaves its step at the usual length is no longer in `stalls`.

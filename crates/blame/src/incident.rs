@@ -44,8 +44,10 @@ impl<'a> Entry<'a> {
         // One short series may hide how widely its rank scatters, which the other ranks show.
         let scatter = table.bound.share.min(DEVIATIONS * MOST_SCATTER);
         let stands_out = slowdown.excess_ns as f64 >= scatter * slowdown.usual.ns as f64;
-        let is_alone =
-            slowdown.ranks == 1 && stands_out && !table.slowdowns_in(slowdown.phase).any(is_like);
+        let is_alone = slowdown.ranks == 1
+            && stands_out
+            && !slowdown.has_company
+            && !table.slowdowns_in(slowdown.phase).any(is_like);
         let mut ranks = peers.take_while(|_| is_alone).filter(runs_it);
         Self::Slowdown(slowdown, ranks.next().filter(|_| ranks.next().is_none()).copied())
     }
@@ -161,7 +163,10 @@ impl<'a> Incident<'a> {
             };
             let has_like =
                 rank.is_none() || in_calls_ns.get(1).is_some_and(|&other| 2 * other >= ns);
+            // Without steps, a rank's many long calls need not have come with its stall.
+            let is_sum = rank.is_some_and(|it| !table.peers_of(it).has_steps) && entry.pieces() > 2;
             match worst {
+                _ if is_sum && entry.is_in_calls() && stalled_ns.contains_key(&rank) => None,
                 _ if stalled_ns.get(&rank).is_some_and(|&own_ns| 2 * own_ns >= ns) => rank,
                 Some((&worst, &stall_ns)) if 2 * stall_ns >= ns && HELD_PARTS * ns >= stall_ns => {
                     worst

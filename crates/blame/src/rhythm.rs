@@ -79,6 +79,11 @@ impl Rhythm {
         self.in_stretch[step]
     }
 
+    /// Whether it is long, alone or in a stretch. The first step may be so for a pipeline's fill.
+    pub fn loses(&self, step: usize) -> bool {
+        step > 0 && (self.is_long(step) || self.is_in_stretch(step))
+    }
+
     pub fn is_long(&self, step: usize) -> bool {
         self.excess_ns(step) >= self.bound_ns(step, notable_ns(self.usual_ns))
     }

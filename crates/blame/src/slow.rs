@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 
 use ripplecast_sim::loss::thresholds::LEAST_SHARE;
-use ripplecast_sim::loss::{LossTable, PeerGroup, TimeKind};
+use ripplecast_sim::loss::{Level, LossTable, PeerGroup, TimeKind};
 use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::{Nanos, RankId, Step};
 
@@ -81,17 +81,30 @@ impl Summary {
         };
         let mut held = table.levelled_steps(&self.plan, rank);
         held.iter_mut().for_each(|it| it.1.retain(holds));
-        held.retain(|it| !it.1.is_empty());
+        let phase = step.and_then(|it| self.plan.group_of(rank).phases_of(it, it));
+        let lull = |level: &Level| table.lull_in(level, *phase.as_ref()?.start());
+        let largest = held.iter().filter(|it| !it.1.is_empty()).max_by_key(|it| it.0.excess_ns)?;
+        // Slighter levels have no lulls of their own.
+        let has_kept_up = lull(largest.0).is_some_and(|it| it.excess_ns == 0);
+        held.retain(|(level, stretches)| {
+            !stretches.is_empty()
+                && lull(level).map_or_else(
+                    || !has_kept_up || table.stands_alone(level),
+                    |it| it.excess_ns > 0,
+                )
+        });
         let levels = Vec::from_iter(held.iter().map(|it| it.0));
         let most = *levels.iter().max_by_key(|level| level.excess_ns)?;
         held.retain(|it| step.is_none() || it.0.column == most.column);
         let slow_steps = ends(&in_any(held.into_iter().flat_map(|it| it.1)));
-        let steps = match table.peers_of(rank).has_steps {
-            true => table
-                .phases_of(&self.plan, most)
-                .iter()
-                .map(|it| f64::from(it.end().0 - it.start().0 + 1))
-                .sum(),
+        let steps = |level: &Level| match table.peers_of(rank).has_steps {
+            // Its sums leave out its delays and lulls, and its region may run in fewer steps than the largest's.
+            true => {
+                let summed = table.phases_of(&self.plan, level).into_iter();
+                let summed = summed.map(|it| f64::from(it.end().0 - it.start().0 + 1)).sum::<f64>();
+                let [all, own] = [most, level].map(|it| table.phases_beneath(&self.plan, it).len());
+                summed * (all as f64 / own.max(1) as f64).max(1.)
+            }
             // Its level is of the whole run, which is as long as so many mean steps.
             false => {
                 let lengths_ns = Vec::from_iter(self.outline.step_durations(self.group()));
@@ -100,15 +113,19 @@ impl Summary {
                 if mean_ns > 0. { self.outline.total().0 as f64 / mean_ns } else { 1. }
             }
         };
-        let sums_ns =
-            [levels.iter().map(|it| it.spent.ns).sum(), levels.iter().map(|it| it.excess_ns).sum()];
-        let a_step_ns = sums_ns.map(|ns: i64| (ns as f64 / steps.max(1.)) as i64);
+        let (mut a_step_ns, mut evidence) = ([0; 2], Vec::new());
+        for level in levels {
+            let (own, steps) = match lull(level) {
+                Some(lull) => (evidence::of_delays((&self.plan, table), [&lull]).remove(0), 1.),
+                None => (evidence::of_level((&self.plan, table), level), steps(level).max(1.)),
+            };
+            a_step_ns[0] += (own.spent_ns.0 as f64 / steps) as i64;
+            a_step_ns[1] += (own.excess_ns.0 as f64 / steps) as i64;
+            evidence.push(own);
+        }
         Some(Cause {
             slow_steps,
-            evidence: levels
-                .iter()
-                .map(|level| evidence::of_level((&self.plan, table), level))
-                .collect(),
+            evidence,
             ..self.cause(CauseKind::AlwaysSlow, (rank, most.column.region), a_step_ns)
         })
     }

@@ -15,7 +15,7 @@ use ripplecast_tile::Phase;
 use ripplecast_trace::words::{count, counted, time};
 use ripplecast_trace::{Nanos, RankId, Step};
 
-use crate::answer::{AlikeSteps, Stall, StallKind, Stalls, StallsQuery, Verdict, Why};
+use crate::answer::{AlikeSteps, Interval, Stall, StallKind, Stalls, StallsQuery, Verdict, Why};
 use crate::bounds::{Bounds, OTHER_KIND, routine_ns};
 use crate::incident::{Entry, Incident};
 use crate::rhythm::notable_ns;
@@ -183,6 +183,8 @@ struct Listing<'a> {
     bounds: Bounds,
     /// By phase: how much shorter it is in the replay.
     lost_ns: Arc<Vec<i64>>,
+    /// That of the median step.
+    usual_loss_ns: i64,
     group_ranks: usize,
     items: Vec<Item<'a>>,
     /// Steps that follow each other with like losses, and those losses.
@@ -252,16 +254,34 @@ impl Run {
         let table = self.entries()?;
         Ok(Listing::new(self, &table, 0..self.summary.group().steps.len())?.listed_steps())
     }
+
+    /// What the entries of `stalls` come to in some steps that are longer than usual, if those are long by at
+    /// least some time in all. Otherwise it is zero, and costs no replay.
+    pub(crate) fn stalled_ns(&self, steps: Option<Interval>, least_ns: i64) -> Result<i64> {
+        let (lengths, steps) = (&self.summary.lengths, self.summary.step_indices(steps)?);
+        let sum_ns = |all: &mut dyn Iterator<Item = usize>| {
+            all.filter(|&step| lengths.loses(step)).map(|step| lengths.excess_ns(step)).sum::<i64>()
+        };
+        if sum_ns(&mut steps.clone()) < least_ns {
+            return Ok(0);
+        }
+        let table = self.entries()?;
+        Ok(sum_ns(&mut Listing::new(self, &table, steps)?.listed_steps().into_iter()))
+    }
 }
 
 impl<'a> Listing<'a> {
     /// With the steps and waits.
     fn new(run: &'a Run, table: &'a LossTable, steps: Range<usize>) -> Result<Self> {
         let (bounds, lost_ns) = (run.bounds(table)?, run.lost_by_phase()?);
+        let group = run.summary.group();
         let mut listing = Self {
             run,
             table,
             bounds,
+            usual_loss_ns: median_ns(
+                (0..group.steps.len()).map(|it| lost_ns[group.phase_at(it).index()]),
+            ),
             lost_ns,
             group_ranks: run.summary.plan.group_ranks(run.summary.group_index).count(),
             items: Vec::new(),
@@ -337,7 +357,11 @@ impl<'a> Listing<'a> {
             || (4 * shared_ns >= replayed_ns || adds_up)
                 && (replayed_ns >= (2 * bound_ns).min(summary.lengths.usual_ns / LARGE_PARTS)
                     || (least_wait_ns..=2 * excess_ns).contains(&replayed_ns)
-                    || self.is_in_slow_stretch(step));
+                    || self.is_in_slow_stretch(step))
+            // Its length and the replay agree on a loss in calls that most steps lack.
+            || 4 * (stall_ns + shared_ns) >= replayed_ns
+                && stall.is_none_or(Incident::is_in_calls)
+                && replayed_ns.min(excess_ns) >= 2 * bounds.notable_ns.max(self.usual_loss_ns);
         let is_lost = bounds.is_beyond(routine_ns, replayed_ns) && (is_long || is_its_own);
         // What only a few ranks do more of holds the others up.
         let is_of_most = |ranks: u32| 2 * ranks as usize >= self.group_ranks;

@@ -63,11 +63,12 @@ pub struct Task {
 /// Where a job has a plain list, it has one item for each part.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Job {
-    /// With `phases`, it keeps the account of their waits, and `overruns` say where delays lie.
+    /// With `phases`, it keeps the account of their waits, and `overruns` and `duties` say where delays lie.
     Replay {
         cuts: Arc<Cuts>,
         phases: Option<Phases>,
         overruns: Vec<Overrun>,
+        duties: loss::Duties,
     },
     /// One pass of those that make a loss table: the run's, or that of other work with its key.
     Losses(Pass, Vec<loss::Part>, Option<(Unmended, u64)>),
@@ -200,7 +201,7 @@ impl Task {
             | Job::Path(_)
             | Job::FreeReplay(_)
             | Job::Leavings(..)) => job.clone(),
-            Job::Replay { cuts, phases, overruns } => {
+            Job::Replay { cuts, phases, overruns, duties } => {
                 let held = plan.phases_in(parts.iter().cloned().flatten());
                 let meets = |own: &Phases| {
                     held.iter().any(|it| it.start() <= own.end() && own.start() <= it.end())
@@ -209,6 +210,7 @@ impl Task {
                     cuts: only_cuts(cuts),
                     phases: phases.clone(),
                     overruns: overruns.iter().filter(|it| meets(&it.phases())).cloned().collect(),
+                    duties: duties.only(|phase| meets(&(phase..=phase))),
                 }
             }
         };
@@ -266,9 +268,9 @@ impl Run {
     ) -> Result<Outcome> {
         let mut outcome = Outcome::default();
         match job {
-            Job::Replay { cuts, phases, overruns } => {
+            Job::Replay { cuts, phases, overruns, duties } => {
                 (outcome.tally, outcome.account) =
-                    self.account_here(parts, &cuts, phases, &Delays::new(overruns))?;
+                    self.account_here(parts, &cuts, phases, &Delays::new(overruns, duties))?;
             }
             Job::Losses(pass, parts, None) => outcome.losses = self.read_losses(&pass, &parts)?,
             Job::Losses(pass, parts, Some((work, key))) => {
@@ -335,7 +337,7 @@ impl Run {
         (ranges, cuts): (Vec<Range<u32>>, Arc<Cuts>),
         phases: Option<Phases>,
     ) -> Result<(Tally, Account)> {
-        let job = Job::Replay { cuts, phases, overruns: Vec::new() };
+        let job = Job::Replay { cuts, phases, overruns: Vec::new(), duties: Default::default() };
         let outcome = self.gather(job, self.joined(ranges))?;
         Ok((outcome.tally, outcome.account))
     }
@@ -345,9 +347,9 @@ impl Run {
         &self,
         ranges: Vec<Range<u32>>,
         phases: Phases,
-        overruns: Vec<Overrun>,
+        (overruns, duties): (Vec<Overrun>, loss::Duties),
     ) -> Pending<'_, Account> {
-        let job = Job::Replay { cuts: Arc::default(), phases: Some(phases), overruns };
+        let job = Job::Replay { cuts: Arc::default(), phases: Some(phases), overruns, duties };
         let outcome = self.start(Task { job, parts: self.joined(ranges) }, None);
         Box::new(|| Ok(outcome()?.account))
     }

@@ -22,7 +22,7 @@ pub(crate) use self::overruns::{Delays, Overrun};
 /// Two ranks' last meeting is looked for among so many of each one's waits.
 const RECENT_WAITS: usize = 32;
 /// The parts of waits are kept through a round of windows with at least so many events, and so many for each
-/// rank. What a wait passes on into a later round goes to the root of its largest part.
+/// rank. Then only those stay that the recent waits are made of.
 const ROUND_EVENTS: [u64; 2] = [4_000_000, 128];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,8 +59,8 @@ impl Account {
 struct Charged {
     until_ns: i64,
     length_ns: i64,
-    /// Where its largest part began.
-    root: Root,
+    /// Its place among the origins' waits.
+    parts: u32,
     cause: RankId,
     phase: Phase,
     window: WindowId,
@@ -72,7 +72,7 @@ struct Charged {
 const NO_WAIT: Charged = Charged {
     until_ns: i64::MIN,
     length_ns: 0,
-    root: Root::UNLINKED,
+    parts: 0,
     cause: RankId::NONE,
     phase: Phase(0),
     window: WindowId(0),
@@ -93,9 +93,9 @@ pub(crate) struct Accountant<'a> {
     lasts: Vec<u32>,
     /// How many came before this batch.
     earlier: u32,
-    /// By window, its round. And the current one, with the place in the log of its first wait.
+    /// By window, its round. And the current one.
     rounds: Vec<u64>,
-    round: (u64, u32),
+    round: u64,
     origins: Origins,
     account: Account,
 }
@@ -116,7 +116,7 @@ impl<'a> Accountant<'a> {
         });
         Self {
             rounds: rounds.collect(),
-            round: (0, 1),
+            round: 0,
             origins: Origins::default(),
             model,
             phases,
@@ -130,7 +130,7 @@ impl<'a> Accountant<'a> {
     }
 
     pub fn finish(mut self) -> Account {
-        self.origins.settle(&mut self.account);
+        self.origins.settle(&mut self.account, &mut []);
         self.account
     }
 
@@ -154,18 +154,17 @@ impl<'a> Accountant<'a> {
                 self.log.truncate(1);
                 self.lasts.fill(0);
             }
-            if is_fresh || round != self.round.0 {
-                self.origins.settle(&mut self.account);
+            if std::mem::replace(&mut self.round, round) != round || is_fresh {
                 self.thin();
+                let mut recent = Vec::from_iter(self.log[1..].iter_mut().map(|it| &mut it.parts));
+                self.origins.settle(&mut self.account, &mut recent);
                 self.earlier = self.log.len() as u32;
-                self.round = (round, self.earlier);
             }
             self.log.reserve(own.len());
             for wait in own {
                 if wait.is_unlinked {
                     self.origins.add_part(Source::Root(Root::UNLINKED), 1);
-                    self.origins.add_wait(0);
-                    self.note(wait, Root::UNLINKED);
+                    self.note(wait, 0, Root::UNLINKED);
                 } else if wait.cause != RankId::NONE {
                     self.charge(wait, &mut passed);
                 }
@@ -174,10 +173,10 @@ impl<'a> Accountant<'a> {
         self.follow_path(&waits, batch.span_ns);
     }
 
-    /// Forgets the waits that no later one looks at, once they are half of the log.
+    /// Forgets the waits that no later one looks at.
     fn thin(&mut self) {
         let Self { log, lasts, .. } = self;
-        if log.len() <= 2 * RECENT_WAITS * lasts.len() {
+        if log.len() <= RECENT_WAITS {
             return;
         }
         // First how many of its rank's stay up to each, and then its new place.
@@ -259,13 +258,10 @@ impl<'a> Accountant<'a> {
         // The largest part, and its root.
         let (mut left_ns, mut most) = (length_ns, (0, Root(wait.cause, wait.cause_region)));
         for &at in passed[..count].iter().rev() {
-            let Charged { root, length_ns, .. } = log[at as usize];
+            let Charged { parts, length_ns, .. } = log[at as usize];
             let ns = ((length_ns as f64 * share) as i64).min(left_ns);
-            origins.add_part(
-                at.checked_sub(self.round.1).map_or(Source::Root(root), Source::Wait),
-                ns,
-            );
-            (left_ns, most) = (left_ns - ns, most.max((ns, root)));
+            origins.add_part(Source::Wait(parts), ns);
+            (left_ns, most) = (left_ns - ns, most.max((ns, origins.root(parts))));
         }
         let is_like = |own: &&Overrun| (own.excess_ns / 2..2 * own.excess_ns).contains(&left_ns);
         // A cause that has not waited since may have older ones, whose waits are charged already.
@@ -276,26 +272,25 @@ impl<'a> Accountant<'a> {
         };
         match latest {
             Some(overrun) => add_own(overrun.region, left_ns),
-            None => self.delays.divide(wait, left_ns, add_own),
+            None => self.delays.divide(self.model.plan(), (wait, free_ns), left_ns, add_own),
         }
-        origins.add_wait(if counts { length_ns } else { 0 });
         if let Some(sum_ns) =
             account.region_direct_ns.get_mut(wait.cause_region.index()).filter(|_| counts)
         {
             *sum_ns += length_ns;
             account.direct_ns[wait.cause.index()] += length_ns;
         }
-        self.note(wait, most.1);
+        self.note(wait, if counts { length_ns } else { 0 }, most.1);
     }
 
     #[inline(always)]
-    fn note(&mut self, wait: &Wait, root: Root) {
+    fn note(&mut self, wait: &Wait, cost_ns: i64, root: Root) {
         let before = std::mem::replace(&mut self.lasts[wait.rank.index()], self.log.len() as u32);
         let &Wait { start_ns, until_ns, cause, phase, window, .. } = wait;
         self.log.push(Charged {
             until_ns,
             length_ns: until_ns - start_ns,
-            root,
+            parts: self.origins.add_wait(cost_ns, root),
             cause,
             phase,
             window,

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use itertools::Itertools;
 use ripplecast_sim::Wait;
-use ripplecast_sim::loss::{LossTable, TimeKind};
+use ripplecast_sim::loss::{Duties, LossTable, TimeKind};
 use ripplecast_tile::{GraphPlan, Phase, RegionId, WindowId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
@@ -81,8 +81,7 @@ impl Overrun {
                     .into_iter()
                     .map(move |phases| lasting(it.rank, phases, it.column.region, ns))
             });
-        let errands = table.errands(&summary.plan).into_iter().map(in_step);
-        delays.chain(lone).chain(errands).chain(stretches).chain(levels).collect()
+        delays.chain(lone).chain(stretches).chain(levels).collect()
     }
 
     pub fn phases(&self) -> RangeInclusive<Phase> {
@@ -94,29 +93,40 @@ impl Overrun {
 pub(crate) struct Delays {
     pub single: ByRank,
     lasting: ByRank,
+    duties: Duties,
 }
 
 impl Delays {
-    pub fn new(all: Vec<Overrun>) -> Self {
+    pub fn new(all: Vec<Overrun>, duties: Duties) -> Self {
         let (single, lasting) = all.into_iter().partition(|it| it.phase == it.last_phase);
-        Self { single: ByRank::new(single), lasting: ByRank::new(lasting) }
+        Self { single: ByRank::new(single), lasting: ByRank::new(lasting), duties }
     }
 
-    /// Divides what a wait's cause added to it among the regions in which that rank is steadily slow. The region
-    /// that it came from has its own excess first, and whatever the others cannot hold.
+    /// Divides what a wait's cause added to it among the regions in which that rank is steadily slow, or has
+    /// more to do than the waiter within `free_ns`. The region that it came from has what it is slow by first,
+    /// and whatever the others cannot hold.
     #[inline(always)]
-    pub fn divide(&self, wait: &Wait, mut left_ns: i64, mut take: impl FnMut(RegionId, i64)) {
+    pub fn divide(
+        &self,
+        plan: &GraphPlan,
+        (wait, free_ns): (&Wait, i64),
+        mut left_ns: i64,
+        mut take: impl FnMut(RegionId, i64),
+    ) {
         let slow =
             self.lasting.of(wait.cause).iter().filter(|it| it.phases().contains(&wait.phase));
-        let others = slow.clone().filter(|it| it.region != wait.cause_region);
-        let others_ns = others.clone().map(|it| it.excess_ns).sum::<i64>();
+        let slow = slow.map(|it| (it.region, it.excess_ns));
+        let duties = self.duties.beyond(plan, wait, [left_ns, free_ns]);
+        let others =
+            slow.clone().filter(|it| it.0 != wait.cause_region).chain(duties.iter().copied());
+        let others_ns = others.clone().map(|it| it.1).sum::<i64>();
         if others_ns > 0 {
-            let own_ns = slow.map(|it| it.excess_ns).sum::<i64>() - others_ns;
+            let own_ns = slow.filter(|it| it.0 == wait.cause_region).map(|it| it.1).sum::<i64>();
             // A step's excess scatters around the mean.
             let share = ((left_ns - own_ns) as f64 / others_ns as f64).clamp(0., 1.5);
-            for other in others {
-                let ns = ((other.excess_ns as f64 * share) as i64).min(left_ns);
-                take(other.region, ns);
+            for (region, excess_ns) in others {
+                let ns = ((excess_ns as f64 * share) as i64).min(left_ns);
+                take(region, ns);
                 left_ns -= ns;
             }
         }

@@ -4,7 +4,7 @@
 //! about as much then. Otherwise it is the echo of a loss outside calls, or else nobody's, as on a
 //! slower network.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use ripplecast_sim::loss::{Delay, Stage, TimeKind};
@@ -12,9 +12,10 @@ use ripplecast_tile::Phase;
 use ripplecast_trace::RankId;
 
 use super::case::Case;
-use super::lines::{Line, Span, divide};
-use super::thresholds::{DENSE_SHARE, FEWEST};
-use crate::ranges::joined;
+use super::lines::{Line, Span, divide, lost_in};
+use super::thresholds::{ALIKE, DENSE_SHARE, FEWEST, WIDEST_LINE};
+use crate::ranges::{joined, runs};
+use crate::stats::median_ns;
 
 /// A wait is passed on within so many steps.
 const ECHO_STEPS: u32 = 2;
@@ -36,6 +37,8 @@ pub(super) struct Calls {
     worst: Vec<Worst>,
     /// By phase: the most that a rank lost in calls, where that is not its own.
     shared_ns: BTreeMap<u32, i64>,
+    /// The ranks whose losses in calls come and go apart from their others.
+    apart: BTreeSet<RankId>,
 }
 
 /// Other ranks' calls took so long in some phases, after a loss in another.
@@ -48,15 +51,9 @@ fn each(spans: &[Span]) -> impl Iterator<Item = (usize, i64)> {
     spans.iter().flat_map(|span| span.phases.clone().map(|at| (at as usize, span.step_ns)))
 }
 
-/// Takes ascending spans.
-fn lost_in(spans: &[Span], phase: u32) -> i64 {
-    let next = spans.get(spans.partition_point(|it| *it.phases.end() < phase));
-    next.filter(|it| it.phases.contains(&phase)).map_or(0, |it| it.step_ns)
-}
-
 impl Case<'_> {
     /// A rank without steps has no step in which to compare, and many long calls are no one stall.
-    pub fn has_many_long_calls(&self, rank: RankId) -> bool {
+    fn has_many_long_calls(&self, rank: RankId) -> bool {
         !self.table.peers_of(rank).has_steps
             && self
                 .table
@@ -92,7 +89,7 @@ impl Calls {
                 _ => {}
             }
         }
-        Self { worst: all, shared_ns: BTreeMap::new() }
+        Self { worst: all, shared_ns: BTreeMap::new(), apart: BTreeSet::new() }
     }
 
     fn near(&self, phase: u32) -> RangeInclusive<u32> {
@@ -102,6 +99,37 @@ impl Calls {
     fn share(&mut self, phase: u32, ns: i64) {
         let shared_ns = self.shared_ns.entry(phase).or_default();
         *shared_ns = ns.max(*shared_ns);
+    }
+
+    /// The most that other ranks lost in calls near a phase.
+    fn others_ns(&self, rank: RankId, phase: u32) -> i64 {
+        let each = self.near(phase).map(|at| &self.worst[at as usize]).flat_map(|worst| {
+            let others = worst.calls.iter().filter(move |it| it.1 != rank).map(|it| it.0);
+            others.chain([worst.slowdown_ns, worst.transfers_ns[0]])
+        });
+        each.max().unwrap_or(0)
+    }
+
+    /// Whether a rank that loses time both in calls and outside them has two troubles: other ranks' calls lose as
+    /// much for some steps in a row, and most steps that have either loss lack the other.
+    fn are_apart(&self, rank: RankId, calls: &[Span], outside: &[Span]) -> bool {
+        let both = each(calls).map(|(at, ns)| (ns, lost_in(outside, at as u32), at as u32));
+        let Some((calls_ns, outside_ns, at)) = both.max_by_key(|it| it.0.min(it.1)) else {
+            return false;
+        };
+        let [in_calls, elsewhere] = [(calls, calls_ns), (outside, outside_ns)].map(|(all, ns)| {
+            BTreeSet::from_iter(each(all).filter(|it| 2 * it.1 >= ns).map(|it| it.0 as u32))
+        });
+        let lasts = |it: &RangeInclusive<u32>| it.contains(&at) && it.clone().count() >= FEWEST;
+        calls_ns.max(outside_ns) as f64 <= WIDEST_LINE * calls_ns.min(outside_ns) as f64
+            && 2 * self.others_ns(rank, at) >= calls_ns
+            && runs(in_calls.iter().copied()).iter().any(lasts)
+            && 2 * in_calls.intersection(&elsewhere).count() < in_calls.union(&elsewhere).count()
+    }
+
+    /// Whether its [own spans](Self::own_spans) have any time in calls.
+    pub fn are_own(&self, rank: RankId) -> bool {
+        !self.apart.contains(&rank)
     }
 
     /// What one rank lost, without the steps in which that is mostly time in calls that is not its own.
@@ -115,11 +143,20 @@ impl Calls {
         // A rank that is slower for long is so in its compute too, where its links are not.
         let mut stretches = joined(calls.iter().map(|it| it.phases.clone()));
         stretches.retain(|it| it.clone().count() > FEWEST && case.plan.nodes.len() > 1);
-        if case.has_many_long_calls(delays[0].rank) {
+        let rank = delays[0].rank;
+        let outside = case.spans(own.clone().filter(|it| it.column.kind != TimeKind::Calls));
+        // A call in which it alone froze is its own in any case.
+        let froze = |(at, ns): (usize, i64)| {
+            2 * ns >= case.table.peers_of(rank).step_ns && 2 * self.others_ns(rank, at as u32) < ns
+        };
+        if case.has_many_long_calls(rank)
+            || self.are_apart(rank, &calls, &outside) && !each(&calls).any(froze)
+        {
             for (at, ns) in each(&calls) {
                 self.share(at as u32, ns);
             }
-            return case.spans(own.filter(|it| it.column.kind != TimeKind::Calls));
+            self.apart.insert(rank);
+            return outside;
         }
         let mut spans = case.spans(own);
         spans.retain(|span| {
@@ -129,15 +166,8 @@ impl Calls {
             let is_of_links = stretches.iter().any(|it| it.contains(&first))
                 && (is_like(first.saturating_sub(1)) || is_like(first + 1));
             let is_asleep = 2 * lost_in(&overslept, first) > calls_ns;
-            let is_shared = self.near(first).map(|at| &self.worst[at as usize]).any(|worst| {
-                let others = worst.calls.iter().filter(|it| it.1 != delays[0].rank).map(|it| it.0);
-                2 * others
-                    .chain([worst.outside_ns, worst.slowdown_ns, worst.transfers_ns[0]])
-                    .max()
-                    .unwrap_or(0)
-                    >= ns
-            });
-
+            let near_ns = self.near(first).map(|at| self.worst[at as usize].outside_ns);
+            let is_shared = 2 * near_ns.fold(self.others_ns(rank, first), i64::max) >= ns;
             let is_own = 3 * calls_ns <= 2 * ns || !(is_shared || is_of_links || is_asleep);
             for at in span.phases.clone().filter(|_| !is_own) {
                 self.share(at, calls_ns);
@@ -166,6 +196,26 @@ impl Calls {
         near.or(passed_on.map(|echo| echo.source)).filter(|_| 3 * transfers_ns < ns)
     }
 
+    /// Whether a line fills a stretch, and losses like those that it may echo also come without it.
+    fn is_independent(&self, line: &Line, echoes: &[Echo], phases: RangeInclusive<u32>) -> bool {
+        let sources = BTreeSet::from_iter(echoes.iter().map(|echo| echo.source));
+        let source_ns = median_ns(sources.iter().map(|&at| self.worst[at as usize].outside_ns));
+        let has_none = |&at: &u32| {
+            ALIKE * self.worst[at as usize].outside_ns as f64 >= source_ns as f64
+                && !sources.contains(&at)
+                && (at..=*self.near(at).end()).all(|it| 2 * self.unowned_ns(it) < line.step_ns())
+        };
+        line.phases().into_iter().any(|it| it.count() >= FEWEST)
+            && phases.filter(has_none).count() >= FEWEST.min(sources.len() + 1)
+    }
+
+    fn unowned_ns(&self, phase: u32) -> i64 {
+        let worst = &self.worst[phase as usize];
+        self.shared_ns.get(&phase).unwrap_or(&0)
+            + worst.slowdown_ns
+            + worst.transfers_ns.iter().sum::<i64>()
+    }
+
     /// Once every rank has had its own: the echoes, and by step group the lines that are nobody's.
     pub fn rest(&self, case: &Case) -> (Vec<Echo>, Vec<(usize, Line)>) {
         // Only calls that the graph does not link pass a wait on.
@@ -173,13 +223,13 @@ impl Calls {
         let (mut echoes, mut unowned) = (Vec::new(), Vec::new());
         for (index, group) in case.plan.groups.iter().enumerate() {
             let span = |at: u32| {
-                let worst = &self.worst[at as usize];
-                let step_ns = self.shared_ns.get(&at).unwrap_or(&0)
-                    + worst.slowdown_ns
-                    + worst.transfers_ns.iter().sum::<i64>();
+                let step_ns = self.unowned_ns(at);
                 (step_ns > 0).then_some(Span { phases: at..=at, step_ns })
             };
             let spans = (group.start_up.0..=group.shut_down().0).filter_map(span).collect();
+            // Their phase is the whole run, so it does not show that they met another loss.
+            let are_sums = group.steps.is_empty()
+                && case.plan.group_ranks(index).any(|rank| case.has_many_long_calls(rank));
             for line in divide(spans, group.steps.len() as u32) {
                 let longest = ECHO_STEPS as usize + usize::from(is_unlinked);
                 let is_brief = line.phases().into_iter().all(|it| it.count() <= longest);
@@ -192,10 +242,11 @@ impl Calls {
                 }
                 // A slower network may well meet another fault in some of its steps.
                 let echo_ns = own.iter().map(|echo| echo.span.step_ns).sum::<i64>();
-                match echo_ns as f64 >= DENSE_SHARE * line.lost_ns as f64
+                let may_echo = echo_ns as f64 >= DENSE_SHARE * line.lost_ns as f64
                     && (is_unlinked || is_brief)
-                    || is_brief && line.steps < 2 * ECHO_STEPS
-                {
+                    || is_brief && line.steps < 2 * ECHO_STEPS;
+                let phases = group.start_up.0..=group.shut_down().0;
+                match may_echo && !are_sums && !self.is_independent(&line, &own, phases) {
                     true => echoes.extend(own),
                     false => left = line.spans,
                 }

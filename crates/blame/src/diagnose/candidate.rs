@@ -39,6 +39,8 @@ pub(super) struct Candidate {
     pub farm_errors_ns: [i64; 2],
     /// See [`Suspect::wake_ns`].
     pub wake_ns: i64,
+    /// See [`Suspect::hidden_ns`].
+    pub hidden_ns: i64,
 }
 
 impl Candidate {
@@ -89,7 +91,8 @@ impl Case<'_> {
             return mend.steps(self.plan, ranges.iter().map(phases));
         }
         let mend = mend.losing(Some(round(*sizes_ns.start(), false)), just_above(*sizes_ns.end()));
-        mend.steps(self.plan, [phases(&suspect.line.extent())])
+        let is_left = |at: &u32| !suspect.skipped.iter().any(|it| it.contains(at));
+        mend.steps(self.plan, runs(suspect.line.extent().filter(is_left)).iter().map(phases))
     }
 
     /// A clause for some ranks' delays in some phases, less those that are spared. Ranks that have any such get
@@ -115,7 +118,7 @@ impl Case<'_> {
     }
 
     /// It has no ranks yet. The tracer's time and slow transfers are findings of their own.
-    fn delays_of(&self, Suspect { ranks, line, .. }: &Suspect) -> Mend {
+    fn delays_of(&self, Suspect { ranks, line, has_calls, .. }: &Suspect) -> Mend {
         let delays = ranks.iter().flat_map(|&rank| self.table.delays_of(rank));
         let delays = delays.filter(|it| {
             it.phases.start().0 <= *line.extent().end()
@@ -126,9 +129,7 @@ impl Case<'_> {
             .iter()
             .copied()
             .filter(|kind| !matches!(kind, TimeKind::Tracer | TimeKind::Transfers))
-            .filter(|&kind| {
-                kind != TimeKind::Calls || !ranks.iter().any(|&it| self.has_many_long_calls(it))
-            })
+            .filter(|&kind| kind != TimeKind::Calls || *has_calls)
             .collect_vec();
         match own.len() < kinds.len() && !own.is_empty() {
             true => Mend::delays().kinds(&own),
@@ -242,7 +243,8 @@ impl Case<'_> {
         for (level, phases) in levels {
             all.entry(level.rank).or_default().push(evidence::of_level_in(source, &level, phases));
         }
-        let delays = self.table.mended_delays(self.plan, selected);
+        let mut delays = self.table.mended_delays(self.plan, selected);
+        delays.extend(self.table.mended_lulls(self.plan, selected));
         for own in delays.chunk_by(|left, right| left.rank == right.rank) {
             all.entry(own[0].rank).or_default().extend(evidence::of_delays(source, own));
         }
@@ -428,6 +430,7 @@ impl Case<'_> {
             is_the_rest: false,
             farm_errors_ns,
             wake_ns: suspect.wake_ns,
+            hidden_ns: suspect.hidden_ns,
         })
     }
 }

@@ -7,8 +7,11 @@ use std::ops::RangeInclusive;
 
 use itertools::Itertools;
 
-use super::thresholds::{ALIKE, DENSE_SHARE, FEWEST, OTHER_KIND, WIDEST_LINE};
+use super::thresholds::{
+    ALIKE, DENSE_SHARE, FEWEST, OTHER_KIND, SAME_SPELL, SPELL_STEPS, WIDEST_LINE,
+};
 use crate::ranges::joined;
+use crate::stats::median_ns;
 
 /// So much was lost in each of some phases in a row.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,6 +39,12 @@ pub(super) fn sum(spans: impl Iterator<Item = Span>) -> Vec<Span> {
         Span { phases: first..=end - 1, step_ns }
     });
     spans.filter(|span| span.step_ns > 0).collect()
+}
+
+/// Takes ascending spans.
+pub(super) fn lost_in(spans: &[Span], phase: u32) -> i64 {
+    let next = spans.get(spans.partition_point(|it| *it.phases.end() < phase));
+    next.filter(|it| it.phases.contains(&phase)).map_or(0, |it| it.step_ns)
 }
 
 /// Some ascending spans, of which there is at least one.
@@ -167,6 +176,24 @@ fn fill_a_stretch(larger: &Line, smaller: &Line) -> bool {
         && inner.start() + slack >= *outer.start()
         && *inner.end() <= outer.end() + slack
         && smaller.steps * 8 + larger.steps * 8 >= 7 * length
+}
+
+/// Parts ascending spans into sets of spells that each lost at least some time, and the rest. The spells of
+/// a set lost alike in a step.
+pub(super) fn by_spells(spans: &[Span], least_ns: i64) -> (Vec<Vec<Line>>, Vec<Span>) {
+    let is_near = |one: &Span, next: &Span| next.phases.start() - one.phases.end() <= SPELL_STEPS;
+    let is_spell = |it: &Line| {
+        it.steps >= SPELL_STEPS
+            && 2 * it.steps as usize > it.extent().count()
+            && it.lost_ns >= least_ns
+    };
+    let (mut spells, rest): (Vec<_>, Vec<_>) =
+        spans.chunk_by(is_near).map(|it| Line::new(it.to_vec())).partition(is_spell);
+    let size_ns = |it: &Line| median_ns(it.spans.iter().map(|span| span.step_ns));
+    spells.sort_by_cached_key(size_ns);
+    let sets =
+        spells.chunk_by(|one, next| size_ns(next) as f64 <= SAME_SPELL * size_ns(one) as f64);
+    (sets.map(<[_]>::to_vec).collect(), rest.into_iter().flat_map(|it| it.spans).collect())
 }
 
 /// Divides what was lost in the steps of a group that has so many, largest losses first.

@@ -20,6 +20,7 @@ mod range;
 mod stretches;
 mod suspects;
 mod thresholds;
+mod unbooked;
 mod wake;
 mod words;
 
@@ -136,7 +137,7 @@ impl Case<'_> {
         [self.in_judged_steps(Mend::all())].into_iter().chain(self.tracer_mend()).collect()
     }
 
-    /// The mends of all that is lost, and the bottlenecks among that.
+    /// The mends of all that is lost, and what is no entry among that, such as bottlenecks.
     fn lost(&self, pricer: &mut Pricer) -> Result<(Scenario, Vec<Candidate>)> {
         let ideal = self.ideal();
         let awaitable = self.awaitable();
@@ -148,6 +149,7 @@ impl Case<'_> {
         pricer.remember(ideal.clone(), replay.gain_ns);
         let with =
             |all: &[Candidate]| together([&ideal].into_iter().chain(all.iter().map(|it| &it.mend)));
+        bottlenecks.extend(self.unbooked_transfers()?);
         bottlenecks.extend(self.serial_work(pricer, &with(&bottlenecks))?);
         Ok((with(&bottlenecks), bottlenecks))
     }
@@ -290,7 +292,8 @@ impl Case<'_> {
             notes,
             hang: None,
         };
-        diagnosis.answer = words::answer(&diagnosis, mended, lead);
+        let has_long_steps = lead.is_none() && self.has_long_steps()?;
+        diagnosis.answer = words::answer(&diagnosis, (mended, lead), has_long_steps);
         Ok(diagnosis)
     }
 }

@@ -45,6 +45,7 @@ impl Case<'_> {
             is_the_rest: false,
             farm_errors_ns: [0; 2],
             wake_ns: 0,
+            hidden_ns: 0,
         }
     }
 

@@ -118,6 +118,9 @@ impl Pricer<'_> {
         if SURE_PARTS * candidate.wake_ns > gain_ns.max(0) {
             ends_ns.push(gain_ns + candidate.wake_ns);
         }
+        if SURE_PARTS * candidate.hidden_ns > gain_ns.max(0) {
+            ends_ns.push((gain_ns - candidate.hidden_ns).max(0));
+        }
         // Lost time in calls may be waits that no edge shows. Those go with the fault that they waited for,
         // which then leaves as much less to a finding behind it.
         let unlinked_ns = |it: &Priced| {

@@ -9,10 +9,8 @@ use std::ops::{Range, RangeInclusive};
 use itertools::Itertools;
 
 use super::lines::{Line, Span};
-use super::thresholds::{ALIKE, DENSE_SHARE, FEWEST, OTHER_KIND, WIDEST_LINE};
+use super::thresholds::{ALIKE, DENSE_SHARE, FEWEST, OTHER_KIND, SPELL_STEPS, WIDEST_LINE};
 
-/// Shorter runs of slow steps come by chance.
-const FEWEST_STEPS: u32 = 8;
 /// A step reaches a size if it has this share of it, so that scatter divides no stretch.
 const ABOUT: f64 = 0.85;
 /// So many sizes are tried, and so many stretches looked for.
@@ -85,8 +83,8 @@ fn distinct_at(
     let hits = |runs: &[Run]| steps(runs.iter().filter(|run| run.size >= size));
     let ([length, all], [own_hits, all_hits]) =
         ([inside, runs].map(steps), [inside, runs].map(hits));
-    if length < FEWEST_STEPS
-        || all - length < FEWEST_STEPS
+    if length < SPELL_STEPS
+        || all - length < SPELL_STEPS
         || f64::from(own_hits) < DENSE_SHARE * f64::from(length)
         || f64::from(own_hits) < least_share * f64::from(all_hits)
         || 2 * second_densest([before, after], size) > score
@@ -104,7 +102,7 @@ fn distinct_at(
     ];
     let is_sharp = edges.iter().all(|&(within, beside)| within >= beside.map(|size| ALIKE * size));
     // One of the rank's own spells may touch it, and blur that end.
-    let has_spells = || second_densest([before, after], size / ALIKE) >= FEWEST_STEPS.into();
+    let has_spells = || second_densest([before, after], size / ALIKE) >= SPELL_STEPS.into();
     let parted = likelihood(own_hits, length) + likelihood(all_hits - own_hits, all - length);
     (is_sharp || has_spells()).then(|| (parted - likelihood(all_hits, all), places))
 }
@@ -114,13 +112,13 @@ fn most_distinct(runs: &[Run], least_share: f64, lost_in: LostIn) -> Option<Rang
     let lost = runs.iter().filter(|run| run.size > 0.);
     let largest_first =
         lost.sorted_by(|left, right| right.size.total_cmp(&left.size)).collect_vec();
-    let (all, mut seen, mut next) = (steps(largest_first.iter().copied()), 0, FEWEST_STEPS);
+    let (all, mut seen, mut next) = (steps(largest_first.iter().copied()), 0, SPELL_STEPS);
     // Sizes that twice as many steps reach as the last, and then a fixed part of all more, and those at a gap.
     let sizes = largest_first.iter().enumerate().filter(|&(at, run)| {
         seen += run.span.steps();
         let is_at_gap =
             largest_first.get(at + 1).is_none_or(|lower| ALIKE * lower.size <= run.size);
-        let is_tried = seen >= next || is_at_gap && seen >= FEWEST_STEPS;
+        let is_tried = seen >= next || is_at_gap && seen >= SPELL_STEPS;
         next = if is_tried { seen + seen.min(all / TRIED_SIZES) } else { next };
         is_tried
     });

@@ -14,12 +14,12 @@ use ripplecast_trace::RankId;
 
 use super::calls::Calls;
 use super::case::Case;
-use super::lines::{Line, Span, divide, sum};
+use super::lines::{Line, Span, by_spells, divide, sum};
 use super::paces::Paces;
 use super::stretches;
 use super::thresholds::{
-    ALIKE, DENSE_SHARE, FEW_RANKS, FEWEST, MOVING_STEPS, ONE_MOVER, OTHER_KIND, SLIGHT_PARTS,
-    WIDEST_LINE,
+    ALIKE, DENSE_SHARE, FEW_RANKS, FEWEST, LEAST_PARTS, MOVING_STEPS, ONE_MOVER, OTHER_KIND,
+    SLIGHT_PARTS, WIDEST_LINE,
 };
 use crate::ranges::joined;
 use crate::slow::in_any;
@@ -70,12 +70,18 @@ pub(super) struct Suspect {
     /// What some ranks lost in calls in just its steps. That may go with it, since a transfer shows only in a
     /// call that waits for it.
     pub wake_ns: i64,
+    /// The ordinary transfers that it may hide, which would show without it.
+    pub hidden_ns: i64,
+    /// Whether what its ranks lost in calls is a part of it.
+    pub has_calls: bool,
     /// Whether it is all of some nodes' ranks, in the same steps. A program's work does not keep to those bounds.
     is_of_nodes: bool,
     /// Whether it is a distinct stretch of each of its ranks' steps.
     pub is_stretch: bool,
     /// The distinct stretches of its ranks that other suspects have. Its clauses leave those out.
     pub spared: Spared,
+    /// For slowdowns: the spells that other suspects have. Its clauses leave those out too.
+    pub skipped: Vec<RangeInclusive<u32>>,
     /// For calls: what other step groups lost in theirs at the same time.
     pub elsewhere: Vec<Suspect>,
 }
@@ -89,9 +95,12 @@ impl Suspect {
             line,
             echo: Vec::new(),
             wake_ns: 0,
+            hidden_ns: 0,
+            has_calls: true,
             is_of_nodes: false,
             is_stretch: false,
             spared: Spared::new(),
+            skipped: Vec::new(),
             elsewhere: Vec::new(),
         }
     }
@@ -110,9 +119,12 @@ impl Suspect {
             sizes_ns: least_ns..=most_ns,
             echo: joined(all.iter().flat_map(|it| it.echo.clone()).sorted_by_key(|it| *it.start())),
             wake_ns: all.iter().map(|it| it.wake_ns).sum(),
+            hidden_ns: all.iter().map(|it| it.hidden_ns).sum(),
+            has_calls: all.iter().all(|it| it.has_calls),
             is_of_nodes: all.iter().all(|it| it.is_of_nodes),
             is_stretch: all.iter().all(|it| it.is_stretch),
             spared: all.iter().flat_map(|it| it.spared.clone()).collect(),
+            skipped: all[0].skipped.clone(),
             elsewhere: all.into_iter().flat_map(|it| it.elsewhere).collect(),
         }
     }
@@ -170,7 +182,7 @@ impl Case<'_> {
     }
 
     fn lines_of_ranks(&self, calls: &mut Calls, paces: &Paces) -> Vec<Suspect> {
-        let mut lines = Vec::new();
+        let mut lines = Vec::<Suspect>::new();
         for delays in self.by_rank() {
             let (rank, steps) =
                 (delays[0].rank, self.plan.group_of(delays[0].rank).steps.len() as u32);
@@ -180,6 +192,7 @@ impl Case<'_> {
                     .has_steps
                     .then(|| Stage::of(self.plan, Phase(*span.phases.start())))
             };
+            let first = lines.len();
             let by_stage = calls.own_spans(self, delays).into_iter().into_group_map_by(stage);
             for (stage, mut spans) in by_stage.into_iter().sorted_by_key(|it| it.0) {
                 if stage == Some(Stage::Steps) {
@@ -199,6 +212,7 @@ impl Case<'_> {
                     each.map(|line| Suspect::new(Entries::Delays(stage), vec![rank], line)),
                 );
             }
+            lines[first..].iter_mut().for_each(|line| line.has_calls = calls.are_own(rank));
         }
         lines
     }
@@ -223,10 +237,17 @@ impl Case<'_> {
                 let overlap_ns = one.end.min(two.end) - one.start.max(two.start);
                 let is_near =
                     known.ranks != new.ranks || 2 * (one.end - one.start) >= two.end - two.start;
-                is_alike
-                    && is_near
-                    && (2 * overlap_ns >= shorter_ns
-                        || overlap_ns >= 0 && known.line.steps.min(new.line.steps) > 1)
+                // A stall changes what calls lose in its step, and so divides a stretch.
+                let (early, late) = (known.line.extent(), new.line.extent());
+                let goes_on = known.ranks == new.ranks
+                    && known.line.steps as usize >= FEWEST
+                    && *early.start().max(late.start()) <= early.end().min(late.end()) + 2
+                    && are_alike(known.line.step_ns(), new.line.step_ns(), ALIKE);
+                goes_on
+                    || is_alike
+                        && is_near
+                        && (2 * overlap_ns >= shorter_ns
+                            || overlap_ns >= 0 && known.line.steps.min(new.line.steps) > 1)
             };
             match found.iter_mut().find(takes) {
                 Some(known) if known.ranks == new.ranks => {
@@ -462,11 +483,21 @@ impl Case<'_> {
             };
             let ranks = peers.ranks.iter().copied().filter(runs_it).collect_vec();
             let steps = self.plan.groups[peers.group].steps.len() as u32;
-            let lines = divide(self.slowdown_spans(slowdowns.into_iter()), steps).into_iter();
-            let lines = lines.filter(|_| !ranks.is_empty());
-            found.extend(lines.map(|line| {
-                Suspect::new(Entries::Slowdowns { kind, region }, ranks.clone(), line)
-            }));
+            if ranks.is_empty() {
+                continue;
+            }
+            let (sets, rest) = by_spells(
+                &self.slowdown_spans(slowdowns.into_iter()),
+                self.judged_ns / LEAST_PARTS,
+            );
+            let each = sets.iter().map(|set| set.iter().flat_map(|it| it.spans.clone()).collect());
+            for (at, spans) in each.chain([rest]).enumerate() {
+                let others = sets.iter().enumerate().filter(|it| it.0 != at).flat_map(|it| it.1);
+                found.extend(divide(spans, steps).into_iter().map(|line| Suspect {
+                    skipped: others.clone().map(Line::extent).collect(),
+                    ..Suspect::new(Entries::Slowdowns { kind, region }, ranks.clone(), line)
+                }));
+            }
         }
         found
     }
@@ -475,9 +506,12 @@ impl Case<'_> {
         let mut calls = Calls::new(self);
         let paces = Paces::new(self);
         let mut lines = self.lines_of_ranks(&mut calls, &paces);
-        let (mut echoes, mut unowned) = calls.rest(self);
+        let (mut echoes, unowned) = calls.rest(self);
         echoes.retain(|echo| !self.is_in_polls(std::slice::from_ref(&echo.span)));
         let mut apart = self.of_levels(&mut lines);
+        for suspect in &mut apart {
+            suspect.has_calls = suspect.ranks.iter().all(|&rank| calls.are_own(rank));
+        }
         let steady = lines
             .extract_if(.., |it| {
                 it.entries == Entries::Delays(Some(Stage::Steps))
@@ -507,8 +541,12 @@ impl Case<'_> {
                 suspect.echo = joined(own.map(|echo| echo.span.phases.clone()));
             }
         }
-        unowned.retain(|(_, line)| !self.is_ordinary(line) && !self.is_overslept(line, &apart));
-        let mut of_calls = self.of_calls(unowned);
+        for suspect in apart.iter_mut().filter(|it| matches!(it.entries, Entries::Slowdowns { .. }))
+        {
+            suspect.hidden_ns = unowned.iter().map(|it| self.hidden_ns(&it.1, &suspect.line)).sum();
+        }
+        let unusual = |(group, line)| Some((group, self.unusual_part(line, &apart)?));
+        let mut of_calls = self.of_calls(unowned.into_iter().filter_map(unusual).collect());
         of_calls.retain(|calls| {
             let awaited = apart.iter_mut().find(|it| self.is_wake_of(calls, it));
             awaited.map(|it| it.wake_ns += calls.line.lost_ns).is_none()

@@ -9,6 +9,10 @@ pub(super) use crate::bounds::OTHER_KIND;
 pub const ALIKE: f64 = 1.5;
 /// The losses of one line lie within this factor, even if there is no gap between them.
 pub const WIDEST_LINE: f64 = 16.;
+/// Fewer slow steps in a row come by chance.
+pub const SPELL_STEPS: u32 = 8;
+/// Two spells of most ranks are of one kind within this factor. Their medians hardly scatter.
+pub const SAME_SPELL: f64 = 1.15;
 /// Nearly all: of a stretch's steps, or of the steps of two ranks that lose together.
 pub const DENSE_SHARE: f64 = 0.8;
 /// Up to so many ranks of a node may be alike by chance.

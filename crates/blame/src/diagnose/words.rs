@@ -226,6 +226,15 @@ pub(super) fn loss(case: &Case, finding: &Finding, is_unmodelled: bool) -> Strin
     }
 }
 
+pub(super) fn slow_transfers(case: &Case, finding: &Finding) -> String {
+    format!(
+        "the calls and transfers on the critical path took longer than in the usual step{}{}, as on a slower \
+         network",
+        place(finding),
+        during(case, finding)
+    )
+}
+
 pub(super) fn bottleneck(case: &Case, finding: &Finding, is_serial: bool) -> String {
     let (who, place) = (who(case, finding).0, place(finding));
     match is_serial {
@@ -273,7 +282,11 @@ fn capitalised(text: &str) -> String {
 }
 
 /// `mended` counts the findings that make up the diagnosis's gain, and `lead` is the one to begin with.
-pub(super) fn answer(diagnosis: &Diagnosis, mended: usize, lead: Option<usize>) -> String {
+pub(super) fn answer(
+    diagnosis: &Diagnosis,
+    (mended, lead): (usize, Option<usize>),
+    has_long_steps: bool,
+) -> String {
     let Diagnosis { total_ns, judged_ns, lost_ns, gain_ns, unexplained_ns, findings, .. } =
         diagnosis;
     let share = |part: Nanos| {
@@ -319,6 +332,10 @@ pub(super) fn answer(diagnosis: &Diagnosis, mended: usize, lead: Option<usize>) 
             true => format!(
                 "{took}, and lost {} to small delays that no one finding explains.{more}{largest}",
                 share(*lost_ns)
+            ),
+            false if has_long_steps => format!(
+                "{took}, and lost time in steps that were longer than usual. No finding explains that, and \
+                 `stalls` lists them.{more}{largest}"
             ),
             false => format!(
                 "{took}.{more}{largest} No {other}fault was found, and under 1% of it was lost to ranks that \

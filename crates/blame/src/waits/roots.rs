@@ -36,8 +36,9 @@ pub(super) fn moved_ns<'a>(
         own.end = if is_fresh(next.start) { own.end } else { next.end };
         !is_fresh(next.start)
     });
-    let overruns = Overrun::all(summary, &*run.entries()?);
-    let account = run.start_account(parts, phases.clone(), overruns);
+    let table = run.entries()?;
+    let extras = (Overrun::all(summary, &table), table.duties(&summary.plan));
+    let account = run.start_account(parts, phases.clone(), extras);
     let moved = |caused: &[i64], direct: &[i64], length: usize| {
         Vec::from_iter(
             (0..length).map(|at| caused.get(at).zip(direct.get(at)).map_or(0, |(a, b)| a - b)),

@@ -3,6 +3,7 @@
 //! A long step's path is compared with the usual step's, region by region, and the loss table says what
 //! kind each difference is. Otherwise the causes are the table's entries that lie on the path.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -294,7 +295,9 @@ impl<'a> Search<'a> {
         for (&rank, ns) in ranks.into_iter().take(COMPARED_RANKS) {
             let [now_ns, then_ns] =
                 [self.target.phase, usual].map(|phase| self.run.cell_ns((rank, column, phase)));
-            let own_ns = now_ns? - then_ns?;
+            // A farm's worker has other tasks in each step, and the table has those that are too long.
+            let is_worker = self.table.peers_of(rank).master.is_some();
+            let own_ns = if is_worker { 0 } else { now_ns? - then_ns? };
             (most, grown_ns, part_ns) =
                 (most.max((own_ns, rank)), grown_ns + own_ns.max(0), part_ns + ns);
         }
@@ -360,9 +363,11 @@ impl<'a> Search<'a> {
 
     /// The largest level on a step's path, and whether all are more of it than an even job's loads differ by.
     pub fn uneven_load(&self) -> Option<(Cause, bool)> {
+        // One that stands out and is not named for that has kept up in this step.
+        let slow = self.table.slow_ranks();
         let mut levels =
             self.ledger.headings().into_iter().filter_map(|(heading, share)| match heading {
-                Heading::Level(rank) => Some((rank, share)),
+                Heading::Level(rank) if slow.binary_search(&rank).is_err() => Some((rank, share)),
                 _ => None,
             });
         let all_ns = levels.clone().map(|(_, share)| share.excess_ns).sum::<i64>();
@@ -372,6 +377,36 @@ impl<'a> Search<'a> {
         let cause =
             Cause { kind: CauseKind::Imbalance, ..self.run.summary.level(self.table, rank, step)? };
         Some((cause, all_ns as f64 >= WIDE_GAP * self.target.duration_ns() as f64))
+    }
+
+    /// The slow ranks, but for those that kept up in this step. The table shows that only of a level far
+    /// beyond the ranks' scatter, so the others' cells are read. A node's ranks go together, as they scatter less.
+    pub fn slow_now(&self) -> Result<Vec<Cause>> {
+        let (summary, table, phase) = (&self.run.summary, self.table, self.target.phase);
+        let mut slow = summary.always_slow(table, Some(summary.group().steps[self.target.step]));
+        let medians_ns = LazyCell::new(|| {
+            let all = table.references_in(&summary.plan, phase);
+            BTreeMap::from_iter(all.map(|it| ((it.peers, it.column), it.median.ns)))
+        });
+        let mut nodes_ns = BTreeMap::<_, [i64; 2]>::new();
+        for &Cause { rank, node, ref region_path, .. } in &slow {
+            let slight = table.levels_of(rank).iter().find(|it| {
+                it.column.kind == TimeKind::Compute
+                    && summary.region_path(it.column.region) == region_path
+                    && (it.excess_ns as f64) < 3. * table.bound.share * it.reference.ns as f64
+            });
+            let Some(level) = slight else { continue };
+            if let Some(median_ns) = medians_ns.get(&(table.peers_index(rank), level.column)) {
+                let sums_ns = nodes_ns.entry(node).or_default();
+                sums_ns[0] += self.run.cell_ns((rank, level.column, phase))? - median_ns;
+                sums_ns[1] +=
+                    (*median_ns as f64 * level.excess_ns as f64 / level.reference.ns as f64) as i64;
+            }
+        }
+        slow.retain(|it| nodes_ns.get(&it.node).is_none_or(|[now_ns, ns]| 4 * now_ns >= *ns));
+        let ranks = slow.len() as u32;
+        slow.iter_mut().for_each(|cause| cause.ranks = ranks);
+        Ok(slow)
     }
 
     /// Whether the path runs through the extra time of a rank that is always slow.

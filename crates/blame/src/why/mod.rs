@@ -311,7 +311,7 @@ impl<'a> Search<'a> {
                 chain::trace(run, why, target, finding)?;
             }
         } else {
-            (why.verdict, why.causes) = self.without_origin(causes);
+            (why.verdict, why.causes) = self.without_origin(causes, self.slow_now()?);
             if let (Some(wait), Verdict::Healthy) = (target.wait, why.verdict) {
                 self.measure_wait(why, wait.rank)?;
             }
@@ -332,7 +332,11 @@ impl<'a> Search<'a> {
         Ok(())
     }
 
-    fn without_origin(&self, mut causes: Vec<Cause>) -> (Verdict, Vec<Cause>) {
+    fn without_origin(
+        &self,
+        mut causes: Vec<Cause>,
+        mut slow: Vec<Cause>,
+    ) -> (Verdict, Vec<Cause>) {
         let is_long = self.is_long() && self.run.summary.lengths.usual_step.is_some();
         let is_delay = |cause: &Cause| {
             matches!(cause.kind, CauseKind::SeveralDelays | CauseKind::ManySmallDelays)
@@ -364,9 +368,6 @@ impl<'a> Search<'a> {
         }
         let summary = &self.run.summary;
         let step_at = |step: usize| Some(summary.group().steps[step]);
-        let mut slow = summary.always_slow(self.table, step_at(self.target.step));
-        let ranks = slow.len() as u32;
-        slow.iter_mut().for_each(|cause| cause.ranks = ranks);
         // A level that the usual step lacks is what made this one long, though the table has no delay for it.
         let is_new = |cause: &Cause| {
             cause.slow_steps.and(summary.lengths.usual_step).is_some_and(|usual| {

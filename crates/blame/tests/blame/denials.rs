@@ -168,6 +168,65 @@ fn a_slow_rank_is_not_blamed_for_a_spell_in_which_it_kept_up() {
 }
 
 #[test]
+fn nor_is_it_for_a_short_spell_or_one_within_the_scatter() {
+    for (lull, slow, scatter) in [(102..103, 15., 0.), (100..105, 15., 0.), (98..108, 10.8, 0.15)] {
+        let built = lockstep([8, 200], |rank, step| {
+            let own = if rank == 5 && !lull.contains(&step) { slow } else { 10. };
+            let chance = fastrand::Rng::with_seed(u64::from(step * 8 + rank)).f64() - 0.5;
+            vec![("work", own + if [50, 102].contains(&step) { 0. } else { 6. * scatter * chance })]
+        });
+        assert_eq!(built.why(102).verdict, Verdict::Healthy, "{lull:?}");
+        assert_eq!(built.why(50).verdict, Verdict::AlwaysSlow, "{lull:?}");
+    }
+}
+
+#[test]
+fn a_slow_node_is_named_with_what_it_loses_in_a_milder_spell() {
+    let built = lockstep([16, 400], |rank, step| {
+        let slow = if (200..240).contains(&step) { 1.2 } else { 1.6 };
+        let pace = if rank / 4 == 2 { slow } else { 1. };
+        vec![("dyn", 20. * pace), ("phys", 30. * pace)]
+    });
+    let why = built.why(220);
+    assert_eq!((why.verdict, why.causes.len()), (Verdict::AlwaysSlow, 4));
+    assert_near(why.causes[0].excess_ns.0, 10 * MS, MS / 2);
+    let found = judged(&built, 205, 235);
+    assert_eq!(faults(&found), [(FindingKind::Slow, vec![8, 9, 10, 11], [205, 235])]);
+    assert!(found.findings[0].text.contains("20% longer"), "{found:?}");
+}
+
+#[test]
+fn a_slowdown_has_its_own_price_beside_spells_of_another_size() {
+    let own = [20..50, 90..115, 160..200, 230..255, 360..385];
+    let found = loaded([4, 400], |_, step| match step {
+        300..340 => 1.3,
+        _ if own.iter().any(|it| it.contains(&step)) => 1.4,
+        _ => 1.,
+    });
+    let steps = Vec::from_iter(faults(&found).into_iter().map(|it| it.2));
+    assert_eq!(steps, [[20, 384], [300, 339]]);
+    assert_near(found.findings[0].gain_ns.0, 580 * MS, 5 * MS);
+    assert_near(found.findings[1].gain_ns.0, 120 * MS, 5 * MS);
+}
+
+#[test]
+fn calls_that_turn_slower_are_a_finding_however_few_slight_or_early() {
+    for (ranks, first, percent) in [(8, 50, 15), (2, 50, 15), (2, 10, 50)] {
+        // Half of a step is a sum.
+        let found = diagnosis(&Built::new(&Job::run(8, 200, |job| {
+            job.work("work", &[]);
+            let start_ns = (0..8).map(|rank| job.now(rank)).max().unwrap();
+            for rank in 0..8 {
+                let more = if rank < ranks && job.step >= first { percent } else { 0 };
+                job.rank(rank).allreduce(start_ns + (100 + more) * MS / 10);
+            }
+        })));
+        assert_eq!(faults(&found), [(FindingKind::Communication, vec![], [first, 199])]);
+        assert_near(found.lost_ns.0, i64::from(200 - first) * percent * MS / 10, 10 * MS);
+    }
+}
+
+#[test]
 fn stalls_of_some_steps_are_findings_however_long_the_run_is() {
     for hit in [&[8_112][..], &[100, 5_000, 8_112]] {
         let found = loaded(

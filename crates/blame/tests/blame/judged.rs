@@ -20,7 +20,9 @@ const DIAGNOSED: &str = "\
     40468,40507,40519,40540,40587,50086,9100430,9100804,9100988,20020031,42002290,42002564,\
     42002921,42002973,43000087,43000117,43000574,43001086,43001524,43002378,43002425,44000587,\
     44000966,45000019,45000495,45000887,45001177,46000249,47000211,47000453,47000698,47000805,\
-    45000521,48000387,48000836,100000006,100000049,100000081,100000091,100000544";
+    45000521,48000387,48000836,100000006,100000049,100000081,100000091,100000544,\
+    52004071,52001733,52003086,52001030,52004797,52004973,100000168,100000229,120000015,120000044,\
+    120000329";
 const BLOCKS: [&str; 2] = ["0..39", "1000000..1000059"];
 const ONCE_MISSED: &str = "\
     765,1224,2786,4077,5217,5493,10203,13828,14871,14885,15152,26773,28631,29429,29493,30720,\
@@ -39,15 +41,16 @@ const MISSED_BY_REPLAY_ALONE: &str = "\
     41003287,41003514,41003641,41004146,41004315,41004470,41004534,41004556,\
     41004607,41005768,41005813,42001799,41006061,42002090,42002742,8300034,50001425";
 /// Losses after the last mark, two models whose calls share a count, regions of one or two ranks,
-/// and slight stalls that recur.
+/// slight stalls that recur, and a slightly slower network among late polls.
 const SLIGHT_OR_LATE: &str =
-    "41004565,41006422,41006933,42002741,50000111,50000877,50001773,61000387";
-/// A queue at a farm's master, cells that pass the scatter by chance, and late polls beside a slow rank.
-const LED_WITH_INNOCENT: &str = "52002792,52001254,52000743,52003213";
+    "41004565,41006422,41006933,42002741,50000111,50000877,50001773,61000387,52003481";
+/// A queue at a farm's master, cells that pass the scatter by chance, late polls beside a slow rank, and a
+/// rank without peers in a drift of all.
+const LED_WITH_INNOCENT: &str = "52002792,52001254,52000743,52003213,61000182";
 /// These were once missed too, and now end in "cannot tell".
 const UNDECIDED: &str = "\
     517,25778,2000006,2000583,2002402,2002956,2003898,2006770,2007346,2008747,2012466,2014080,\
-    2200137,3002351,41006402,42002125";
+    2200137,3002351,41006402,42002125,110001109";
 
 /// What the judge says of a seed's trace as it is, and in its disguise.
 pub fn reports(seed: u64, case: &Case) -> [Report; 2] {
@@ -60,15 +63,19 @@ pub fn reports(seed: u64, case: &Case) -> [Report; 2] {
 fn score(seed: u64) -> (Outcome, bool) {
     let case = Case::simulated(seed);
     let [plain, disguised] = reports(seed, &case);
-    let outcome = plain.outcome.max(disguised.outcome);
+    let killed = case.killed(seed).map(|(table, truth)| examine(&InMemory::new(&table), &truth));
+    let killed = killed.unwrap_or_default();
+    let outcome = plain.outcome.max(disguised.outcome).max(killed.outcome);
+    print_false_claims(&format!("{seed} killed"), &killed.false_claims);
     print_false_claims(&format!("{seed}"), &plain.false_claims);
     print_false_claims(&format!("{seed} {:?}", trial::disguise_of(seed)), &disguised.false_claims);
     if outcome != Outcome::Right {
         let (plain, disguised) = (plain.complaints.join("\n  "), disguised.complaints.join("\n  "));
         let disguise = trial::disguise_of(seed);
         println!("seed {seed} {outcome:?}: {case}\n  {plain}\n {disguise:?}:\n  {disguised}");
+        killed.complaints.iter().for_each(|complaint| println!(" Killed: {complaint}"));
     }
-    (outcome, plain.false_claims.is_empty() && disguised.false_claims.is_empty())
+    (outcome, [plain, disguised, killed].iter().all(|it| it.false_claims.is_empty()))
 }
 
 fn print_false_claims(seed: &str, claims: &[FalseClaim]) {

@@ -329,8 +329,53 @@ fn one_ranks_rare_output_is_charged_though_other_work_follows_it() {
             let output = (rank == 0 && step % 24 == 23).then_some(("output", ms as f64));
             output.into_iter().chain([("dyn", 20.), ("phys", 30.)]).collect()
         });
-        let found = waits(&built, None);
-        let output = found.regions.iter().find(|own| own.region == "output");
-        assert_near(output.map_or(0, |own| own.caused_ns.0), 150 * ms * MS, 300 * MS);
+        assert_near(caused_in(&waits(&built, None), "output"), 150 * ms * MS, 300 * MS);
     }
+}
+
+#[test]
+fn ordinary_work_that_only_some_ranks_have_is_charged_though_other_work_follows_it() {
+    type Writes = fn(u32, u32) -> bool;
+    let writers: [Writes; 5] = [
+        |rank, step| rank < 3 && step % 24 == 23,
+        |rank, step| rank < 7 && step % 24 == 23,
+        |rank, _| rank == 0,
+        |rank, step| rank < 4 && step % 4 > 0,
+        |rank, step| step % 6 == 0 && rank == step / 6 % 8,
+    ];
+    for (writes, ms) in itertools::iproduct!(writers, [3, 40]) {
+        let built = lockstep([8, 240], |rank, step| {
+            let output = writes(rank, step).then_some(("output", ms as f64));
+            output.into_iter().chain([("work", 10.)]).collect()
+        });
+        let waiters = (0..240).map(|step| (0..8).filter(|&rank| !writes(rank, step)).count() % 8);
+        let all_ns = waiters.sum::<usize>() as i64 * ms * MS;
+        assert_near(caused_in(&waits(&built, None), "output"), all_ns, all_ns / 20);
+    }
+}
+
+fn caused_in(found: &Waits, region: &str) -> i64 {
+    found.regions.iter().find(|own| own.region == region).map_or(0, |own| own.caused_ns.0)
+}
+
+#[test]
+fn a_servers_ordinary_write_is_charged_though_other_work_follows_it() {
+    let trace = Job::with_servers([4, 1], 40, |job| {
+        (0..4).for_each(|rank| _ = job.rank(rank).region("work").compute(10 * MS).region("talk"));
+        job.message(0, 4);
+        job.message(4, 0);
+        job.rank(4).region("write").compute(30 * MS).region("tidy").compute(MS).region("talk");
+        job.allreduce_of(1, &[0, 1, 2, 3]);
+    });
+    let found = waits(&Built::new(&trace), None);
+    assert_near(caused_in(&found, "write"), 39 * 4 * 21 * MS, 150 * MS);
+}
+
+#[test]
+fn a_stall_is_not_charged_to_its_ranks_ordinary_output() {
+    let built = lockstep([8, 100], |rank, step| {
+        let work = ("work", if (rank, step) == (0, 50) { 12. } else { 10. });
+        (rank == 0 && step % 10 == 9).then_some(("output", 2.)).into_iter().chain([work]).collect()
+    });
+    assert_near(caused_in(&waits(&built, Some("50")), "work"), 7 * 2 * MS, MS);
 }

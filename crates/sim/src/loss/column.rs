@@ -6,7 +6,7 @@ use std::ops::{AddAssign, Sub};
 use ripplecast_tile::{RegionId, WorkKind};
 use serde::{Deserialize, Serialize};
 
-use super::thresholds::{LEAST_CALLS_SHARE, LEAST_SHARE};
+use super::thresholds::{LEAST_CALLS_RISE, LEAST_CALLS_SHARE, LEAST_SHARE};
 
 /// Where a rank's time goes, apart from waiting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -75,6 +75,11 @@ impl TimeKind {
     /// The least share above a reference that counts.
     pub(super) fn least_share(self) -> f64 {
         if self == Self::Compute { LEAST_SHARE } else { LEAST_CALLS_SHARE }
+    }
+
+    /// The same for the median rank against the usual step, which does not depend on who comes first.
+    pub(super) fn least_rise(self) -> f64 {
+        if self.is_call() { LEAST_CALLS_RISE } else { self.least_share() }
     }
 }
 

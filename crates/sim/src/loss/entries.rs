@@ -119,6 +119,9 @@ pub struct Slowdown {
     pub usual_phase: Phase,
     /// The difference, less what more pieces explain.
     pub excess_ns: i64,
+    /// For compute: whether that of other ranks rose by half as much since `usual_phase`, though it may not
+    /// stand out.
+    pub has_company: bool,
 }
 
 /// All of one rank's compute that has peers and no delay, against what it should take.

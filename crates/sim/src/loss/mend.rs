@@ -115,6 +115,17 @@ impl LossTable {
         parts.filter(|part| part.is_selected).map(|part| part.delay).collect()
     }
 
+    /// The same for the lulls of those levels that are selected mostly in such steps.
+    pub fn mended_lulls(&self, plan: &GraphPlan, selected: &Selected) -> Vec<Delay> {
+        let each = selected.levels.iter().flat_map(|(level, phases)| {
+            let parts = level.lulls.iter().flat_map(|lull| self.mended_parts(plan, selected, lull));
+            let lulls = parts.map(|part| part.delay).filter(|it| it.excess_ns > 0).collect_vec();
+            let steps = phases.iter().map(|it| it.end().index() + 1 - it.start().index());
+            if 2 * lulls.len() > steps.sum() { lulls } else { Vec::new() }
+        });
+        each.collect()
+    }
+
     /// The same for the levels. The table has only their sums, so the cells of one that is selected in
     /// just some of its steps are read again.
     pub fn mended_levels(

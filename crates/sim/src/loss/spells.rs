@@ -4,14 +4,13 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use itertools::Itertools;
-use ripplecast_tile::{GraphPlan, Phase, RegionId};
+use ripplecast_tile::{GraphPlan, Phase};
 use ripplecast_trace::RankId;
 
 use super::column::TimeKind;
-use super::entries::Level;
-use super::references::in_steps;
+use super::entries::{Delay, Level};
 use super::table::LossTable;
-use super::thresholds::{FEWEST, LEAST_SHARE, USUAL_PARTS};
+use super::thresholds::{FEWEST, LEAST_SHARE};
 
 impl LossTable {
     /// Each of a rank's levels, with the ascending stretches of steps in which it holds. A level that would not
@@ -32,7 +31,7 @@ impl LossTable {
     }
 
     /// Whether a level adds more to a step than any sound peer lies above the others.
-    fn stands_alone(&self, level: &Level) -> bool {
+    pub fn stands_alone(&self, level: &Level) -> bool {
         let peers = self.peers_of(level.rank);
         let share = self.level_in_a_step_ns(level) as f64 / peers.step_ns.max(1) as f64;
         let is_below = |rank: &RankId| {
@@ -42,6 +41,22 @@ impl LossTable {
         level.column.kind == TimeKind::Compute
             && share >= LEAST_SHARE
             && peers.ranks.iter().all(is_below)
+    }
+
+    /// Whether a rank was no further above its peers in a lull than they scatter. A stall of all ranks lowers
+    /// a level's share, but not its time.
+    fn kept_up(&self, level: &Level, lull: &Delay) -> bool {
+        let share =
+            (level.excess_ns as f64 / level.spent.ns.max(1) as f64 / 2.).min(self.bound.share);
+        (lull.level_ns as f64) < share * lull.spent.ns as f64
+            && 2 * lull.level_ns < self.level_in_a_step_ns(level)
+    }
+
+    /// What is left of a level in a step that lies clearly below it. It has no excess if the rank kept up.
+    pub fn lull_in(&self, level: &Level, phase: Phase) -> Option<Delay> {
+        let lull = &level.lulls[level.lulls.binary_search_by_key(&phase, |it| it.phase).ok()?];
+        let excess_ns = if self.kept_up(level, lull) { 0 } else { lull.level_ns };
+        Some(Delay { excess_ns, ..lull.clone() })
     }
 
     /// The rank's steps, without the spells in which it kept its peers' pace despite this level.
@@ -54,11 +69,7 @@ impl LossTable {
         if level.lulls.len() < FEWEST {
             return vec![first..=last];
         }
-        let share = level.excess_ns as f64 / level.spent.ns.max(1) as f64;
-        let kept_up = level
-            .lulls
-            .iter()
-            .filter(|lull| 2. * (lull.level_ns as f64) < share * lull.spent.ns as f64);
+        let kept_up = level.lulls.iter().filter(|lull| self.kept_up(level, lull));
         let kept_up = BTreeSet::from_iter(kept_up.map(|lull| lull.phase));
         // Scatter hides some lulls, so at either end they need only outnumber the other steps.
         let beyond = |phases: &[Phase]| {
@@ -76,35 +87,11 @@ impl LossTable {
         phases.retain(|&phase| first < phase && phase < last);
         let mut stretches = Vec::new();
         let lulls = phases.chunk_by(|one, next| kept_up.contains(one) && kept_up.contains(next));
-        for lull in lulls.filter(|lull| lull.len() >= USUAL_PARTS) {
+        for lull in lulls.filter(|lull| lull.len() >= FEWEST) {
             stretches.push(first..=Phase(lull[0].0 - 1));
             first = Phase(lull[lull.len() - 1].0 + 1);
         }
         stretches.push(first..=last);
         stretches
-    }
-
-    /// Compute that the same few ranks have in at most half of the steps, such as output, with its time in each.
-    /// It has no reference, and so is no entry.
-    pub fn errands(&self, plan: &GraphPlan) -> Vec<(RankId, Phase, RegionId, i64)> {
-        let mut all = Vec::new();
-        for (&(peers, column), series) in self.medians.iter() {
-            let peers = &self.peers[peers as usize];
-            let (group, few) = (&plan.groups[peers.group], peers.ranks.len().isqrt());
-            let steps = &series[in_steps(series, group.steps.len())];
-            if column.kind != TimeKind::Compute
-                || !(1..=group.steps.len() / 2).contains(&steps.len())
-                || steps.iter().any(|step| step.ranks as usize > few)
-            {
-                continue;
-            }
-            let runs_it = |rank: &RankId| self.columns_of(*rank).contains(&column);
-            let ranks = peers.ranks.iter().copied().filter(runs_it).collect_vec();
-            for step in steps.iter().filter(|step| step.ranks as usize == ranks.len()) {
-                let phase = Phase(group.start_up.0 + step.row);
-                all.extend(ranks.iter().map(|&rank| (rank, phase, column.region, step.amount.ns)));
-            }
-        }
-        all
     }
 }

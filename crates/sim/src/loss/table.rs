@@ -365,6 +365,8 @@ impl LossTable {
 
     fn find_slowdowns(&mut self, plan: &GraphPlan) {
         let (mut slowdowns, mut lost_ns) = (Vec::new(), BTreeMap::<(u32, Phase), i64>::new());
+        // By peers and phase, how far the compute that several of them have lies above the usual.
+        let mut over_ns = FxHashMap::<(u32, Phase), i64>::default();
         for (&(peers, column), series) in &self.medians {
             let PeerGroup { group, least_ns, step_ns, .. } = self.peers[peers as usize];
             let steps = &series[in_steps(series, plan.groups[group].steps.len())];
@@ -382,7 +384,11 @@ impl LossTable {
                     usual: steps[found.reference].amount,
                     usual_phase: phase(&steps[found.reference]),
                     excess_ns: found.excess_ns,
+                    has_company: false,
                 };
+                if column.kind == TimeKind::Compute && step.ranks > 1 {
+                    *over_ns.entry((peers, slowdown.phase)).or_default() += found.over_ns;
+                }
                 // Ranks with delays move the median up among the others, who need not have changed.
                 let delayed = || {
                     self.delays_in(slowdown.phase).filter(|it| it.column == column).count() as f64
@@ -410,6 +416,13 @@ impl LossTable {
             let rows =
                 compared.iter().map(|found| [found.usual, found.base].map(|at| steps[at].row));
             self.usual_rows.insert((peers, column), rows.collect());
+        }
+        for it in slowdowns.iter_mut().filter(|it| it.column.kind == TimeKind::Compute) {
+            let rise_ns = |peers| {
+                Some(over_ns.get(&(peers, it.phase))? - over_ns.get(&(peers, it.usual_phase))?)
+            };
+            let mut rises_ns = (0..self.peers.len() as u32).filter_map(rise_ns);
+            it.has_company = it.ranks > 1 || rises_ns.any(|ns| 2 * ns >= it.excess_ns);
         }
         self.slowdowns = slowdowns;
         let groups = &self.peers;

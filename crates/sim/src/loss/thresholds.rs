@@ -9,6 +9,8 @@ pub const ERRORS: f64 = 6.;
 pub const LEAST_SHARE: f64 = 0.02;
 /// The same for calls, whose own time is small and varies with who comes first.
 pub const LEAST_CALLS_SHARE: f64 = 0.2;
+/// The median rank's calls vary less.
+pub const LEAST_CALLS_RISE: f64 = 0.05;
 /// In one rank's series, frequent stalls could pass for scatter, so no more than this share counts as a
 /// standard deviation.
 pub const MOST_SCATTER: f64 = 0.0625;

@@ -27,6 +27,8 @@ pub(super) struct Compared {
     pub reference: usize,
     /// Zero unless it stands out.
     pub excess_ns: i64,
+    /// The same whether or not it does. It may be negative.
+    pub over_ns: i64,
 }
 
 struct Series<'a> {
@@ -45,7 +47,7 @@ impl Series<'_> {
 
     /// Values that differ by this share are of one level.
     fn reach(&self) -> f64 {
-        (DEVIATIONS * self.scatter).max(self.kind.least_share())
+        (DEVIATIONS * self.scatter).max(self.kind.least_rise())
     }
 
     fn usual_among(&self, places: &[usize]) -> usize {
@@ -83,7 +85,7 @@ impl Series<'_> {
 
     fn heavy(&self, usual: &[usize]) -> Vec<bool> {
         let ratios = Vec::from_iter((0..self.steps.len()).map(|at| self.ratio(at, usual[at])));
-        stand_out(&ratios, self.scatter, self.kind.least_share())
+        stand_out(&ratios, self.scatter, self.kind.least_rise())
     }
 
     /// The sets of steps at one period that are nearly all heavy, if they are too many for chance.
@@ -157,7 +159,7 @@ pub(super) fn compare(
     let mut series = Series { kind, steps, least_ns: least_ns as f64, scatter: 0. };
     if steps.len() < FEWEST {
         return (0..steps.len())
-            .map(|at| Compared { usual: at, base: at, reference: at, excess_ns: 0 })
+            .map(|at| Compared { usual: at, base: at, reference: at, excess_ns: 0, over_ns: 0 })
             .collect();
     }
     let piece_ns = |step: &Median| match kind {
@@ -193,14 +195,14 @@ pub(super) fn compare(
     let means = Vec::from_iter(steps.iter().map(|step| step.mean_ns as f64));
     let usual_mean_ns = usual_level(&means, series.reach());
     let compared = |at: usize| {
-        let excess_ns = steps[at].amount.ns - series.expected_ns(at, usual[at]) as i64;
+        let over_ns = steps[at].amount.ns - series.expected_ns(at, usual[at]) as i64;
         let has_risen = kind != TimeKind::Compute
             || series.ratio(at, usual[at]) >= SPIKE
-            || 3. * (means[at] - usual_mean_ns) >= excess_ns as f64;
-        let excess_ns = if heavy[at] && has_risen { excess_ns.max(0) } else { 0 };
+            || 3. * (means[at] - usual_mean_ns) >= over_ns as f64;
+        let excess_ns = if heavy[at] && has_risen { over_ns.max(0) } else { 0 };
         let reference = usual[at];
         let usual = if Some(reference) == quicker { base } else { reference };
-        Compared { usual, base, reference, excess_ns }
+        Compared { usual, base, reference, excess_ns, over_ns }
     };
     (0..steps.len()).map(compared).collect()
 }
