@@ -125,10 +125,17 @@ impl Search<'_> {
             || ranks.has_ended(first)
             || is_hopeless && graph.waits(first) && !ranks.may_work(first);
         let blocks = |rank| ranks.state(rank) == RankState::InCall && !ranks.may_work(rank);
+        let is_certain = hang.chain.iter().all(|link| link.is_certain && blocks(link.place.rank));
+        // It need not be known for which of several ranks one waits, if none of them can come.
+        let is_held =
+            |it| ranks.has_ended(it) || blocks(it) && graph.waits(it) && ranks.is_current(it);
+        let is_enclosed = |rank| !graph.freed_by(|it| !is_held(it)).has(rank);
         Some(Culprits {
             is_proven: is_final
-                && !hang.chain.is_empty()
-                && hang.chain.iter().all(|link| link.is_certain && blocks(link.place.rank)),
+                && hang
+                    .chain
+                    .first()
+                    .is_some_and(|link| is_certain || is_enclosed(link.place.rank)),
             is_at_new_place: !is_final
                 && !self.speaker(first).is_some_and(|it| ranks.has_been_here(it)),
             hang,

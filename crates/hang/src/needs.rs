@@ -134,7 +134,9 @@ impl Builder<'_> {
             return false;
         }
         // Since the call has not ended, a partner that is the only candidate is the one.
-        let is_only = lacks.iter().all(|lack| lack.target == lacks[0].target);
+        let has_unlisted = |need: &Need| need.members().is_some() && self.is_unresolved(need);
+        let is_only =
+            lacks.iter().all(|it| it.target == lacks[0].target && !has_unlisted(&it.need));
         for lack in &lacks {
             let basis = match lack.need {
                 Need { rank: None, count: Need::WILDCARD, .. } if is_only || report.needs_any => {

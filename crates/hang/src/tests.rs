@@ -321,3 +321,16 @@ fn ranks_whose_partners_are_unknown_are_shown_and_nobody_is_blamed() {
         assert!(hang.ranks.is_empty() && hang.places[0].rank == RankId(0), "{hang:?}");
     }
 }
+
+#[test]
+fn a_wait_for_any_of_several_ranks_is_a_proven_deadlock_if_all_of_them_are_in_it() {
+    let own = Counter::Collectives(CommId(7));
+    let member =
+        |count, it: RankReport| RankReport { counts: vec![(WORLD, 5), (own, count)], ..it };
+    let broadcast = Need { counter: own, is_certain: false, tag: Some(3), ..collective(2) };
+    let (stray, [a, b]) =
+        (member(2, needing([broadcast])), [1, 2].map(|to| member(1, needing([message(0, to)]))));
+    assert!(running([stray.clone(), a.clone(), b.clone(), outside(1)]).hang.unwrap().is_deadlock);
+    let polls = RankReport { doing: Doing::Polling, ..b };
+    assert_eq!(running([stray, a, polls, outside(1)]).hang, None);
+}

@@ -110,13 +110,18 @@ impl WaitGraph {
 
     /// The nodes that can go on, if of the ranks that wait for nobody just those do for which `goes_on` holds.
     pub fn can_go_on(&self, goes_on: impl Fn(RankId) -> bool) -> Nodes {
+        self.freed_by(|rank| !self.waits(rank) && goes_on(rank))
+    }
+
+    /// The same if such a rank may also give its wait up.
+    pub fn freed_by(&self, goes_on: impl Fn(RankId) -> bool) -> Nodes {
         let lacks = |node| match self.graph[node] {
             Needs::All => self.graph.neighbors(node).count().max(1),
             Needs::Any => 1,
         };
         let mut lacking = Vec::from_iter(self.graph.node_indices().map(lacks));
         let ranks = (0..self.ranks as u32).map(RankId);
-        let mut free = Vec::from_iter(ranks.filter(|&it| !self.waits(it) && goes_on(it)).map(node));
+        let mut free = Vec::from_iter(ranks.filter(|&it| goes_on(it)).map(node));
         free.iter().for_each(|node| lacking[node.index()] = 0);
         while let Some(node) = free.pop() {
             for waiter in self.graph.neighbors_directed(node, Incoming) {

@@ -149,7 +149,7 @@ fn at_fault(players: &[Player], culprit: usize, given: &Given) -> BTreeSet<usize
 }
 
 /// Says whether a hang was named.
-fn play(seed: u64) -> bool {
+fn play(seed: u64, has_outage: bool) -> bool {
     use Fault::*;
     let (mut rng, trace) = (fastrand::Rng::with_seed(!seed), MemoryTrace::default());
     let (ranks, has_marks) = (rng.usize(3..8), rng.bool());
@@ -159,6 +159,10 @@ fn play(seed: u64) -> bool {
     // One agent may die, and the uploads of another may lag. Those beyond the last rank do not exist.
     let (culprit, [lost, lagging]) = (rng.usize(..ranks), [(); 2].map(|()| rng.usize(..3 * all)));
     let lost_ms = rng.u64(..60_000);
+    // While the cluster is down no report comes, and afterwards each agent tries again in its own time.
+    let (down_ms, down_for_ms) = (rng.u64(..50_000), rng.u64(..30_000));
+    let outages =
+        Vec::from_iter((0..all).map(|_| down_ms..down_ms + down_for_ms + rng.u64(..17_000)));
     let player = |id| {
         let mut actions = match id < ranks {
             true => program::model(seed, id, ranks, fault.filter(|_| id == culprit)),
@@ -189,6 +193,9 @@ fn play(seed: u64) -> bool {
         }
         for player in players.iter_mut().filter(|it| it.id != lost || now_ms < lost_ms) {
             let report = Some(player.report(now_ms, false));
+            if has_outage && outages[player.id].contains(&now_ms) {
+                continue;
+            }
             reports[player.id] =
                 if player.id == lagging { std::mem::replace(&mut late, report) } else { report };
         }
@@ -196,7 +203,8 @@ fn play(seed: u64) -> bool {
         let what = || {
             format!("seed {seed}, {fault:?} on {culprit}, {threads:?}, at {now_ms} ms: {verdict:?}")
         };
-        let is_plain = fault.is_some() && lost >= all && lagging >= all;
+        let is_down = has_outage && outages.iter().any(|outage| outage.contains(&now_ms));
+        let is_plain = fault.is_some() && lost >= all && lagging >= all && !is_down;
         let Some(hang) = &verdict.hang else {
             let least_ms = match fault {
                 // Rank 0 may have paused for 7 s before.
@@ -228,6 +236,8 @@ fn play(seed: u64) -> bool {
 #[test]
 fn no_moving_job_is_stuck_and_no_hang_names_a_wrong_rank() {
     let seeds = std::env::var("RIPPLECAST_SEEDS").map_or(600, |count| count.parse().unwrap());
-    let named = (0..seeds).filter(|&seed| play(seed)).count() as u64;
-    assert!(2 * named > seeds, "{named}");
+    for has_outage in [false, true] {
+        let named = (0..seeds).filter(|&seed| play(seed, has_outage)).count() as u64;
+        assert!(2 * named > seeds, "{named}");
+    }
 }
