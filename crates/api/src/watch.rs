@@ -61,6 +61,9 @@ pub struct JobStatus {
     pub answer: String,
     /// The last complete step of `snapshot`.
     pub step: Option<Step>,
+    /// Whether the steps are the rounds of a loop found so far, which may lie within the job's own steps.
+    #[serde(default)]
+    pub counts_rounds: bool,
     /// The trace that the findings come from, which is the job's own once that is ready. Null before the first.
     pub snapshot: Option<String>,
     pub run: Option<RunId>,

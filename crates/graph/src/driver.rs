@@ -350,7 +350,7 @@ pub(crate) async fn settle_end(
             None => trimmed?,
         };
         survey = remnant::add(workers, &mut spec, (&survey, trimmed), input).await?;
-        findings.partial = Some(trim::label(&survey));
+        findings.partial = Some(trim::label(&survey, spec.reading.rule.as_ref()));
     } else {
         survey = list_uneven_channels(workers, &spec, survey, is_stale).await?;
     }

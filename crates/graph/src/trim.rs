@@ -163,11 +163,18 @@ pub(crate) fn refuse_silence(survey: &Survey, input: &Input) -> Result<(), Build
 }
 
 /// What every answer says of a snapshot.
-pub(crate) fn label(trimmed: &Survey) -> String {
-    match last_step_of_all(trimmed) {
-        Some(step) => format!("a snapshot of a running job, up to step {step}"),
-        None => "a snapshot of a running job's complete steps".to_owned(),
-    }
+pub(crate) fn label(trimmed: &Survey, rule: Option<&steps::Rule>) -> String {
+    const READINGS: &str = "count as steps here, and are either the job's own steps or a part of its \
+                            start-up or of longer steps";
+    let is_one_step = trimmed.steps.iter().map(|run| run.len()).sum::<usize>() == 1;
+    let end = match (last_step_of_all(trimmed), rule.is_some_and(steps::Rule::is_of_loop)) {
+        (Some(step), false) => format!(", up to step {step}"),
+        (None, false) => "'s complete steps".to_owned(),
+        (_, true) if is_one_step => " that has shown no loop, and counts as one step".to_owned(),
+        (Some(step), true) => format!(", up to round {step} of a loop. Its rounds {READINGS}"),
+        (None, true) => format!(". The rounds of its loops {READINGS}"),
+    };
+    format!("a snapshot of a running job{end}")
 }
 
 pub(crate) fn has_ended(rank: &RankSurvey, input: &Input) -> bool {

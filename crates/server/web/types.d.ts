@@ -90,7 +90,7 @@ interface Nodes { answer: string; nodes: HostHarm[]; exclude: string[]; notes: s
 
 interface StepSpan { first_step: number; last_step: number; mean_step_ns: number }
 interface JobStatus {
-  trace: string; state: 'running' | 'stuck' | 'silent' | 'ended'; answer: string; step: number | null; snapshot: string | null; run: string | null;
+  trace: string; state: 'running' | 'stuck' | 'silent' | 'ended'; answer: string; step: number | null; counts_rounds: boolean; snapshot: string | null; run: string | null;
   age_ns: number; trend: { judged: StepSpan; before: StepSpan | null; history: StepSpan[] } | null; judged_ns: number; lost_ns: number;
   findings: Finding[]; exclude: string[]; stuck: Hang | null; notes: string[];
 }

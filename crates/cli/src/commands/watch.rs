@@ -155,9 +155,11 @@ fn brief(text: &mut Text, status: &JobStatus) {
             text.line(format!("No progress for {}.", time(standstill.waits.for_ns)))
         }
         (None, Some(trend)) => text.line(format!(
-            "Step {}: {} a step, {:.1}% lost, {} ago.",
+            "{} {}: {} a {}, {:.1}% lost, {} ago.",
+            if status.counts_rounds { "Round" } else { "Step" },
             trend.judged.last_step,
             time(trend.judged.mean_step_ns),
+            if status.counts_rounds { "round" } else { "step" },
             100. * status.lost_ns.0 as f64 / status.judged_ns.0.max(1) as f64,
             time(status.age_ns)
         )),

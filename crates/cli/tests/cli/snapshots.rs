@@ -6,7 +6,9 @@ use std::sync::Arc;
 use ripplecast_api::upload::Uploader;
 use ripplecast_api::{SnapshotRequest, TraceInfo};
 use ripplecast_synth::{Pattern, Spec};
-use ripplecast_trace::{ChunkSink, MemoryTrace, Nanos, RankId, Step, StepChoice, TraceBuilder};
+use ripplecast_trace::{
+    ChunkBody, ChunkSink, MemoryTrace, Nanos, RankId, Step, StepChoice, TraceBuilder,
+};
 use serde_json::Value;
 
 use crate::accidents::files;
@@ -171,6 +173,53 @@ fn a_job_in_its_start_up_has_finished_no_step() {
     uploader.flush().unwrap();
     eventually("it is analysed", || site.json("watch job --once")["snapshot"].is_string());
     assert_eq!(site.json("watch job --once")["step"], Value::Null);
+}
+
+/// Blocks of 50 sums, of which the first `exchanges` follow a long compute and an exchange.
+fn solves(exchanges: usize) -> MemoryTrace {
+    let mut job = TraceBuilder::new(2);
+    for (rank, block) in (0..2).flat_map(|rank| (0..20).map(move |block| (rank, block))) {
+        let own = job.rank(rank).step(Step::NONE.0);
+        if block < exchanges {
+            let now_ns = own.compute(30_000_000).now_ns();
+            own.send(1 - rank, now_ns + 1000).recv(1 - rank, now_ns + 5000);
+        }
+        for _ in 0..50 {
+            let now_ns = own.compute(400_000).now_ns();
+            own.allreduce(now_ns + 5000);
+        }
+    }
+    job.finish().saved_every(Nanos(5_000_000))
+}
+
+#[test]
+fn a_snapshot_without_marks_is_true_of_a_time_loop_and_of_a_loop_within_longer_steps() {
+    let site = Site::cluster(2);
+    let [(nested, nested_steps), (flat, flat_steps)] = [20, 2].map(|exchanges| {
+        let (trace, name) = (solves(exchanges), format!("job{exchanges}"));
+        let uploader = Uploader::new(site.client(), &name);
+        uploader.begin(&trace.header()).unwrap();
+        let (early, late): (Vec<_>, Vec<_>) =
+            (0..2).flat_map(|rank| trace.chunks(RankId(rank))).partition(|chunk| {
+                ChunkBody::decode(&chunk.bytes).unwrap().end[0] < Nanos(100_000_000)
+            });
+        early.iter().for_each(|chunk| uploader.chunk(chunk.clone()).unwrap());
+        uploader.flush().unwrap();
+        let snapshot = site.json(&format!("snapshot {name}"));
+        let label = site.json(&format!("why {name}@1 --step 9"))["partial"].to_string();
+        assert!(label.contains(&format!("round {} of a loop", snapshot["last_step"])), "{label}");
+        assert!(label.contains("own steps") && label.contains("longer steps"), "{label}");
+        let watch = || site.json(&format!("watch {name} --once"));
+        eventually("it is analysed", || watch()["counts_rounds"] == true);
+        assert!(!watch()["answer"].to_string().contains("finished step"));
+        late.into_iter().for_each(|chunk| uploader.chunk(chunk).unwrap());
+        trace.declarations().into_iter().for_each(|it| uploader.declare(it).unwrap());
+        uploader.finish().unwrap();
+        site.json(&format!("wait {name}"));
+        ((early, label), int(&site.json(&format!("traces {name}"))["steps"]))
+    });
+    assert_eq!(nested, flat);
+    assert!(nested_steps == 20 && flat_steps > 800, "{nested_steps} and {flat_steps}");
 }
 
 #[test]

@@ -14,8 +14,6 @@ use crate::recipe::{Communicator, Reuse};
 use crate::survey::{Holding, RankSurvey};
 use crate::{BLOCK_WINDOWS, Recipe, StretchReport, Survey};
 
-/// Found steps are sought again whenever the job has doubled, until it has so many events.
-const SETTLED_STEPS_EVENTS: u64 = 1 << 26;
 /// A rank has left its loop once a step has so many times the calls of any before.
 const LEFT_LOOP_TIMES: u64 = 4;
 
@@ -45,10 +43,11 @@ impl Progress {
         let has_left_loop = |rank: &RankSurvey| {
             rank.most_step_calls.is_none_or(|most| rank.last_step_calls > LEFT_LOOP_TIMES * most)
         };
-        self.recipe.reading.rule.is_some()
-            && ((2 * self.sought_events..SETTLED_STEPS_EVENTS).contains(&survey.events())
+        self.recipe.reading.rule.as_ref().is_some_and(|rule| {
+            rule.is_outgrown(self.sought_events, survey.events())
                 || 2 * survey.ranks.iter().filter(|it| has_left_loop(it)).count()
-                    > survey.ranks.len())
+                    > survey.ranks.len()
+        })
     }
 
     /// What a build with this recipe can take over.

@@ -19,6 +19,8 @@ use super::visits::{BY_MARKS, Visits};
 use crate::BuildError;
 
 const NAMED_COUNTS: usize = 5;
+/// After so many events, it is settled how a region's visits are counted.
+const SETTLED_VISITS_EVENTS: u64 = 1 << 26;
 const CURE: &str = "To choose other steps, use `ripplecast restep`.";
 
 /// Looks for the steps of one rank, in the way that was chosen.
@@ -249,6 +251,17 @@ impl Rule {
             self.description += NOTE;
         }
         self
+    }
+
+    /// Whether its steps are the rounds of a loop that was found, and not a region's visits.
+    pub fn is_of_loop(&self) -> bool {
+        self.region.is_none()
+    }
+
+    /// Whether a job that has grown from `sought_events` should seek its steps again. A loop around
+    /// the one that was found may show at any age, and a wide job has many events within its first step.
+    pub fn is_outgrown(&self, sought_events: u64, events: u64) -> bool {
+        events >= 2 * sought_events && (self.is_of_loop() || events < SETTLED_VISITS_EVENTS)
     }
 
     pub fn labeller(&self, rank: RankId) -> Labeller {
@@ -483,4 +496,11 @@ impl Labeller {
         });
         ends
     }
+}
+
+#[test]
+fn a_wide_job_does_not_keep_the_loop_of_its_first_seconds() {
+    let first_seconds = 65_536 * 2000;
+    assert!(Rule::default().is_outgrown(first_seconds, 2 * first_seconds));
+    assert!(!Rule::default().is_outgrown(first_seconds, 2 * first_seconds - 1));
 }

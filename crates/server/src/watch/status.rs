@@ -4,8 +4,8 @@ use ripplecast_api::watch::{JobState, JobStatus, Standstill, Trend};
 use ripplecast_api::{ApiError, TraceState};
 use ripplecast_control::Trace;
 use ripplecast_hang::{Pause, Verdict};
-use ripplecast_trace::Nanos;
 use ripplecast_trace::words::time;
+use ripplecast_trace::{Nanos, StepChoice};
 
 use super::analysis::Analysis;
 use super::pulse::Pulse;
@@ -74,6 +74,9 @@ impl Known {
         if let Some(Analysis { trace, run, summary, trend, diagnosis, .. }) = &self.analysis {
             (status.snapshot, status.run) = (Some(trace.name.clone()), Some(*run));
             status.step = trend.as_ref().map(|trend| trend.judged.last_step);
+            status.counts_rounds = trace.id != job.id
+                && summary.plan.steps_are_found
+                && !matches!(trace.steps, Some(StepChoice::Region(_)));
             (status.judged_ns, status.lost_ns) = (diagnosis.judged_ns, diagnosis.lost_ns);
             (status.trend, status.exclude) = (trend.clone(), diagnosis.exclude.clone());
             status.findings = diagnosis.findings.clone();
@@ -113,6 +116,10 @@ impl Known {
             (JobState::Ended, _) => format!("The job has ended.{ending}"),
             (JobState::Silent, _) => silence(status.silent_ns.unwrap_or_default(), &ending),
             _ => match status.step {
+                Some(step) if status.counts_rounds => format!(
+                    "The job has finished round {step} of a loop. Its rounds count as steps here, \
+                     and are either the job's own steps or a part of its start-up or of longer steps."
+                ),
                 Some(step) => format!("The job has finished step {step}."),
                 None => "The job is running, and no step has been analysed yet.".into(),
             },

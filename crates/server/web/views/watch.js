@@ -21,11 +21,11 @@ function historyChart(visit, history) {
 }
 
 /** @param {JobStatus} status */
-function figures({ state, step, age_ns, trend, lost_ns, judged_ns }) {
+function figures({ state, step, counts_rounds, age_ns, trend, lost_ns, judged_ns }) {
   const mean = (/** @type {StepSpan | null} */ steps) =>
     /** @type {[string, Child]} */ (steps ? [`Mean of ${span('step', steps.first_step, steps.last_step)}`, time(steps.mean_step_ns)] : ['', null]);
   return trend && h('section', { class: 'card' }, terms('figures', [
-    ['Last complete step', count(step ?? undefined)], mean(trend.before), mean(trend.judged), ['Lost in those', share(lost_ns, judged_ns)],
+    [counts_rounds ? 'Last round of a loop' : 'Last complete step', count(step ?? undefined)], mean(trend.before), mean(trend.judged), ['Lost in those', share(lost_ns, judged_ns)],
     ['Behind the job by', state !== 'ended' && time(age_ns)],
   ]));
 }
