@@ -23,13 +23,17 @@ that says so, or if a trace with another source is seen to have it.
 | A folder | Only known notes are unlinked, and then `rmdir` is called, which fails if anything else is there |
 | Chunks dropped for `--spool-limit` | Only their acknowledgement. A later restore can lose them |
 
-After such a loss the later chunks are in the cluster or the spool, but a trace cannot be built across a gap, so only the earlier steps answer.
+**After such a loss.** Messages match by their order, so no graph can be built across a gap, and at first only the steps before it answered.
+Now `slurm collect` and `import --partial` also make `NAME-after-gap` of what follows (`formats/src/table/after_gap`), from the spool and from the later chunks that the cluster still holds.
+All ranks begin with the first step that is whole on all, or without marks after the first global collective. Messages that cross that line are left out as in a table's excerpt: by counting back from the end if the job finished, and otherwise by their times.
+A file that drops chunks keeps their host, regions, settings and last clock sample, which raised spools to version 4. A call path that only a lost chunk spelt out is absent. The spool is kept, since the new trace is no copy of its bytes.
 
 **Not taken.** One agent could remove all files, but 65,536 unlinks do not fit the end of a job. So each host removes those that it declared.
 The cluster's id in the reply's header would have needed no new field, but clusters without a secret send none.
 
 **Tests.** In `record::only_copy`: `a_job_sends_a_restored_cluster_what_the_backup_lacks`, `a_launch_with_an_unrecorded_rank_keeps_its_spool_for_a_partial_trace`
 and `a_failed_last_upload_warns_and_is_collected_into_the_jobs_own_cluster`. In the agent: `only_a_name_that_is_taken_is_given_up`.
+`record::gaps` has two gaps in a job whose messages cross its steps, and a lost start without marks.
 
 **Cost.** Nothing for a recorded call. Under the prolog, each host makes five more requests at the end, and waits up to 0.6 s for the seal.
-After a restore or a recovery, jobs send their whole spools again. None of that was timed.
+After a restore or a recovery, jobs send their whole spools again. After a gap, the chunks before it are downloaded twice and the later ones up to four times. None of that was timed.

@@ -10,6 +10,7 @@ use ripplecast_trace::{CommId, RankId};
 use rustc_hash::FxHashMap;
 
 use crate::rank::Hello;
+use crate::wire::FORESEEN;
 
 pub struct Comm {
     pub id: CommId,
@@ -95,18 +96,39 @@ impl Communicators {
 
     /// With no `local` group, the new one is a copy of its parent.
     pub fn create(&mut self, handle: u64, parent: u64, tag: u64, local: &[u64], remote: &[u64]) {
+        let Some((comm, made)) = self.next(parent, tag, local, remote) else {
+            return self.free(handle);
+        };
+        *made += 1;
+        self.live.insert(handle, comm);
+    }
+
+    /// Has [`FORESEEN`] stand for the one that [`Self::create`] would make.
+    pub fn foresee(&mut self, parent: u64, tag: u64, local: &[u64], remote: &[u64]) {
+        match self.next(parent, tag, local, remote) {
+            Some((comm, _)) => self.live.insert(FORESEEN, comm),
+            None => self.live.remove(&FORESEEN),
+        };
+    }
+
+    /// With the count of those before it.
+    fn next(
+        &mut self,
+        parent: u64,
+        tag: u64,
+        local: &[u64],
+        remote: &[u64],
+    ) -> Option<(Rc<Comm>, &mut u64)> {
         let parent = self.live.get(&parent).cloned();
         let members = match local {
-            [] => parent.as_ref().map(|parent| parent.members.clone()),
-            _ => self.members(local, remote).map(Rc::new),
+            [] => parent.as_ref()?.members.clone(),
+            _ => Rc::new(self.members(local, remote)?),
         };
-        let Some(members) = members else { return self.free(handle) };
         let parent = parent.map(|parent| parent.id);
         let kind = if tag == 0 { members.hash } else { hash(&[members.hash, tag]) };
         let made = self.made.entry(parent).or_default().entry(kind).or_default();
-        *made += 1;
-        let id = CommId(hash(&[parent.map_or(1, |id| id.0), kind, *made]));
-        self.live.insert(handle, Comm::new(id, members));
+        let id = CommId(hash(&[parent.map_or(1, |id| id.0), kind, *made + 1]));
+        Some((Comm::new(id, members), made))
     }
 
     /// From now on the program's world has these members. A part of the real one is not that.

@@ -74,6 +74,8 @@ pub mod variable {
     /// Without that, where each launch [makes its own](crate::spool::slurm), and how many bytes that may hold.
     pub const SPOOL_ROOT: &str = "RIPPLECAST_SPOOL_ROOT";
     pub const SPOOL_LIMIT: &str = "RIPPLECAST_SPOOL_LIMIT";
+    /// The library for hosts on which the prolog has not run.
+    pub const SHARED_LIBRARY: &str = "RIPPLECAST_SHARED_LIBRARY";
     /// The cluster of the job's own commands, and of `record`.
     pub const CLUSTER: [&str; 3] = ["RIPPLECAST_URL", "RIPPLECAST_TOKEN", "RIPPLECAST_CA"];
     /// The same for launches that a prolog records. Only agents read these.
@@ -84,7 +86,7 @@ pub mod variable {
     /// What the uploaded trace's steps are: each visit to a region, or so many of a pattern.
     pub const STEP_REGION: &str = "RIPPLECAST_STEP_REGION";
     pub const STEP_COUNT: &str = "RIPPLECAST_STEP_COUNT";
-    /// How long a cluster that did not answer has held the job up already, in milliseconds.
+    /// How long a slow cluster or file system has held the job's start up, in milliseconds.
     pub const HELD_MS: &str = "RIPPLECAST_HELD_MS";
     /// The name or address at which other hosts reach this one, if not its host name.
     pub const CLOCK_HOST: &str = "RIPPLECAST_CLOCK_HOST";

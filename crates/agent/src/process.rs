@@ -25,7 +25,7 @@ use crate::source::Source;
 use crate::spool::{Arrival, slurm};
 use crate::suspension::Suspension;
 use crate::upload::{Name, Upload};
-use crate::wire::{Ring, VERSION, stage};
+use crate::wire::{LEAST_RING_BYTES, Ring, VERSION, stage};
 use crate::work::WorkMeter;
 use crate::{launch, signals, variable};
 
@@ -53,15 +53,6 @@ pub(crate) fn warn(message: &str) {
         said += 1;
     }
     ring.said_bytes.store(said, Release);
-}
-
-/// Runs `write`, and lets the rank know that it would be waiting for a disk meanwhile.
-pub(crate) fn at_disk<T>(write: impl FnOnce() -> T) -> T {
-    let ring = *RANK.lock().unwrap_or_else(PoisonError::into_inner);
-    ring.inspect(|ring| ring.writing_since_ns.store(now().0 as u64, Relaxed));
-    let outcome = write();
-    ring.inspect(|ring| ring.writing_since_ns.store(0, Relaxed));
-    outcome
 }
 
 /// The clock that the library reads.
@@ -92,6 +83,7 @@ pub fn run() -> ! {
         std::process::exit(2);
     }
     *RANK.lock().unwrap_or_else(PoisonError::into_inner) = Some(ring);
+    ring.agent.store(std::process::id().into(), Relaxed);
     std::panic::set_hook(Box::new(|panic| warn(&format!("an agent {panic}"))));
     crate::loaded::RANK_PROCESS.store(ring.process.load(Relaxed), Relaxed);
     cores::widen_to_allocation(ring.process.load(Relaxed));
@@ -118,7 +110,8 @@ fn detach() -> io::Result<(&'static Ring, UnixStream)> {
     unsafe {
         let size = size_of::<Ring>();
         let ring = libc::mmap(std::ptr::null_mut(), size, PROT_READ | PROT_WRITE, MAP_SHARED, 1, 0);
-        if ring == MAP_FAILED || libc::lseek(1, 0, libc::SEEK_END) != size as libc::off_t {
+        if ring == MAP_FAILED || libc::lseek(1, 0, libc::SEEK_END) < LEAST_RING_BYTES as libc::off_t
+        {
             return Err(ErrorKind::InvalidInput.into());
         }
         // A launcher signals the whole job, and the agent's work is to finish after its rank.
@@ -137,7 +130,9 @@ fn detach() -> io::Result<(&'static Ring, UnixStream)> {
         let _ = rustix::thread::disable_transparent_huge_pages(true);
         libc::setsid();
         // Page faults are slow, and better had now than while the job runs.
-        (0..size).step_by(4096).for_each(|at| _ = ring.cast::<u8>().add(at).read_volatile());
+        (0..LEAST_RING_BYTES)
+            .step_by(4096)
+            .for_each(|at| _ = ring.cast::<u8>().add(at).read_volatile());
         Ok((&*ring.cast::<Ring>(), UnixStream::from_raw_fd(0)))
     }
 }

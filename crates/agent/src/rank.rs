@@ -4,8 +4,9 @@
 
 use ripplecast_trace::setup::{KEPT_RANKS, RECORDED_CALLS, REORDERED_WORLD, TRACER_TIME};
 use ripplecast_trace::{MAX_RANKS, Measure, Nanos, OffCpu, Op, RankId, SinkError, WriteError};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::blocked::Ahead;
 use crate::calls::Calls;
 use crate::events::Store;
 use crate::lost::Lost;
@@ -145,8 +146,10 @@ pub struct Rank<'a> {
     asleep_ns: u64,
     pub uncounted_calls: u64,
     pub whereabouts: Whereabouts,
-    /// The threads and starts of the calls that are under way, and whose posts have been written.
-    pub posted_early: Vec<(u32, Nanos)>,
+    /// The threads, starts and requests of the calls that are under way, and whose posts have been written.
+    pub posted_early: Vec<(u32, Nanos, u64)>,
+    /// By thread.
+    pub ahead: FxHashMap<u32, Ahead>,
     pub watch: Watch,
     /// Whether the rank has reached `MPI_Finalize`.
     pub ended: bool,
@@ -167,6 +170,7 @@ impl<'a> Rank<'a> {
             uncounted_calls: 0,
             whereabouts: Whereabouts::new(hello),
             posted_early: Vec::new(),
+            ahead: FxHashMap::default(),
             watch: Watch::new(hello.process, hello.main_thread),
             ended: false,
         }
@@ -326,6 +330,14 @@ impl<'a> Rank<'a> {
                 calls.expect_races();
                 timeline.line.begin(time(start));
             }
+            (record::AHEAD, &[how, start, request, ref rest @ ..]) => {
+                let (parts, comm) =
+                    rest.split_at_checked(3 * record.aux as usize).ok_or(Error::Damaged)?;
+                let ahead = self.ahead.entry((how >> 32) as u32).or_default();
+                (ahead.verb, ahead.start, ahead.request) = (how as u8, time(start), request);
+                parts.as_chunks().0.clone_into(&mut ahead.parts);
+                comm.clone_into(&mut ahead.comm);
+            }
             (record::MARK, &[at, number, ref name @ ..]) => {
                 let (stack, timeline) = (self.stack((number >> 32) as u16), &mut self.timeline);
                 timeline.mark(time(at), stack.unwrap_or(0))?;
@@ -380,7 +392,7 @@ mod tests {
         #[test]
         fn any_records_give_an_error_or_chunks_that_decode(
             input in prop::collection::vec(
-                (prop_oneof![4 => Just(record::CALL), 1 => 0u8..17], 0u32..2, prop::collection::vec(word(), 0..14)),
+                (prop_oneof![4 => Just(record::CALL), 1 => 0u8..18], 0u32..2, prop::collection::vec(word(), 0..14)),
                 0..60,
             ),
         ) {

@@ -26,13 +26,21 @@ pub fn steps() -> Option<StepChoice> {
     region.filter(|region| region.check().is_ok()).or_else(count)
 }
 
-/// The cluster to upload to: the prolog's if that records the job, and otherwise the job's own.
-pub fn cluster() -> Option<ClientConfig> {
-    let value = |name: &str| std::env::var(name).ok().filter(|value| !value.trim().is_empty());
-    spool_root().and_then(|_| prologs_cluster(value)).or_else(ClientConfig::from_env)
+/// Where to upload to.
+pub struct Cluster {
+    pub config: ClientConfig,
+    /// The job's own addresses, if its token was withheld because they may be another cluster's.
+    pub withheld: Option<ClientConfig>,
 }
 
-fn prologs_cluster(value: impl Fn(&str) -> Option<String>) -> Option<ClientConfig> {
+/// The prolog's if that records the job, and otherwise the job's own.
+pub fn cluster() -> Option<Cluster> {
+    let value = |name: &str| std::env::var(name).ok().filter(|value| !value.trim().is_empty());
+    let own = || Some(Cluster { config: ClientConfig::from_env()?, withheld: None });
+    spool_root().and_then(|_| prologs_cluster(value)).or_else(own)
+}
+
+fn prologs_cluster(value: impl Fn(&str) -> Option<String>) -> Option<Cluster> {
     let [url, token, ca_file] = variable::PROLOGS_CLUSTER.map(&value);
     let ([jobs_url, jobs_token, jobs_ca_file], url) = (variable::CLUSTER.map(&value), url?);
     let addresses = |urls: &str| {
@@ -40,14 +48,22 @@ fn prologs_cluster(value: impl Fn(&str) -> Option<String>) -> Option<ClientConfi
             |url: &str| url.trim().trim_end_matches('/').rsplit('/').next().map(String::from);
         Vec::from_iter(urls.split(',').map(address))
     };
-    let is_another = |urls: String| !addresses(&urls).iter().any(|it| addresses(&url).contains(it));
+    let is_another = |urls: &String| !addresses(urls).iter().any(|it| addresses(&url).contains(it));
     // The prolog inherits the job's token, which must not leave the cluster that the job names.
-    let token = match jobs_url.is_some_and(is_another) {
-        true => token.filter(|token| Some(token) != jobs_token.as_ref()),
-        false => token.or(jobs_token),
+    let other_url = jobs_url.filter(is_another);
+    let token = match other_url {
+        Some(_) => token.filter(|token| Some(token) != jobs_token.as_ref()),
+        None => token.or(jobs_token.clone()),
     };
-    let ca_file = ca_file.or(jobs_ca_file).map(PathBuf::from);
-    Some(ClientConfig { ca_file, ..ClientConfig::new(url, token) })
+    let config = |url, token, ca_files: [&Option<String>; 2]| {
+        let ca_file = ca_files.into_iter().flatten().next().map(PathBuf::from);
+        ClientConfig { ca_file, ..ClientConfig::new(url, token) }
+    };
+    let withheld = other_url.filter(|_| token.is_none() && jobs_token.is_some());
+    Some(Cluster {
+        config: config(url, token, [&ca_file, &jobs_ca_file]),
+        withheld: withheld.map(|url| config(url, jobs_token, [&jobs_ca_file, &ca_file])),
+    })
 }
 
 #[test]
@@ -65,7 +81,9 @@ fn a_token_for_the_jobs_own_cluster_does_not_go_to_the_prologs() {
             "RIPPLECAST_TOKEN" => Some("hers"),
             _ => None,
         };
-        let config = prologs_cluster(|name| value(name).map(String::from)).unwrap();
+        let Cluster { config, withheld } =
+            prologs_cluster(|name| value(name).map(String::from)).unwrap();
+        assert_eq!(withheld.is_some(), expected.is_none());
         assert_eq!((&*config.url, config.token.as_deref()), ("http://centre:1", expected));
     }
 }

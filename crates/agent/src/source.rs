@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use crate::process::now;
 use crate::watch;
-use crate::wire::{RING_WORDS, Ring};
+use crate::wire::{PIECE_WORDS, PIECES, Ring};
 
 /// A stop that is shorter than this may be taken for a sleep.
 pub const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -21,7 +21,7 @@ pub const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// makes them on other threads.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// What is taken at once, so that it is still in the cache when it is used.
-const PIECE_WORDS: u64 = 1 << 12;
+const BATCH_WORDS: u64 = 1 << 12;
 
 pub struct Source {
     pub ring: &'static Ring,
@@ -102,27 +102,27 @@ impl Source {
     /// How many words may be taken for now.
     pub fn unread(&self) -> u64 {
         let unread = self.limit.wrapping_sub(self.ring.read.load(Relaxed));
-        if unread > RING_WORDS as u64 { 0 } else { unread }
+        if unread > (PIECES * PIECE_WORDS) as u64 { 0 } else { unread }
     }
 
     /// Adds the next piece of those to `words`.
     pub fn take(&mut self) {
         self.ring.beat_ns.store(now().0 as u64, Relaxed);
         let (read, unread) = (self.ring.read.load(Relaxed), self.unread());
-        let first = read as usize % RING_WORDS;
-        let count = (unread.min(PIECE_WORDS) as usize).min(RING_WORDS - first);
+        let place = usize::from(self.ring.place_of(read).load(Relaxed)) % PIECES;
+        let first = place * PIECE_WORDS + read as usize % PIECE_WORDS;
+        let count = (unread.min(BATCH_WORDS) as usize).min(PIECE_WORDS - first % PIECE_WORDS);
         let words = self.ring.words[first..first + count].as_ptr();
         // SAFETY: the library leaves these words alone until `read` has passed them.
         self.words.extend_from_slice(unsafe { std::slice::from_raw_parts(words.cast(), count) });
         self.ring.read.store(read.wrapping_add(count as u64), Release);
     }
 
-    /// How much longer a rank that has ended is sure to stay, and to print a warning.
-    pub fn time_to_warn(&self) -> Duration {
+    /// How much longer a rank that has ended is sure to stay, and to print a warning. None if it is gone.
+    pub fn time_to_warn(&self) -> Option<Duration> {
         const MARGIN: Duration = Duration::from_millis(300);
-        let until_ns =
-            self.ring.beat_ns.load(Relaxed).saturating_add(self.ring.patience_ns.load(Relaxed));
-        Duration::from_nanos(until_ns.saturating_sub(now().0 as u64)).saturating_sub(MARGIN)
+        let left_ns = self.ring.stays_until_ns.load(Relaxed).checked_sub(now().0 as u64)?;
+        Some(Duration::from_nanos(left_ns).saturating_sub(MARGIN))
     }
 
     /// Whether everything that the rank had written at the last wait has been taken.

@@ -4,6 +4,7 @@
 //! running jobs uploads what is new. On a local disk `record` keeps such a command running. A shared
 //! home can be served on only one host at a time, so there `record` leaves it to whoever watches.
 
+use std::ffi::OsString;
 use std::fs::File;
 use std::io::Read;
 use std::os::unix::process::CommandExt;
@@ -21,6 +22,7 @@ use ripplecast_trace::StepChoice;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
+use crate::commands::record::prepare::{Prepared, Task};
 use crate::session::Session;
 use crate::{embedded, files};
 
@@ -43,9 +45,17 @@ pub struct Job {
 
 /// A job's entry in the home, until this is dropped.
 pub struct Listing {
-    folder: TempDir,
-    _running: File,
+    pub entry: Entry,
+    _holder: Prepared,
     feeder: Option<Child>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Entry {
+    folder: OsString,
+    is_on_local_disk: bool,
+    /// Whether the home has ever been served.
+    pub may_have_traces: bool,
 }
 
 fn listings() -> anyhow::Result<PathBuf> {
@@ -65,25 +75,44 @@ fn is_on_local_disk(_: &Path) -> bool {
     false
 }
 
-impl Listing {
-    pub fn new(job: &Job) -> anyhow::Result<Self> {
+impl Entry {
+    /// With what keeps it in the home.
+    pub fn make(job: &Job) -> anyhow::Result<(Self, (TempDir, File))> {
         files::create_private_dir(&listings()?)?;
         let folder = tempfile::Builder::new().prefix("job-").tempdir_in(listings()?)?;
         let running = files::open_lock(&folder.path().join(RUNNING))?;
         running.lock()?;
         files::write_json(&folder.path().join(JOB), job)?;
+        let entry = Self {
+            folder: folder.path().into(),
+            is_on_local_disk: is_on_local_disk(folder.path()),
+            may_have_traces: embedded::home()?.join("data").try_exists().unwrap_or(true),
+        };
+        Ok((entry, (folder, running)))
+    }
+}
+
+impl Listing {
+    pub fn new(job: Job, patience: Duration) -> anyhow::Result<Self> {
+        let (holder, entry): (_, Entry) =
+            Prepared::new(&embedded::home()?, &Task::Entry(job), patience)?;
         // A process of its own, so that the job's signals and the server's failures stay apart.
         let mut feeder = Command::new(std::env::current_exe()?);
         feeder.arg("record-feed").process_group(0);
         feeder.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
         let start = || signals::while_blocked(|| feeder.spawn()).ok();
-        let feeder = is_on_local_disk(folder.path()).then(start).flatten();
-        Ok(Self { folder, _running: running, feeder })
+        let feeder = entry.is_on_local_disk.then(start).flatten();
+        Ok(Self { entry, _holder: holder, feeder })
+    }
+
+    /// Drops it without waiting for a home that hangs.
+    pub fn abandon(mut self) {
+        self.feeder = None;
     }
 
     /// Ends others' uploads of the job. With `complete`, sends the rest if they had begun.
     pub fn close(&self, client: &Client, complete: bool) -> anyhow::Result<()> {
-        let folder = self.folder.path();
+        let folder = Path::new(&self.entry.folder);
         let job = files::read_json(&folder.join(JOB))?;
         std::fs::remove_file(folder.join(JOB))?;
         let _turn = take_turn(folder)?;

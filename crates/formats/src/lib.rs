@@ -12,3 +12,4 @@ mod side;
 mod table;
 
 pub use import::{Clocks, ImportError, ImportOptions, Imported, Progress, import};
+pub use table::after_gap;

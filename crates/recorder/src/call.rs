@@ -172,6 +172,21 @@ pub struct Call<'a> {
     failed: bool,
 }
 
+/// What is known of a call before it is made, beside its parts.
+pub struct Ahead {
+    pub verb: u8,
+    /// The request that it makes, or 0.
+    pub request: Handle,
+    /// The communicator that it makes, as the record has it.
+    pub comm: Vec<u64>,
+}
+
+impl Ahead {
+    pub fn of(verb: u8) -> Self {
+        Self { verb, request: 0, comm: Vec::new() }
+    }
+}
+
 /// Makes a call and records it. The arguments are the caller's, and valid if MPI's are.
 #[inline(always)]
 pub unsafe fn record(
@@ -253,6 +268,18 @@ impl Call<'_> {
     /// Makes the call. If it fails, its arguments may be anything, and must not be looked at.
     #[inline(always)]
     pub unsafe fn run(&mut self) -> bool {
+        unsafe { self.run_foreseen(|_| None) }
+    }
+
+    /// The same for a call whose slot does not show what it posts. If it may block while another thread
+    /// goes on, `foresee` first gives it its parts. That must bear arguments which MPI will refuse.
+    #[inline(always)]
+    pub unsafe fn run_foreseen(
+        &mut self,
+        foresee: impl FnOnce(&mut Self) -> Option<Ahead>,
+    ) -> bool {
+        let may_block = self.mpi.is_concurrent && self.entry.mode == mode::BLOCKING;
+        let ahead = if may_block { foresee(self) } else { None };
         self.site = self.scratch.site(self.entry, self.caller);
         let mut start_ns = self.scratch.start_ns();
         if self.scratch.may_hand_over(start_ns) {
@@ -261,6 +288,11 @@ impl Call<'_> {
         self.start_ns = start_ns;
         if self.mpi.is_concurrent && self.family.posts() {
             session::begun(start_ns);
+        }
+        if let Some(Ahead { verb, request, comm }) = ahead {
+            let how = u64::from(self.scratch.thread) << 32 | u64::from(verb);
+            session::ahead([how, start_ns, request], &self.scratch.parts, &comm);
+            self.scratch.parts.clear();
         }
         if self.scratch.slot.is_none() {
             self.scratch.slot = session::slot(self.scratch.thread);

@@ -2,7 +2,7 @@
 //!
 //! MPI ignores some arguments on some ranks, where they may be anything. Those are never read.
 
-use crate::call::Call;
+use crate::call::{Ahead, Call};
 use crate::entry::Binding;
 use crate::mpi::{Handle, Mpi, out};
 use crate::wire::{
@@ -49,16 +49,20 @@ pub struct NeighbourLayout {
 unsafe fn block_bytes(call: &Call, block: Block, peer: usize) -> u64 {
     unsafe {
         let count = |position: usize| match call.entry.binding {
+            _ if call.arguments[position] == 0 => 0,
             Binding::LargeCount => (call.arguments[position] as *const i64).add(peer).read(),
             _ => call.int_at(position, peer).into(),
         };
+        let is_sound = |datatype| call.mpi.may_be_valid(datatype, call.mpi.no_datatype);
+        let bytes =
+            |count, datatype| if is_sound(datatype) { call.mpi.bytes(count, datatype) } else { 0 };
         match block {
-            Block::Empty => 0,
-            Block::Same(count, datatype) => call.bytes(count, datatype),
-            Block::Each(counts, datatype) => call.mpi.bytes(count(counts), call.handle(datatype)),
-            Block::EachTyped(counts, types) => {
-                call.mpi.bytes(count(counts), call.handle_at(types, peer))
+            Block::Same(count, datatype) if is_sound(call.handle(datatype)) => {
+                call.bytes(count, datatype)
             }
+            Block::Empty | Block::Same(..) => 0,
+            Block::Each(counts, datatype) => bytes(count(counts), call.handle(datatype)),
+            Block::EachTyped(counts, types) => bytes(count(counts), call.handle_at(types, peer)),
         }
     }
 }
@@ -179,37 +183,63 @@ unsafe fn between_groups(call: &mut Call, layout: &Layout, comm: Handle, root: O
     call.part(layout.kind, comm, peer, 0, bytes);
 }
 
-pub unsafe fn collective(call: &mut Call, layout: &Layout) {
+unsafe fn is_inter(mpi: &Mpi, comm: Handle) -> bool {
+    comm != mpi.world && unsafe { mpi.comm_is_inter.number(comm) } != 0
+}
+
+/// Gives a collective its parts, and returns its verb.
+#[inline(always)]
+unsafe fn describe(call: &mut Call, layout: &Layout, comm: Handle) -> u8 {
     let rooted = layout.is_rooted();
     let root = if rooted { call.int(layout.comm - 1) } else { ANY };
+    unsafe {
+        if is_inter(call.mpi, comm) {
+            if exchange_between_groups(call, layout, comm) {
+                return verb::SENDRECV;
+            }
+            if !alltoall_between_groups(call, layout, comm) {
+                between_groups(call, layout, comm, rooted.then_some(root));
+            }
+        } else if let Some(sent) = layout.sent {
+            uneven_alltoall(call, layout.block, sent, comm);
+        } else {
+            let bytes = share_bytes(call, layout, comm);
+            let tag = match layout.kind {
+                part::REDUCE if call.mpi.is_own_operation(call.handle(layout.comm - 2)) => {
+                    OWN_OPERATION
+                }
+                part::BCAST if bytes == 0 && call.mpi.skips_by_count() && call.int(1) > 0 => {
+                    NOT_SKIPPED
+                }
+                _ => 0,
+            };
+            call.part(layout.kind, comm, root, tag, bytes);
+        }
+    }
+    verb::COLLECTIVE
+}
+
+#[inline(never)]
+unsafe fn foresee(call: &mut Call, layout: &Layout, comm: Handle) -> Option<Ahead> {
+    let mut blocks = layout.in_place.iter().map(|it| it.1).chain([layout.block]);
+    let has_counts = blocks.any(|it| matches!(it, Block::Each(..) | Block::EachTyped(..)));
+    unsafe {
+        (call.mpi.may_be_valid(comm, call.mpi.no_comm) && (has_counts || is_inter(call.mpi, comm)))
+            .then(|| Ahead::of(describe(call, layout, comm)))
+    }
+}
+
+pub unsafe fn collective(call: &mut Call, layout: &Layout) {
     let comm = call.handle(layout.comm);
     unsafe {
-        if call.run() {
-            if comm != call.mpi.world && call.mpi.comm_is_inter.number(comm) != 0 {
-                if exchange_between_groups(call, layout, comm) {
-                    call.joined(comm);
-                    return call.emit_with_request(verb::SENDRECV, layout.comm + 1);
-                }
-                if !alltoall_between_groups(call, layout, comm) {
-                    between_groups(call, layout, comm, rooted.then_some(root));
-                }
-            } else if let Some(sent) = layout.sent {
-                uneven_alltoall(call, layout.block, sent, comm);
-            } else {
-                let bytes = share_bytes(call, layout, comm);
-                let tag = match layout.kind {
-                    part::REDUCE if call.mpi.is_own_operation(call.handle(layout.comm - 2)) => {
-                        OWN_OPERATION
-                    }
-                    part::BCAST if bytes == 0 && call.mpi.skips_by_count() && call.int(1) > 0 => {
-                        NOT_SKIPPED
-                    }
-                    _ => 0,
-                };
-                call.part(layout.kind, comm, root, tag, bytes);
-            }
+        let verb = match call.run_foreseen(|call| foresee(call, layout, comm)) {
+            true => describe(call, layout, comm),
+            false => verb::COLLECTIVE,
+        };
+        if verb == verb::SENDRECV {
+            call.joined(comm);
         }
-        call.emit_with_request(verb::COLLECTIVE, layout.comm + 1);
+        call.emit_with_request(verb, layout.comm + 1);
     }
 }
 
@@ -252,22 +282,32 @@ unsafe fn topology(mpi: &Mpi, comm: Handle) -> (Vec<i32>, Vec<i32>, bool) {
     }
 }
 
+unsafe fn describe_among_neighbours(call: &mut Call, layout: &NeighbourLayout, comm: Handle) {
+    let (from, to, grid) = unsafe { topology(call.mpi, comm) };
+    // On a grid that wraps, both neighbours can be one rank: what goes up arrives from below.
+    let sides = [
+        (part::NEIGHBOUR_SEND, to, layout.sent, 0),
+        (part::NEIGHBOUR_RECV, from, layout.received, 1),
+    ];
+    for (kind, peers, block, flip) in sides {
+        for (index, peer) in peers.into_iter().enumerate().filter(|&(_, peer)| peer >= 0) {
+            let tag = if grid { index as i32 ^ flip } else { 0 };
+            call.part(kind, comm, peer, tag, unsafe { block_bytes(call, block, index) });
+        }
+    }
+}
+
 pub unsafe fn neighbours(call: &mut Call, layout: &NeighbourLayout) {
-    let comm = call.handle(layout.comm);
+    let (mpi, comm) = (call.mpi, call.handle(layout.comm));
     unsafe {
-        if call.run() {
-            let (from, to, grid) = topology(call.mpi, comm);
-            // On a grid that wraps, both neighbours can be one rank: what goes up arrives from below.
-            let sides = [
-                (part::NEIGHBOUR_SEND, to, layout.sent, 0),
-                (part::NEIGHBOUR_RECV, from, layout.received, 1),
-            ];
-            for (kind, peers, block, flip) in sides {
-                for (index, peer) in peers.into_iter().enumerate().filter(|&(_, peer)| peer >= 0) {
-                    let tag = if grid { index as i32 ^ flip } else { 0 };
-                    call.part(kind, comm, peer, tag, block_bytes(call, block, index));
-                }
-            }
+        let foresee = |call: &mut Call| {
+            (mpi.may_be_valid(comm, mpi.no_comm) && mpi.topology.number(comm) >= 0).then(|| {
+                describe_among_neighbours(call, layout, comm);
+                Ahead::of(verb::SENDRECV)
+            })
+        };
+        if call.run_foreseen(foresee) {
+            describe_among_neighbours(call, layout, comm);
             call.joined(comm);
         }
         call.emit_with_request(verb::SENDRECV, layout.comm + 1);

@@ -7,9 +7,9 @@
 use std::ffi::CStr;
 use std::hash::{DefaultHasher, Hasher};
 
-use crate::call::Call;
+use crate::call::{Ahead, Call};
 use crate::mpi::{Handle, Mpi, Query, out};
-use crate::wire::{ANY, meeting, mode, part, record, verb};
+use crate::wire::{ANY, FORESEEN, meeting, mode, part, record, verb};
 use crate::{meetings, session, sys};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -73,22 +73,45 @@ unsafe fn tag(call: &Call, origin: Origin) -> u64 {
     }
 }
 
+/// For a call whose members meet on the communicator that it makes. `groups` are positions.
+unsafe fn foresee_comm(
+    call: &mut Call,
+    parent: Handle,
+    tag: u64,
+    groups: &[usize],
+) -> Option<Ahead> {
+    let members = |&at: &usize| unsafe { meetings::members(call.mpi, call.handle(at)) };
+    let groups = Vec::from_iter(groups.iter().map(members));
+    if groups.iter().any(Vec::is_empty) {
+        return None;
+    }
+    let mut comm = vec![groups.first().map_or(0, Vec::len) as u64, parent, tag];
+    comm.extend(groups.into_iter().flatten().map(|rank| rank as u64));
+    call.part(part::SYNC, FORESEEN, ANY, 0, 0);
+    Some(Ahead { comm, ..Ahead::of(verb::COLLECTIVE) })
+}
+
 /// `position` is that of the new communicator.
 pub unsafe fn create(call: &mut Call, origin: Origin, position: usize) {
     let mpi = call.mpi;
     let has_parent = matches!(origin, Origin::Copy | Origin::Parent | Origin::Group);
     let parent = if has_parent { call.handle(0) } else { mpi.no_comm };
     unsafe {
-        let meet =
-            |groups| meetings::of_groups(call, meeting::GROUP, parent, tag(call, origin), groups);
-        match origin {
-            Origin::Copy | Origin::Parent => {}
-            Origin::Members => meetings::of_leaders(call),
-            Origin::Group => meet(&[1]),
-            Origin::Named(1) => meet(&[0]),
-            Origin::Named(_) => meet(&[0, 2]),
+        let groups: &[usize] = match origin {
+            Origin::Copy | Origin::Parent | Origin::Members => &[],
+            Origin::Group => &[1],
+            Origin::Named(1) => &[0],
+            Origin::Named(_) => &[0, 2],
+        };
+        if origin == Origin::Members {
+            meetings::of_leaders(call);
+        } else if !groups.is_empty() {
+            meetings::of_groups(call, meeting::GROUP, parent, tag(call, origin), groups);
         }
-        if call.run() {
+        let foresee = |call: &mut Call| {
+            groups.first().and_then(|_| foresee_comm(call, parent, tag(call, origin), groups))
+        };
+        if call.run_foreseen(foresee) {
             if origin == Origin::Members {
                 call.joined(call.handle(0));
             }
@@ -148,7 +171,7 @@ impl Object {
 /// `comm` and `new` are the positions of the communicator and of the result.
 pub unsafe fn open(call: &mut Call, object: Object, comm: usize, new: usize) {
     unsafe {
-        if call.run() {
+        if call.run_foreseen(|call| foresee_comm(call, call.handle(comm), 0, &[])) {
             let new = object.behind(call, new);
             session::write(record::COMM, 0, &[new, call.handle(comm), 0]);
             call.joined(call.handle(comm));
@@ -176,7 +199,13 @@ pub unsafe fn sync(call: &mut Call, object: Object, handle: usize, request: usiz
 /// A file has one split collective at a time, so its own handle serves as the request.
 pub unsafe fn split(call: &mut Call, begins: bool) {
     let file = call.arguments[0] as Handle;
-    if unsafe { call.run() } {
+    let foresee = |call: &mut Call| {
+        begins.then(|| {
+            call.part(part::SYNC, file, ANY, 0, 0);
+            Ahead { request: file, ..Ahead::of(verb::COLLECTIVE) }
+        })
+    };
+    if unsafe { call.run_foreseen(foresee) } {
         if begins {
             unsafe { call.note_file_bytes() };
         }

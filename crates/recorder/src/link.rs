@@ -1,6 +1,8 @@
 //! Starts the rank's agent, and writes to the ring that it reads.
 //!
 //! Every wait here has a limit. An agent that is gone or stuck ends the recording, not the job.
+//! Ranks tell each other nothing, and their waits add up if they come in turn. So in mid-job each has
+//! only its share of one limit. At the start and the end, all ranks wait at once.
 
 use std::fs::File;
 use std::io;
@@ -11,29 +13,37 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::{Duration, Instant};
 
-use crate::wire::{HANDOVER_WORDS, RING_WORDS, Ring, VERSION, stage};
+use crate::wire::{self, HANDOVER_WORDS, LEAST_RING_BYTES, Ring, USUAL_PIECES, VERSION, stage};
 use crate::{handover, spawn, sys};
 
-/// How long an agent that stands still may hold the rank up, in all. It counts from when the agent
-/// stopped, so ranks whose agents stop together do not hold the job up one after another.
-const PATIENCE: Duration = Duration::from_millis(4500);
-/// A shorter wait is for an agent that is at work, and uses up no patience, except during a slow write.
+/// How long the job's start and its end may be held up, together.
+const PATIENCE: Duration = Duration::from_secs(4);
+/// How long all ranks together wait for agents that are held up in between.
+const SHARED_PATIENCE: Duration = Duration::from_millis(600);
+/// What an agent gets to start, and to end, when the patience is used up.
 const GRACE: Duration = Duration::from_millis(200);
-const SLOW_WRITE_NS: u64 = 2_000_000;
+const NAP: Duration = Duration::from_micros(200);
+/// A nap counts for no more than this, since the rank may have been suspended along with its agent.
+const LONGEST_NAP: Duration = Duration::from_millis(20);
 /// How long an agent may keep its rank's core. One that is slower is waiting for a disk.
 const HANDOVER_PATIENCE: Duration = Duration::from_millis(20);
 /// The agent comes by itself every few milliseconds. Only a rank that outruns that wakes it.
-const WAKE_WORDS: u64 = RING_WORDS as u64 / 4;
-/// How often the agent's progress is looked at.
-const PIECE_WORDS: u64 = RING_WORDS as u64 / 16;
+const WAKE_WORDS: u64 = USUAL_PIECES as u64 * PIECE_WORDS / 4;
+const PIECE_WORDS: u64 = wire::PIECE_WORDS as u64;
 
 pub struct Link {
     pub ring: &'static Ring,
     /// A byte on it wakes the agent, and each side sees the other's death as its closing.
     socket: UnixStream,
     written: u64,
-    /// `written` may grow to this before the agent's progress is looked at.
+    /// The end of the piece that is being filled, and what takes a word's number to its place.
     limit: u64,
+    shift: u64,
+    /// How many pieces the ring may use.
+    pieces: usize,
+    /// What is left of [`PATIENCE`], and of the rank's share of [`SHARED_PATIENCE`].
+    patience: Duration,
+    share: Duration,
     /// Whether a write has had to wait since this was last cleared.
     pub waited: bool,
     /// How much of what the agent has said has been printed.
@@ -55,13 +65,15 @@ impl Link {
     pub fn start() -> io::Result<Self> {
         const CLOSE_ON_EXEC: u32 = 1;
         const READ_WRITE: i32 = 1 | 2;
-        const SHARED_POPULATED: i32 = 1 | 0x8000;
+        const SHARED: i32 = 1;
+        const FIXED_POPULATED: i32 = 0x10 | 0x8000;
         const FILE_SIZE: i32 = 1;
         let mut limits = [u64::MAX; 2];
         // SAFETY: the array has the layout of an rlimit.
         unsafe { sys::getrlimit(FILE_SIZE, &mut limits) };
         // Passing that limit is a signal, which would end the job.
-        if limits[0] < size_of::<Ring>() as u64 {
+        let bytes = size_of::<Ring>().min(limits[0] as usize);
+        if bytes < LEAST_RING_BYTES {
             return Err(io::Error::other("`ulimit -f` is below the 4 MiB that it needs"));
         }
         // SAFETY: the descriptor is new, and the mapping is as large as a `Ring`, starts as zeros
@@ -72,11 +84,14 @@ impl Link {
                 return Err(io::Error::last_os_error());
             }
             let memory = File::from_raw_fd(fd);
-            memory.set_len(size_of::<Ring>() as u64)?;
-            match sys::mmap(0, size_of::<Ring>(), READ_WRITE, SHARED_POPULATED, fd, 0) {
-                -1 => return Err(io::Error::last_os_error()),
-                address => (memory, &*(address as *const Ring)),
-            }
+            memory.set_len(bytes as u64)?;
+            let map = |at, bytes, flags| match sys::mmap(at, bytes, READ_WRITE, flags, fd, 0) {
+                -1 => Err(io::Error::last_os_error()),
+                address => Ok(address as usize),
+            };
+            let address = map(0, size_of::<Ring>(), SHARED)?;
+            map(address, LEAST_RING_BYTES, SHARED | FIXED_POPULATED)?;
+            (memory, &*(address as *const Ring))
         };
         let (socket, theirs) = UnixStream::pair()?;
         let program = std::env::var_os("RIPPLECAST_AGENT").unwrap_or_else(|| "ripplecast".into());
@@ -90,12 +105,22 @@ impl Link {
         command.stdin(OwnedFd::from(theirs)).stdout(memory).stderr(Stdio::null());
         spawn::orphan(command).map_err(|error| failed(&error))?;
         let began = Instant::now();
-        let (limit, beat) = (PIECE_WORDS, (0, began));
-        let link = Self { ring, socket, written: 0, limit, waited: false, relayed: 0, beat };
-        ring.patience_ns.store(PATIENCE.as_nanos() as u64, Relaxed);
         let held_ms = std::env::var("RIPPLECAST_HELD_MS").ok().and_then(|text| text.parse().ok());
+        let mut link = Self {
+            ring,
+            socket,
+            written: 0,
+            limit: 0,
+            shift: 0,
+            pieces: USUAL_PIECES + (bytes - LEAST_RING_BYTES) / (8 * wire::PIECE_WORDS),
+            patience: PATIENCE,
+            share: Duration::ZERO,
+            waited: false,
+            relayed: 0,
+            beat: (0, began),
+        };
         link.spend(Duration::from_millis(held_ms.unwrap_or(0)));
-        while ring.stage.load(Acquire) < stage::ARRIVED && began.elapsed() < link.patience() {
+        while ring.stage.load(Acquire) < stage::ARRIVED && began.elapsed() < link.patience {
             if link.has_ended(1) && ring.stage.load(Acquire) < stage::ARRIVED {
                 return Err(failed(&"it ended at once, and may be of another release"));
             }
@@ -104,18 +129,21 @@ impl Link {
         Ok(link)
     }
 
-    fn patience(&self) -> Duration {
-        Duration::from_nanos(self.ring.patience_ns.load(Relaxed)).clamp(GRACE, PATIENCE)
+    /// Gives it its share of the patience in a job of so many ranks.
+    pub fn among(self, ranks: i32) -> Self {
+        Self { share: SHARED_PATIENCE / ranks.max(1) as u32, ..self }
     }
 
-    fn spend(&self, waited: Duration) {
-        let left_ns = self.ring.patience_ns.load(Relaxed).saturating_sub(waited.as_nanos() as u64);
-        self.ring.patience_ns.store(left_ns, Relaxed);
+    fn spend(&mut self, waited: Duration) {
+        self.patience = self.patience.saturating_sub(waited).max(GRACE);
     }
 
-    fn is_in_slow_write(&self) -> bool {
-        let since_ns = self.ring.writing_since_ns.load(Relaxed);
-        since_ns != 0 && sys::now_ns().saturating_sub(since_ns) > SLOW_WRITE_NS
+    /// Whether the agent runs, or lacks only a core. A wait for such a one is the cost of recording,
+    /// and no failure.
+    fn is_agent_at_work(&self) -> bool {
+        let agent = self.ring.agent.load(Relaxed);
+        let stat = std::fs::read(format!("/proc/{agent}/task/{agent}/stat")).unwrap_or_default();
+        stat.rsplit(|&byte| byte == b')').next().is_some_and(|state| state.starts_with(b" R"))
     }
 
     /// For how long the agent has been seen not to come to the ring.
@@ -155,7 +183,7 @@ impl Link {
     #[inline(always)]
     pub fn append(&mut self, head: [u64; 5], parts: &[[u64; 3]]) -> bool {
         let (ring, first, count) =
-            (self.ring, self.written as usize % RING_WORDS, 5 + 3 * parts.len());
+            (self.ring, self.written.wrapping_add(self.shift) as usize, 5 + 3 * parts.len());
         let written = self.written + count as u64;
         let room = ring.words.get(first..first + count).filter(|_| written <= self.limit);
         let Some((own, rest)) = room.and_then(<[_]>::split_first_chunk::<5>) else { return false };
@@ -175,9 +203,9 @@ impl Link {
     }
 
     fn copy(&mut self, words: &[u64]) {
-        let (ring, first) = (self.ring, self.written as usize);
+        let (ring, first) = (self.ring, self.written.wrapping_add(self.shift) as usize);
         for (index, &word) in words.iter().enumerate() {
-            ring.words[(first + index) % RING_WORDS].store(word, Relaxed);
+            ring.words[first + index].store(word, Relaxed);
         }
         self.written += words.len() as u64;
         ring.written.store(self.written, Release);
@@ -188,32 +216,66 @@ impl Link {
     }
 
     #[cold]
-    fn write_slowly(&mut self, words: &[u64]) -> bool {
-        for piece in words.chunks(PIECE_WORDS as usize) {
-            let (began, mut for_disk) = (Instant::now(), Duration::ZERO);
-            self.standstill();
-            self.limit = self.written + PIECE_WORDS;
-            if self.unread() >= WAKE_WORDS {
-                match self.ring.has_core.load(Relaxed) {
-                    0 if self.unread() >= 2 * WAKE_WORDS => handover::hasten(),
-                    0 => {}
-                    _ => _ = self.wake(),
-                }
+    fn write_slowly(&mut self, mut words: &[u64]) -> bool {
+        while let Some(fitting) = words.split_off(..(self.limit - self.written) as usize) {
+            self.copy(fitting);
+            if !self.wait_for_room() {
+                self.ring.abandoned.store(1, Release);
+                return false;
             }
-            while self.unread() + PIECE_WORDS > RING_WORDS as u64 {
-                if self.is_in_slow_write() {
-                    for_disk = began.elapsed();
-                }
-                let is_spent = for_disk.as_nanos() as u64 > self.ring.patience_ns.load(Relaxed);
-                if !self.wake() || is_spent || self.standstill() > self.patience() {
-                    self.ring.abandoned.store(1, Release);
-                    return false;
-                }
-                self.waited = true;
-                std::thread::sleep(Duration::from_micros(200));
+            self.begin_piece();
+        }
+        self.copy(words);
+        true
+    }
+
+    /// The numbers in the stream of the pieces that the agent has not finished with.
+    fn unread_pieces(&self) -> std::ops::Range<usize> {
+        let number = |word: u64| (word / PIECE_WORDS) as usize;
+        number(self.written - self.unread())..number(self.limit)
+    }
+
+    fn begin_piece(&mut self) {
+        let (ring, unread) = (self.ring, self.unread_pieces());
+        let is_free = |&place: &usize| {
+            let place_of = |piece| ring.place_of(piece as u64 * PIECE_WORDS).load(Relaxed);
+            unread.clone().all(|piece| usize::from(place_of(piece)) != place)
+        };
+        let usual = unread.end % USUAL_PIECES;
+        let place = [usual].into_iter().chain(0..self.pieces).find(is_free).unwrap_or(usual);
+        ring.place_of(self.written).store(place as u8, Relaxed);
+        self.shift = (place as u64 * PIECE_WORDS).wrapping_sub(self.written);
+        self.limit = self.written + PIECE_WORDS;
+    }
+
+    /// Returns whether a piece is free.
+    fn wait_for_room(&mut self) -> bool {
+        self.standstill();
+        if self.unread() >= WAKE_WORDS {
+            match self.ring.has_core.load(Relaxed) {
+                0 if self.unread() >= 2 * WAKE_WORDS => handover::hasten(),
+                0 => {}
+                _ => _ = self.wake(),
             }
-            self.spend(if began.elapsed() < GRACE { for_disk } else { began.elapsed() });
-            self.copy(piece);
+        }
+        while self.unread_pieces().len() >= USUAL_PIECES {
+            if !self.wake() {
+                return false;
+            }
+            let stands_still = self.standstill() > PATIENCE;
+            let is_at_work = !stands_still && self.is_agent_at_work();
+            if !is_at_work && self.unread_pieces().len() < self.pieces {
+                break;
+            }
+            if !is_at_work && (stands_still || self.share < 2 * NAP) {
+                return false;
+            }
+            let began = Instant::now();
+            self.waited = true;
+            std::thread::sleep(NAP);
+            if !is_at_work {
+                self.share = self.share.saturating_sub(began.elapsed().min(LONGEST_NAP));
+            }
         }
         true
     }
@@ -242,16 +304,26 @@ impl Link {
         sent == 1 || io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock
     }
 
+    /// Tells the agent how long the rank will stay. That counts from when the agent last came, so the
+    /// rank does not wait anew for one that has long stood still.
+    pub fn announce_end(&self) {
+        let from_ns = self.ring.beat_ns.load(Relaxed).min(sys::now_ns());
+        self.ring.stays_until_ns.store(from_ns + self.patience.as_nanos() as u64, Relaxed);
+    }
+
     /// Waits for the agent to end, since the launcher might otherwise kill it. Returns whether it
     /// has saved the rank.
     pub fn wait_for_agent(mut self) -> bool {
-        let began = Instant::now();
-        // All ranks end together, so this grace holds the job up only once.
-        let may_wait = || {
-            let still_ns = sys::now_ns().saturating_sub(self.ring.beat_ns.load(Relaxed));
-            began.elapsed() < GRACE || Duration::from_nanos(still_ns) < self.patience()
-        };
-        while may_wait() && !self.has_ended(20) {}
+        let (began, until_ns) = (Instant::now(), &self.ring.stays_until_ns);
+        while began.elapsed() < GRACE || sys::now_ns() < until_ns.load(Relaxed) {
+            let (look, unread) = (Instant::now(), self.unread());
+            if self.has_ended(20) {
+                break;
+            }
+            if unread > 0 && self.standstill() < PATIENCE && self.is_agent_at_work() {
+                until_ns.fetch_add(look.elapsed().as_nanos() as u64, Relaxed);
+            }
+        }
         self.relay();
         self.ring.stage.load(Acquire) == stage::SAVED
     }

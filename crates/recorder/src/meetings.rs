@@ -14,7 +14,7 @@ use crate::{session, sys};
 static GROUPS: Mutex<Vec<(Handle, Vec<i32>)>> = Mutex::new(Vec::new());
 const KEPT_GROUPS: usize = 32;
 
-unsafe fn members(mpi: &Mpi, group: Handle) -> Vec<i32> {
+pub unsafe fn members(mpi: &Mpi, group: Handle) -> Vec<i32> {
     if !mpi.may_be_valid(group, mpi.no_group) {
         return Vec::new();
     }
@@ -27,8 +27,11 @@ unsafe fn members(mpi: &Mpi, group: Handle) -> Vec<i32> {
     };
     let known = groups.iter().position(|it| it.0 == group).map(|at| groups.remove(at).1);
     let ranks = known.filter(still_holds).unwrap_or_else(|| unsafe { group_in_world(mpi, group) });
-    groups.truncate(KEPT_GROUPS - 1);
-    groups.insert(0, (group, ranks.clone()));
+    // From a member of another job there is no way back.
+    if ranks.iter().all(|&rank| rank >= 0) {
+        groups.truncate(KEPT_GROUPS - 1);
+        groups.insert(0, (group, ranks.clone()));
+    }
     ranks
 }
 

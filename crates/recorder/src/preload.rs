@@ -40,6 +40,9 @@ pub fn keep_both(
     variables: &mut [OsString],
 ) -> Option<()> {
     let own = variables.iter().position(|it| it.as_bytes().starts_with(SETTING.as_bytes()))?;
+    if let Some(setting) = setting_beyond_slurm(syntax, arguments, variables, own) {
+        variables[own] = setting.into();
+    }
     let inherited = variables[own].to_str()?[SETTING.len()..].to_owned();
     let library = inherited.split([':', ' ']).find(|it| it.ends_with(LIBRARY_FILE))?;
     let mut listed = None;
@@ -84,6 +87,26 @@ pub fn keep_both(
         variables[own] = format!("{SETTING}{value}").into();
     }
     None
+}
+
+/// The prolog's copy of the library is only on hosts where Slurm has started a task. A launcher that
+/// goes by ssh gets the shared one in its variable `own`.
+fn setting_beyond_slurm(
+    syntax: Syntax,
+    arguments: &[OsString],
+    variables: &[OsString],
+    own: usize,
+) -> Option<String> {
+    let settings = || variables.iter().filter_map(|it| it.to_str());
+    let shared = settings().find_map(|it| it.strip_prefix("RIPPLECAST_SHARED_LIBRARY="))?;
+    let options = syntax.options(arguments).flatten().filter_map(|it| it.to_str());
+    let mut choices =
+        settings().filter(|it| it.contains("HYDRA_") || it.contains("_MCA_plm=")).chain(options);
+    let by_ssh = choices.any(|it| matches!(it.rsplit('=').next(), Some("ssh" | "rsh" | "pdsh")));
+    let setting = variables[own].to_str()?;
+    let copy = setting[SETTING.len()..].split([':', ' ']).find(|it| it.ends_with(LIBRARY_FILE))?;
+    (by_ssh && matches!(syntax, Syntax::AnyMpirun) && !shared.contains([':', ' ']))
+        .then(|| setting.replace(copy, shared))
 }
 
 fn both(library: &str, own: &str) -> String {
@@ -136,4 +159,21 @@ fn a_launchers_settings_gain_the_library_and_a_programs_arguments_stay() {
         assert_eq!([arguments, settings], expected.map(|it| words(&it)));
     }
     assert!(launcher(&words("echo srun")).is_none());
+}
+
+#[test]
+fn only_a_launcher_that_goes_by_ssh_gets_the_shared_library() {
+    let words =
+        |line: &str| Vec::from_iter(line.replace('@', LIBRARY_FILE).split(' ').map(OsString::from));
+    for (options, variable, folder) in [
+        ("-n 2 a ssh", "CVS_RSH=ssh", "tmp"),
+        ("-launcher ssh a", "A=1", "shared"),
+        ("--mca plm rsh a", "A=1", "shared"),
+        ("-n 2 a", "I_MPI_HYDRA_BOOTSTRAP=ssh", "shared"),
+    ] {
+        let mut variables =
+            words(&format!("LD_PRELOAD=/tmp/@:x RIPPLECAST_SHARED_LIBRARY=/shared/@ {variable}"));
+        keep_both(Syntax::AnyMpirun, &mut words(options), &mut variables);
+        assert_eq!(variables[..1], words(&format!("LD_PRELOAD=/{folder}/@:x")), "{options}");
+    }
 }

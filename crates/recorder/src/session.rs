@@ -49,6 +49,8 @@ struct Session {
     /// not hear that a call has begun, so the start of the current one is only kept here.
     has_races: bool,
     unannounced_ns: Option<u64>,
+    /// Likewise the last `AHEAD`.
+    ahead: Vec<u64>,
 }
 
 #[derive(Default)]
@@ -180,6 +182,10 @@ impl Session {
         self.write(&[header(record::CALL, 4, site), how, end, sys::now_ns(), 0])
     }
 
+    fn write_ahead(&mut self) -> bool {
+        self.write(&[]) && self.link.write(&self.ahead)
+    }
+
     #[inline(never)]
     fn announce(&mut self, start_ns: u64) -> bool {
         self.write(&[header(record::BEGUN, 1, 0), start_ns])
@@ -283,6 +289,19 @@ pub fn begun(start_ns: u64) {
     );
 }
 
+/// `head` is the words of an `AHEAD` before its parts, and `comm` those after them.
+#[inline(never)]
+pub fn ahead(head: [u64; 3], parts: &[[u64; 3]], comm: &[u64]) {
+    with(|session| {
+        let first = header(record::AHEAD, 3 + 3 * parts.len() + comm.len(), parts.len() as u32);
+        session.ahead.clear();
+        session
+            .ahead
+            .extend([&[first], &head[..], parts.as_flattened(), comm].into_iter().flatten());
+        !session.has_races || session.write_ahead()
+    });
+}
+
 /// Comes before a thread's first call or mark.
 pub fn note_thread(thread: u32) {
     let is_concurrent = recording().is_some_and(|mpi| mpi.is_concurrent);
@@ -291,7 +310,10 @@ pub fn note_thread(thread: u32) {
             return true;
         }
         session.has_races = true;
-        session.unannounced_ns.take().is_none_or(|start_ns| session.announce(start_ns))
+        session
+            .unannounced_ns
+            .take()
+            .is_none_or(|start_ns| session.announce(start_ns) && session.write_ahead())
     });
 }
 
@@ -360,7 +382,7 @@ unsafe fn begin(link: Link, start_ns: impl FnOnce() -> u64) -> Result<(), String
     }
     let main_thread = sys::thread_id();
     let session = Session {
-        link,
+        link: link.among(ranks),
         rank,
         main_thread,
         main_pointer: sys::thread_pointer(),
@@ -371,6 +393,7 @@ unsafe fn begin(link: Link, start_ns: impl FnOnce() -> u64) -> Result<(), String
         is_polling: false,
         has_races: false,
         unannounced_ns: None,
+        ahead: Vec::new(),
     };
     SESSION.with(|slot| *slot = Some(session));
     RECORDING.store(true, Relaxed);
@@ -385,7 +408,10 @@ unsafe fn begin(link: Link, start_ns: impl FnOnce() -> u64) -> Result<(), String
 }
 
 pub unsafe fn finalize(entry: &Entry, arguments: Arguments, now_ns: u64) -> c_int {
-    write(record::END, 0, &[now_ns]);
+    with(|session| {
+        session.link.announce_end();
+        session.write(&compose(record::END, 0, &[now_ns], &[]))
+    });
     RECORDING.store(false, Relaxed);
     let session = SESSION.with(Option::take).inspect(|session| _ = session.link.wake());
     let code = unsafe { entry.call(arguments) };

@@ -116,7 +116,9 @@ impl Call<'_> {
                 block
             }
             Family::Collective(layout) => layout.block,
-            Family::Sync { .. } | Family::NewComm(Origin::Copy | Origin::Parent, _) => Block::Empty,
+            Family::Sync { .. }
+            | Family::Close(_)
+            | Family::NewComm(Origin::Copy | Origin::Parent, _) => Block::Empty,
             _ => return None,
         };
         match block {

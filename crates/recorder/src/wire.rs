@@ -4,9 +4,15 @@
 
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
-pub const VERSION: u64 = 9;
+pub const VERSION: u64 = 10;
+/// The ring is filled a piece at a time.
+pub const PIECE_WORDS: usize = 1 << 15;
 /// 4 MiB, or about 65,000 calls.
-pub const RING_WORDS: usize = 1 << 19;
+pub const USUAL_PIECES: usize = 16;
+/// The others take memory only once an agent has been held up for longer than the usual ones last.
+pub const PIECES: usize = 128;
+/// What a [`Ring`] takes without those.
+pub const LEAST_RING_BYTES: usize = size_of::<Ring>() - 8 * PIECE_WORDS * (PIECES - USUAL_PIECES);
 /// About 500 calls. An agent gets through fewer than this too quickly for a rank to notice.
 pub const HANDOVER_WORDS: u64 = 1 << 12;
 
@@ -23,8 +29,8 @@ pub struct Ring {
     /// [`VERSION`] and the rank's process, from before the agent starts.
     pub version: AtomicU32,
     pub process: AtomicU32,
-    /// How much longer the rank will wait, in all, for an agent that stands still.
-    pub patience_ns: AtomicU64,
+    /// Until when a rank that has ended waits for its agent, or 0 before it has.
+    pub stays_until_ns: AtomicU64,
     _rest_of_line: [u64; 11],
     /// Words ever read. The agent alone stores it.
     pub read: AtomicU64,
@@ -34,8 +40,8 @@ pub struct Ring {
     pub has_core: AtomicU32,
     /// When the agent last came to the ring.
     pub beat_ns: AtomicU64,
-    /// When the write to the spool began that the agent is in, or 0.
-    pub writing_since_ns: AtomicU64,
+    /// The agent's process.
+    pub agent: AtomicU64,
     _rest_of_second_line: [u64; 12],
     /// How far the agent has got, as a [`stage`].
     pub stage: AtomicU32,
@@ -45,7 +51,16 @@ pub struct Ring {
     pub said: [AtomicU8; 3832],
     /// The first is for the thread that started MPI. Other threads take the rest in turn.
     pub slots: [Slot; 64],
-    pub words: [AtomicU64; RING_WORDS],
+    /// Which piece of `words` holds each piece of the stream, going round.
+    pub places: [AtomicU8; PIECES],
+    pub words: [AtomicU64; PIECES * PIECE_WORDS],
+}
+
+impl Ring {
+    /// The entry of `places` for a word of the stream.
+    pub fn place_of(&self, word: u64) -> &AtomicU8 {
+        &self.places[word as usize / PIECE_WORDS % PIECES]
+    }
 }
 
 /// The call that a thread is in, or its run of empty polls. A record comes only once a call has ended.
@@ -126,7 +141,14 @@ pub mod record {
     /// `aux` is a [`super::meeting`]. The thread's own number, a handle, a tag, then world ranks.
     /// It comes before its call.
     pub const MEETING: u8 = 16;
+    /// What a call that has [`BEGUN`] will post if it succeeds, where its slot cannot tell. `aux` is the
+    /// number of parts. Its verb under its thread, its start, its request or 0, and the parts. If it makes a
+    /// communicator, the local group's size follows, and then a `COMM` from its parent on.
+    pub const AHEAD: u8 = 17;
 }
+
+/// In [`record::AHEAD`], the handle of the communicator that is being made.
+pub const FORESEEN: u64 = u64::MAX;
 
 /// Calls that wait for some of a communicator's members.
 pub mod meeting {

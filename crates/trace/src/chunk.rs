@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::open::OpenChunk;
 use crate::{
     CallPath, DecodeError, Event, MAX_CHUNK_EVENTS, MAX_TIME, Measure, Nanos, RankId, RankReport,
-    Shape, Step, codec,
+    Shape, Step, codec, setup,
 };
 
 /// The BLAKE3 hash of a chunk's bytes, or of a rank's chunk hashes in order, cut to 128 bits.
@@ -110,6 +110,25 @@ pub struct Notes {
     pub paths: Vec<(u32, CallPath)>,
     #[serde(skip)]
     pub measures: Vec<(u32, Measure)>,
+}
+
+impl Notes {
+    /// Takes over what holds beyond the chunk of `earlier`: names, and how the rank is set up.
+    pub fn inherit(&mut self, earlier: &Self) {
+        const LASTING: [&str; 4] = [
+            setup::PROGRESS_THREAD,
+            setup::NO_SHARED_MEMORY,
+            setup::REORDERED_WORLD,
+            setup::KEPT_RANKS,
+        ];
+        self.host = self.host.take().or_else(|| earlier.host.clone());
+        self.regions.extend_from_slice(&earlier.regions);
+        for counter in earlier.counters.iter().filter(|it| LASTING.contains(&it.0.as_str())) {
+            if !self.counters.contains(counter) {
+                self.counters.push(counter.clone());
+            }
+        }
+    }
 }
 
 /// A decoded chunk, in columns of one entry per event.

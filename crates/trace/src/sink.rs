@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, ChunkBody, MAX_RANKS, Nanos, RankDeclaration, RankId, RankWriter};
+use crate::{Chunk, ChunkBody, MAX_RANKS, Nanos, Notes, RankDeclaration, RankId, RankWriter};
 
 /// What every client that uploads a part of a trace says about the whole.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -56,6 +56,8 @@ pub trait ChunkSink: Sync {
     /// Comes once, before any chunk.
     fn begin(&self, header: &TraceHeader) -> Result<(), SinkError>;
     fn chunk(&self, chunk: Chunk) -> Result<(), SinkError>;
+    /// Comes before a chunk that a [`RankWriter`] has made, with its notes.
+    fn note(&self, _: &Notes) {}
     /// Comes after the rank's last chunk.
     fn declare(&self, declaration: RankDeclaration) -> Result<(), SinkError>;
 }

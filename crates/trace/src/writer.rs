@@ -243,6 +243,7 @@ impl RankWriter {
         self.chunks += 1;
         self.note_bytes = 0;
         self.unhashed.push_back(None);
+        sink.note(&notes);
         self.close(encode(open, &notes, rank, number, first_event)?, sink)
     }
 

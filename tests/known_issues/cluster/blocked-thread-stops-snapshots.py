@@ -1,4 +1,4 @@
-"""A thread of rank 0 stays in MPI_Allgatherv from step 50 on, and a snapshot ends there.
+"""A thread of rank 0 stays in MPI_Intercomm_create from step 50 on, and a snapshot ends there.
 
 The job stands still after its 300 steps. In the control, rank 1 joins it at once.
 """
@@ -17,9 +17,11 @@ PROGRAM = """
 
 static MPI_Comm aside;
 
-static void *gather(void *unused) {
-  int words[2], counts[] = {1, 1}, places[] = {0, 1};
-  MPI_Allgatherv(MPI_IN_PLACE, 1, MPI_INT, words, counts, places, MPI_INT, aside);
+static void *join_groups(void *unused) {
+  MPI_Comm both;
+  int rank;
+  MPI_Comm_rank(aside, &rank);
+  MPI_Intercomm_create(MPI_COMM_SELF, 0, aside, !rank, 0, &both);
   return 0;
 }
 
@@ -31,8 +33,8 @@ int main(int argc, char **argv) {
   MPI_Comm_dup(MPI_COMM_WORLD, &aside);
   for (int step = 0; step < STEPS; step++) {
     ripplecast_next_step();
-    if (step == 50 && rank == 0) pthread_create(&helper, 0, gather, 0);
-    if (step == 50 && rank == 1 && CONTROL) gather(0);
+    if (step == 50 && rank == 0) pthread_create(&helper, 0, join_groups, 0);
+    if (step == 50 && rank == 1 && CONTROL) join_groups(0);
     usleep(20000);
     MPI_Barrier(MPI_COMM_WORLD);
   }
@@ -40,7 +42,7 @@ int main(int argc, char **argv) {
   MPI_Barrier(MPI_COMM_WORLD);
   while (rank == 1 && access("run", F_OK) == 0) usleep(100000);
   MPI_Allreduce(MPI_IN_PLACE, &level, 1, MPI_INT, MPI_MIN, MPI_COMM_WORLD);
-  if (rank == 1 && !CONTROL) gather(0);
+  if (rank == 1 && !CONTROL) join_groups(0);
   if (rank == 0) pthread_join(helper, 0);
   MPI_Finalize();
 }

@@ -12,17 +12,21 @@ use std::sync::mpsc::sync_channel;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use ripplecast_trace::{
-    Chunk, ChunkSink, MAX_CHUNK_BYTES, RankDeclaration, RankId, SinkError, TraceHeader,
+    Chunk, ChunkSink, MAX_CHUNK_BYTES, Notes, RankDeclaration, RankId, SinkError, TraceHeader,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::events::Store;
-use crate::process::{at_disk, warn};
+use crate::process::warn;
 
 /// With the dash, no flipped bit makes it an earlier version's.
-const MAGIC: &[u8] = b"ripplecast-spool 3\n";
-/// These have the same frames. Version 2 drops none and has no chunk with a report, and version 1 no fallback either.
-const EARLIER_MAGICS: [&[u8]; 2] = [b"ripplecast spool 1\n", b"ripplecast spool 2\n"];
+const MAGIC: &[u8] = b"ripplecast-spool 4\n";
+/// These have the same frames. Version 3 keeps no names, version 2 drops nothing and has no chunk with a
+/// report, and version 1 no fallback either.
+const EARLIER_MAGICS: [&[u8]; 3] =
+    [b"ripplecast spool 1\n", b"ripplecast spool 2\n", b"ripplecast-spool 3\n"];
+const LONGEST_FRAME_BYTES: usize = MAX_CHUNK_BYTES + 64;
+const SECTOR_BYTES: usize = 512;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Frame {
@@ -40,6 +44,8 @@ pub(crate) enum Frame {
         until: u64,
         fallbacks: Vec<Chunk>,
     },
+    /// Comes just before `Dropped`, with what later chunks need of those that are gone.
+    Names(Notes),
 }
 
 impl Frame {
@@ -109,6 +115,7 @@ struct Open {
     bytes: u64,
     /// Of the chunks that are still reserved.
     fallbacks: Vec<Chunk>,
+    names: Notes,
 }
 
 impl RankFile {
@@ -122,7 +129,7 @@ impl RankFile {
         file.write_all(&start).inspect_err(|_| drop(fs::remove_file(&path)))?;
         let bytes = start.len() as u64;
         let extent = Arc::new(Extent { written: bytes.into(), ..Extent::default() });
-        let open = Mutex::new(Open { file, bytes, fallbacks: Vec::new() });
+        let open = Mutex::new(Open { file, bytes, fallbacks: Vec::new(), names: Notes::default() });
         Ok(Self { path, header: header.clone(), extent, limit_bytes: u64::MAX, is_locked, open })
     }
 
@@ -148,7 +155,7 @@ impl RankFile {
                 self.limit_bytes
             )));
         }
-        at_disk(|| open.file.write_all(&encoded)).map_err(failed)?;
+        open.file.write_all(&encoded).map_err(failed)?;
         open.bytes += more;
         self.extent.written.fetch_add(more, Relaxed);
         match frame {
@@ -164,10 +171,19 @@ impl RankFile {
         let (draft, mut old) = (self.path.with_extension("new"), File::open(&self.path)?);
         let (until, fallbacks) =
             (self.extent.written.load(Relaxed) - bytes, open.fallbacks.clone());
-        let frames = [Frame::Header(self.header.clone()), Frame::Dropped { until, fallbacks }];
+        let mut name_bytes = 0;
+        open.names.regions.retain(|path| {
+            name_bytes += path.len() as u64 + 1;
+            name_bytes <= self.limit_bytes.min(MAX_CHUNK_BYTES as u64) / 8
+        });
+        let frames = [
+            Frame::Header(self.header.clone()),
+            Frame::Names(open.names.clone()),
+            Frame::Dropped { until, fallbacks },
+        ];
         let mut file = File::create(&draft)?;
         let _ = file.try_lock();
-        file.write_all(&[MAGIC, &frames[0].encode(), &frames[1].encode()].concat())?;
+        file.write_all(&[MAGIC, &frames.map(|frame| frame.encode()).concat()].concat())?;
         old.seek(SeekFrom::Start(open.bytes - bytes))?;
         io::copy(&mut old, &mut file)?;
         file.sync_data()?;
@@ -215,6 +231,12 @@ impl ChunkSink for RankFile {
         self.append(&Frame::Chunk(chunk))
     }
 
+    fn note(&self, notes: &Notes) {
+        let names = &mut self.lock().names;
+        names.inherit(notes);
+        names.clock = Vec::from_iter(notes.clock.last().or(names.clock.last()).copied());
+    }
+
     fn declare(&self, declaration: RankDeclaration) -> Result<(), SinkError> {
         self.append(&Frame::Declaration(declaration))
     }
@@ -236,7 +258,13 @@ impl Frames {
     pub fn dropped_bytes(&mut self) -> io::Result<u64> {
         self.position = 0;
         self.next_frame()?;
-        Ok(if let Some(Frame::Dropped { until, .. }) = self.next_frame()? { until } else { 0 })
+        loop {
+            match self.next_frame()? {
+                Some(Frame::Names(_)) => {}
+                Some(Frame::Dropped { until, .. }) => return Ok(until),
+                _ => return Ok(0),
+            }
+        }
     }
 
     /// Goes to a byte of the file as it was written, or if that has been dropped to the first that is
@@ -272,7 +300,8 @@ impl Frames {
     }
 
     /// For when no further frame can be read: whether the rest is only the torn end that a kill or a
-    /// power loss leaves. If a sound frame follows, the file is damaged.
+    /// power loss leaves: a frame that is cut short, or that has zeros for sectors which were never
+    /// written. If a sound frame follows, the file is damaged.
     pub fn is_at_torn_end(&self) -> io::Result<bool> {
         let length = self.file.metadata()?.len().saturating_sub(self.position) as usize;
         if length > 2 * MAX_CHUNK_BYTES {
@@ -284,7 +313,16 @@ impl Frames {
             let [length, checksum] = numbers_of(prefix);
             Frame::decode(after.get(..length as usize)?, checksum)
         };
-        Ok((0..rest.len()).find_map(frame_at).is_none())
+        let Some((prefix, body)) = rest.split_at_checked(8) else { return Ok(true) };
+        let [length, checksum] = numbers_of(prefix);
+        let is_cut_short = (body.len() + 1..=LONGEST_FRAME_BYTES).contains(&(length as usize))
+            || self.position == 0 && rest.len() < MAGIC.len();
+        let to_next_sector = SECTOR_BYTES - self.position as usize % SECTOR_BYTES;
+        let (first, later) = rest.split_at(to_next_sector.min(rest.len()));
+        let mut sectors = later.chunks(SECTOR_BYTES).chain([first]);
+        Ok((is_cut_short || sectors.any(|sector| sector.iter().all(|&byte| byte == 0)))
+            && Frame::decode(body, checksum).is_none()
+            && (0..rest.len()).find_map(frame_at).is_none())
     }
 
     /// None where the file ends, also within a frame.
@@ -302,7 +340,7 @@ impl Frames {
         let damaged = || bad(format!("it is damaged at byte {}", self.position));
         let Some(prefix) = self.read(0, 8)? else { return Ok(None) };
         let [length, checksum] = numbers_of(&prefix);
-        if length as usize > MAX_CHUNK_BYTES + 64 {
+        if length as usize > LONGEST_FRAME_BYTES {
             return Err(damaged());
         }
         let Some(body) = self.read(8, length as usize)? else { return Ok(None) };

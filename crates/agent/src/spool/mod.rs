@@ -8,6 +8,7 @@ mod file;
 mod flag;
 mod job;
 pub mod provenance;
+mod remains;
 mod removal;
 pub mod slurm;
 
@@ -25,6 +26,7 @@ pub(crate) use self::file::{Extent, Frame, Frames, path_of};
 pub(crate) use self::flag::Flag;
 pub(crate) use self::job::Arrival;
 pub use self::job::{folders, recordings};
+pub use self::remains::Remains;
 pub(crate) use self::removal::remove_remains;
 pub use self::removal::{clear, remove_empty};
 
@@ -305,6 +307,7 @@ impl Spool {
                 Ok(Some(Frame::Dropped { fallbacks: open, .. })) => {
                     fallbacks.extend(open.into_iter().map(|chunk| (chunk.number, chunk)));
                 }
+                Ok(Some(Frame::Names(_))) => {}
                 Ok(Some(Frame::Uploaded)) => return Ok(true),
                 Ok(Some(_)) => return Err(SpoolError::Foreign(path)),
                 Ok(None) => break,
@@ -367,11 +370,22 @@ mod tests {
                 let kept = trace.chunks(RankId(0));
                 assert_eq!(kept, chunks[..kept.len()]);
                 assert_eq!(trace.declarations(), []);
-                assert!(bytes.len() < good.len() || kept.len() == 3, "damage at {at} cut it");
+                assert!(bytes.len() < good.len(), "damage at {at} cut it");
                 most_kept = most_kept.max(kept.len());
             }
         }
         assert_eq!(most_kept, 3);
+    }
+
+    #[test]
+    fn the_zeros_that_a_power_loss_leaves_are_a_torn_end() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = write(folder.path());
+        let (mut bytes, mut frames) = (fs::read(&path).unwrap(), Frames::open(&path).unwrap());
+        (0..3).for_each(|_| _ = frames.next_frame().unwrap());
+        bytes[frames.position as usize..].fill(0);
+        fs::write(&path, bytes).unwrap();
+        assert_eq!(send(folder.path(), true).unwrap().chunks(RankId(0)).len(), 2);
     }
 
     #[test]
@@ -400,6 +414,12 @@ mod tests {
         file.limit_bytes = 1000;
         let chunk =
             |number| ripplecast_trace::Chunk { rank: RankId(0), number, bytes: vec![7; 50].into() };
+        let names = ripplecast_trace::Notes {
+            host: Some("host".into()),
+            regions: vec!["ice".into()],
+            ..Default::default()
+        };
+        file.note(&names);
         let mut sent = 0;
         for number in 0..100 {
             file.chunk(chunk(number)).unwrap();
@@ -419,6 +439,9 @@ mod tests {
         drop(file);
         let left = send(folder.path(), true).unwrap().chunks(RankId(0));
         assert!(left.ends_with(&Vec::from_iter((100..100 + taken).map(chunk))));
+        let mut remains = Spool::open(folder.path()).unwrap().remains(RankId(0)).unwrap();
+        assert_eq!((&remains.names, remains.chunks), (&names, 100 + taken));
+        assert_eq!([0, 100].map(|it| remains.chunk(it).unwrap()), [None, Some(chunk(100))]);
     }
 
     #[test]

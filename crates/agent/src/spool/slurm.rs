@@ -28,7 +28,8 @@ pub struct Destination {
 
 impl Destination {
     pub(crate) fn write(folder: &Path) -> io::Result<()> {
-        let (url, ca_file) = settings::cluster().map(|config| (config.url, config.ca_file)).unzip();
+        let (url, ca_file) =
+            settings::cluster().map(|it| (it.config.url, it.config.ca_file)).unzip();
         let ca_file = ca_file.flatten().and_then(|file| std::path::absolute(file).ok());
         let destination = Self { url, ca_file, steps: settings::steps() };
         fs::write(folder.join(DESTINATION_FILE), serde_json::to_vec(&destination)?)

@@ -3,6 +3,7 @@
 //! A little goes through the [host's leader](host). Much is worth a call by itself, and goes
 //! straight to the cluster, so that no rank's core pays for a whole host's bytes.
 
+mod access;
 mod host;
 mod tail;
 mod tidy;
@@ -13,10 +14,11 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
+use ripplecast_api::Provenance;
 use ripplecast_api::upload::{UploadLimits, Uploader};
-use ripplecast_api::{Client, Provenance};
 use ripplecast_trace::{RankId, TraceHeader};
 
+use self::access::Access;
 use self::host::Member;
 pub use self::tail::{Cursor, Tail};
 use self::tidy::Declared;
@@ -48,7 +50,7 @@ pub(crate) enum Name {
 /// Where a recording's chunks go.
 #[derive(Clone)]
 struct Destination {
-    client: Client,
+    access: Access,
     name: Name,
     header: TraceHeader,
     /// Only rank 0 has any.
@@ -75,16 +77,15 @@ impl Upload {
         name: Name,
         provenance: Provenance,
     ) -> Option<Self> {
-        let config = settings::cluster()?;
+        let cluster = settings::cluster()?;
         let folder = file.path.parent()?.to_owned();
         let say = move |cause: &dyn std::fmt::Display| {
             Flag::OFFLINE
                 .warn_once(&folder, &format!("the trace goes to the spool for now: {cause}"));
         };
-        let client = Client::new(&config).inspect_err(|error| say(error)).ok()?;
-        let (client, path) = (client.with_patience(END_PATIENCE / 2), file.path.clone());
-        let (header, folder) = (file.header.clone(), path.parent()?.to_owned());
-        let destination = Destination { client, name, header, provenance, folder };
+        let access = Access::new(cluster, END_PATIENCE / 2).inspect_err(|error| say(error)).ok()?;
+        let (header, folder) = (file.header.clone(), file.path.parent()?.to_owned());
+        let destination = Destination { access, name, header, provenance, folder };
         let (tail, cursor) = (destination.tail(), Cursor::start(rank));
         let (extent, full_bytes) = (file.extent.clone(), BATCH_BYTES.min(file.limit_bytes / 16));
         let follower = Follower {
@@ -113,11 +114,12 @@ impl Upload {
 
     /// Waits a while for the rest of the file to be acknowledged. If that fails, it warns within
     /// `warn_within`, while the rank is still there to print it.
-    pub fn finish(self, warn_within: Duration) {
+    pub fn finish(self, warn_within: Option<Duration>) {
         drop(self.wake);
         let deadline = Instant::now() + END_PATIENCE;
-        let outcome = self.ended.recv_timeout(warn_within);
-        if let Err(cause) = outcome.unwrap_or(Err("the cluster did not answer in time".into())) {
+        let late = || Err("the cluster did not answer in time".into());
+        let outcome = warn_within.map(|time| self.ended.recv_timeout(time).unwrap_or(late()));
+        if let Some(Err(cause)) = outcome {
             let folder = self.destination.folder.display();
             let cure = match &self.destination.name {
                 Name::Given(_) => "an import",
@@ -138,15 +140,16 @@ impl Destination {
     }
 
     fn connect(&self) -> io::Result<Uploader> {
+        let client = self.access.client();
         let uploader_for = |name: &str| {
             let limits = UploadLimits { batch_bytes: BATCH_BYTES, lanes: 1 };
-            let uploader = Uploader::with_limits(self.client.clone(), name, limits);
+            let uploader = Uploader::with_limits(client.clone(), name, limits);
             uploader.with_steps(settings::steps()).with_provenance(self.provenance.clone())
         };
         Ok(match &self.name {
             Name::Given(name) => uploader_for(name),
             Name::OfSpool(spool) => {
-                slurm::begin(&self.client, (spool, &self.folder), &self.header, uploader_for)?.1
+                slurm::begin(client, (spool, &self.folder), &self.header, uploader_for)?.1
             }
         })
     }
@@ -200,8 +203,8 @@ impl Follower {
         let has_moved = (before.trace, before.cluster) != (self.cursor.trace, self.cursor.cluster);
         if has_moved && self.extent.has_dropped() {
             let message = "the trace has been deleted, restored or recovered, and the chunks that \
-                were dropped to keep --spool-limit cannot be sent again. If it lacks them, it \
-                stays open and the spool is kept";
+                were dropped to keep --spool-limit cannot be sent again. If it lacks them, the \
+                spool is kept, and `ripplecast slurm collect` gives the steps before and after them";
             Flag::GAP.warn_once(&self.destination.folder, message);
         }
         outcome

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use ureq::Agent;
-use ureq::http::{HeaderMap, HeaderValue};
+use ureq::http::{HeaderMap, HeaderValue, StatusCode};
 
-use crate::{ApiError, CLUSTER_HEADER, SERVERS_HEADER};
+use crate::{ApiError, CLUSTER_HEADER, Client, SERVERS_HEADER};
 
 /// So many of the addresses are named and asked.
 const MOST_SERVERS: usize = 32;
@@ -20,6 +20,43 @@ const LONGEST_TIMEOUT: Duration = Duration::from_secs(8);
 pub(super) struct Addressee {
     servers: Vec<String>,
     cluster: Mutex<Option<HeaderValue>>,
+}
+
+/// Each address, with the cluster that answers there.
+fn clusters_at<'a>(
+    agent: &Agent,
+    urls: impl Iterator<Item = &'a String>,
+    timeout: Duration,
+) -> Vec<(&'a String, Option<HeaderValue>)> {
+    let ask = |url: &str| {
+        let request = agent.get(format!("{url}/healthz")).config();
+        let reply = request.timeout_global(Some(timeout)).build().call().ok()?;
+        reply.headers().get(CLUSTER_HEADER).cloned()
+    };
+    std::thread::scope(|scope| {
+        let asked = Vec::from_iter(urls.map(|url| (url, scope.spawn(|| ask(url)))));
+        Vec::from_iter(asked.into_iter().map(|(url, it)| (url, it.join().ok().flatten())))
+    })
+}
+
+impl Client {
+    /// Whether `other` is seen to have the same cluster, which has a secret. No token is sent.
+    pub fn shares_cluster_with(&self, other: &Self) -> bool {
+        let theirs = &other.transport.addressee.servers;
+        let ask = |url: &String| {
+            let request = self.transport.agent.get(format!("{url}/v1/traces"));
+            let request = request.header(SERVERS_HEADER, theirs.join(",")).config();
+            let reply = request.timeout_global(Some(2 * TIMEOUT)).build().call().ok()?;
+            Some((reply.status(), reply.headers().get(CLUSTER_HEADER)?.clone()))
+        };
+        let Some((status, own)) = self.transport.addressee.servers.iter().find_map(ask) else {
+            return false;
+        };
+        // A server asks for a token only if all the addresses that a call names are its cluster's.
+        status == StatusCode::UNAUTHORIZED
+            || (clusters_at(&other.transport.agent, theirs.iter(), 2 * TIMEOUT).iter())
+                .any(|(_, cluster)| cluster.as_ref() == Some(&own))
+    }
 }
 
 impl Addressee {
@@ -60,16 +97,7 @@ impl Addressee {
             return Ok(());
         }
         let timeout = (2 * round_trip).clamp(TIMEOUT, LONGEST_TIMEOUT);
-        let ask = |url: &str| {
-            let request = agent.get(format!("{url}/healthz")).config();
-            let reply = request.timeout_global(Some(timeout)).build().call().ok()?;
-            reply.headers().get(CLUSTER_HEADER).cloned()
-        };
-        let others = std::thread::scope(|scope| {
-            let others = self.servers.iter().filter(|url| *url != server);
-            let others = Vec::from_iter(others.map(|url| (url, scope.spawn(|| ask(url)))));
-            Vec::from_iter(others.into_iter().map(|(url, it)| (url, it.join().ok().flatten())))
-        });
+        let others = clusters_at(agent, self.servers.iter().filter(|url| *url != server), timeout);
         let is_another = |it: &Option<HeaderValue>| it.as_ref().is_some_and(|it| *it != own);
         let mut known = self.cluster.lock();
         let cause = if let Some((other, _)) = others.iter().find(|(_, it)| is_another(it)) {

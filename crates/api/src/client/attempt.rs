@@ -87,9 +87,9 @@ enum News {
 
 #[derive(Clone, Debug)]
 pub(super) struct Transport {
-    agent: Agent,
+    pub agent: Agent,
     authorization: Option<HeaderValue>,
-    addressee: Arc<Addressee>,
+    pub addressee: Arc<Addressee>,
     /// The catalogue's, in the latest reply. By it the cluster knows a try that was abandoned.
     version: Arc<AtomicU64>,
     backups: Arc<Mutex<Budget>>,

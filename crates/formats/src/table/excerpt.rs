@@ -63,6 +63,8 @@ pub(super) struct Scan {
     overflows: bool,
     /// Its waits for requests that no row starts.
     pub unopened: u64,
+    /// Whether the rank is known to have finished its run.
+    pub is_whole: bool,
     /// Of its first row.
     start_ns: i64,
 }
@@ -148,6 +150,13 @@ fn offset(sends: &Posts, receives: &Posts, unopened: u64) -> isize {
         .rev()
         .find(|&skipped| is_causal(&sends.first[skipped as usize..], &receives.first));
     causal.unwrap_or_else(|| -orphans(&sends.first, &receives.first))
+}
+
+/// The same from their counts, for ranks that have finished. None if they left messages unread.
+fn offset_from_end(sends: &Posts, receives: &Posts) -> Option<isize> {
+    let offset = sends.count as isize - receives.count as isize;
+    let later = sends.first.get(offset.unsigned_abs()..).unwrap_or_default();
+    (offset <= 0 || is_causal(later, &receives.first)).then_some(offset)
 }
 
 fn is_early_by(sends: &Posts, receives: &Posts, least_ns: i64) -> bool {
@@ -291,7 +300,9 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> Plan {
         let [Some(sends), Some(receives)] = sides.map(|(rank, side)| posts(rank, side)) else {
             continue;
         };
-        let offset = offset(sends, receives, scans[&to].unopened);
+        let are_whole = scans[&from].is_whole && scans[&to].is_whole;
+        let counted = offset_from_end(sends, receives).filter(|_| are_whole);
+        let offset = counted.unwrap_or_else(|| offset(sends, receives, scans[&to].unopened));
         early.extend((offset < 0).then_some((from, to)));
         timed.push((to, (&sends.first[..], &receives.first[..]), offset));
         let first_flight = |(sends, receives)| flights(sends, receives).next().map(|it| it.0);

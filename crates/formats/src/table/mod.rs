@@ -4,6 +4,7 @@
 //! rank. So memory is bounded however ranks interleave, the chunks do not depend on how they do,
 //! and the whole table is checked before any of it is sent.
 
+pub mod after_gap;
 mod arrivals;
 pub(crate) mod cells;
 mod excerpt;

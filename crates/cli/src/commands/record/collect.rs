@@ -14,8 +14,11 @@ use anyhow::{Context, ensure};
 use ripplecast_agent::spool::slurm::{self, Destination};
 use ripplecast_agent::spool::{self, SendOptions, Spool, SpoolError};
 use ripplecast_api::upload::Uploader;
-use ripplecast_api::{Client, ClientConfig, Provenance, TraceInfo, TraceList, TraceState};
+use ripplecast_api::{
+    Client, ClientConfig, ErrorKind, Provenance, TraceInfo, TraceList, TraceState,
+};
 
+use super::gap::Rest;
 use super::import_spool;
 use crate::output::{self, Output, note};
 use crate::session::Session;
@@ -124,11 +127,12 @@ impl Collector<'_> {
             recording.lacks_ranks() && (destination.is_none() || recording.is_partly_removed()?);
         let Destination { url, ca_file, steps } = destination.unwrap_or_default();
         let (client, header) = (self.client(url, ca_file)?, recording.header());
-        if needs_own_trace || recording.has_dropped()? {
+        let has_dropped = recording.has_dropped()?;
+        if needs_own_trace || has_dropped {
             ensure!(
                 slurm::has_trace(&client, (spool, folder), header)?,
                 "the rest of this recording went to a trace that is not here. Set RIPPLECAST_URL to \
-                 the job's cluster, or remove the spool if that trace has been deleted"
+                 the job's cluster, or if that trace is gone, import the spool with --partial and remove it"
             );
         }
         let uploader_for = |name: &str| Uploader::new(client.clone(), name);
@@ -136,13 +140,26 @@ impl Collector<'_> {
         uploader.error().map_or(Ok(()), Err)?;
         let mut trace = client.trace(&name)?;
         if trace.state != TraceState::Ready {
-            let options = SendOptions { partial: !recording.is_whole()?, ..SendOptions::default() };
+            let mut options =
+                SendOptions { partial: !recording.is_whole()?, ..SendOptions::default() };
+            if has_dropped && !options.partial {
+                recording.send(options, &uploader, &|_, _| ())?;
+                options.partial = match uploader.finish() {
+                    Err(error) if error.kind != ErrorKind::Invalid => return Err(error.into()),
+                    sealed => sealed.is_err(),
+                };
+            }
             trace = import_spool(&client, folder, &name, options, steps, &Provenance::default())?;
+        } else if has_dropped {
+            Rest { client: &client, folder, steps }.import_after(&name)?;
         }
-        recording.remove_saved(&uploader).with_context(|| {
-            format!(
+        recording.remove_saved(&uploader).with_context(|| match has_dropped {
+            true => {
+                format!("{name} lacks a part of it, so remove it unless a later backup has that")
+            }
+            false => format!(
                 "it may hold more than {name} does, so import it under another name or remove it"
-            )
+            ),
         })?;
         Ok(Some(trace))
     }

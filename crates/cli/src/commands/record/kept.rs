@@ -11,7 +11,9 @@ use ripplecast_api::Client;
 use super::launch::quoted;
 
 /// Leaves room for a suffix within the limit of a name.
-const STEM_BYTES: usize = 100;
+pub fn stem(name: &str) -> &str {
+    &name[..name.floor_char_boundary(100)]
+}
 
 pub struct Kept<'a> {
     pub name: &'a str,
@@ -38,7 +40,7 @@ impl Kept<'_> {
         let name = if is_first && !is_taken() {
             self.name.to_owned()
         } else {
-            let stem = &self.name[..self.name.floor_char_boundary(STEM_BYTES)];
+            let stem = stem(self.name);
             let identity = spool.as_ref().and_then(Spool::identity).unwrap_or("kept");
             format!("{stem}-{identity:.8}")
         };

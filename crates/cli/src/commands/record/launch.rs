@@ -37,6 +37,14 @@ pub fn write_library(folder: &Path) -> anyhow::Result<()> {
     write().with_context(|| format!("{} cannot be written", library.display()))
 }
 
+/// The same in a folder that only ever holds this build of it.
+pub fn provide_library(folder: &Path) -> anyhow::Result<()> {
+    crate::files::create_private_dir(folder)?;
+    let library = folder.join(LIBRARY_FILE).metadata();
+    let is_there = library.is_ok_and(|file| file.len() == LIBRARY.len() as u64);
+    if is_there { Ok(()) } else { write_library(folder) }
+}
+
 /// What `LD_PRELOAD` names besides the recorder. A shell that has recorded before still names that
 /// spool's copy, which may be gone by now.
 pub fn users_preloads() -> Vec<OsString> {

@@ -4,8 +4,10 @@
 
 mod collect;
 mod exports;
+mod gap;
 mod kept;
 mod launch;
+mod local;
 mod open_mpi;
 #[allow(dead_code, reason = "the library uses another part")]
 #[path = "../../../../recorder/src/options.rs"]
@@ -22,7 +24,7 @@ mod slurm;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::Args;
@@ -35,9 +37,10 @@ use ripplecast_api::{
 };
 use ripplecast_trace::{ChunkSink, StepChoice};
 
+use self::gap::Rest;
 use self::kept::Kept;
 use self::launch::quoted;
-use self::prepare::{Failure, Prepared, Task};
+use self::prepare::{Delay, Failure, Prepared, Task};
 pub use self::signals::JobFailed;
 pub use self::slurm::Slurm;
 use super::labels::LabelFlags;
@@ -50,6 +53,9 @@ use crate::session::Session;
 
 /// How long a job's start waits for a cluster that does not answer.
 const START_PATIENCE: Duration = Duration::from_secs(2);
+
+/// How long the spool and the home have to answer once the job has ended.
+const END_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Trace an unmodified MPI job, and report the trace's health
 ///
@@ -95,18 +101,22 @@ impl Record {
         let spool = self.spool_path()?;
         let mut variables = launch::variables(&spool, live.then_some(name))?;
         let task = Task::Spool { name: name.clone(), provenance, is_lasting: self.env };
-        // A home on a disk that hangs would hold the question for the name up too, so that comes second.
-        let prepared = match Prepared::new(&spool, &task) {
+        let delay = Delay::new();
+        let (prepared, ()) = match Prepared::new(&spool, &task, delay.patience()) {
             Err(Failure::Unusable(cause)) if !self.env => {
                 return self.run_unrecorded(&cause, output);
             }
             prepared => prepared?,
         };
-        let held = if self.offline { Ok(None) } else { check_unused(name) };
-        let held = held.inspect_err(|_| self.release(&spool))?;
-        let held = held.map(|held| held.as_millis().to_string().into());
-        let held = held.or_else(|| std::env::var_os(variable::HELD_MS).map(|_| OsString::new()));
-        variables.extend(held.map(|held| (variable::HELD_MS, held)));
+        let job = Job { name: name.clone(), spool: spool.clone(), steps: self.steps.choice() };
+        let warn =
+            |error: &anyhow::Error| note(format!("warning: it cannot be watched: {error:#}"));
+        let list = || Listing::new(job, delay.patience()).inspect_err(warn).ok();
+        let listing = (!self.offline && !live && !self.env).then(list).flatten();
+        if !self.offline && listing.as_ref().is_none_or(|it| it.entry.may_have_traces) {
+            check_unused(name, delay.patience()).inspect_err(|_| self.release(&spool))?;
+        }
+        variables.extend(delay.variable());
         // A choice for an earlier recording may still be in the environment.
         let chosen = self.chosen_steps();
         let is_replaced = chosen.is_some() || std::env::var_os(variable::SPOOL).is_some();
@@ -125,12 +135,6 @@ impl Record {
             command.stdout(std::io::stderr());
         }
         note(format!("Recording {name} through {}", spool.display()));
-        let job = Job { name: name.clone(), spool: spool.clone(), steps: self.steps.choice() };
-        let listing = (!self.offline && !live).then(|| Listing::new(&job)).and_then(|listing| {
-            listing
-                .inspect_err(|error| note(format!("warning: it cannot be watched: {error:#}")))
-                .ok()
-        });
         let status = launch::run(command, Some(&spool)).inspect_err(|_| self.release(&spool))?;
         let concluded = self.conclude(&spool, listing, status, output);
         drop(prepared);
@@ -168,6 +172,27 @@ impl Record {
         }
     }
 
+    /// The same as a flag of `import`, after a space.
+    fn steps_flag(&self) -> String {
+        let flag =
+            |(_, word, value): (_, _, String)| format!(" --step-{word} {}", quoted(value.as_ref()));
+        self.chosen_steps().map(flag).unwrap_or_default()
+    }
+
+    /// Fails if a file system that the import needs hangs, which would hold the job's script for ever.
+    fn probe(&self, spool: &Path, is_listed: bool) -> anyhow::Result<()> {
+        Prepared::new::<()>(spool, &Task::Probe { is_for_writing: false }, END_PATIENCE)?;
+        if !self.offline && ClientConfig::from_env().is_none() {
+            let patience = if is_listed { END_PATIENCE } else { 2 * prepare::USUAL };
+            Prepared::new::<()>(
+                &embedded::home()?,
+                &Task::Probe { is_for_writing: true },
+                patience,
+            )?;
+        }
+        Ok(())
+    }
+
     /// Frees a spool for another job, and removes a default one unless it holds a rank.
     fn release(&self, spool: &Path) {
         let _ = std::fs::remove_file(spool.join(prepare::RESERVATION));
@@ -192,6 +217,15 @@ impl Record {
         output: Output,
     ) -> anyhow::Result<()> {
         let name = &self.name;
+        if let Err(error) = self.probe(spool, listing.is_some()) {
+            listing.into_iter().for_each(Listing::abandon);
+            let later = format!("ripplecast import {} --name {name}", quoted(spool.as_ref()));
+            note(format!(
+                "The job ended ({status}), and its recording is kept: {later}{}",
+                self.steps_flag()
+            ));
+            return Err(error);
+        }
         let recordings =
             spool::recordings(spool).map_err(|error| SpoolError::Read(spool.into(), error))?;
         if recordings.is_empty() {
@@ -209,10 +243,7 @@ impl Record {
                 return Err(error.into());
             }
         }
-        let steps = self
-            .chosen_steps()
-            .map(|(_, flag, value)| format!(" --step-{flag} {}", quoted(value.as_ref())));
-        let kept = Kept { name, steps: steps.unwrap_or_default(), client: None };
+        let kept = Kept { name, steps: self.steps_flag(), client: None };
         if self.offline {
             let later = kept.command(&recordings);
             let reply = serde_json::json!({ "trace": name, "spool": spool });
@@ -309,31 +340,31 @@ impl Record {
     }
 }
 
-/// A name that is taken is better found before an hour's job than after it. If the question
-/// fails, this gives how long it has held the job up.
-fn check_unused(name: &str) -> anyhow::Result<Option<Duration>> {
-    let began = Instant::now();
-    let taken = match ClientConfig::from_env() {
-        Some(config) => is_on_cluster(Client::new(&config)?, name.to_owned()),
-        None => is_in_home(name),
-    };
+/// A name that is taken is better found before an hour's job than after it.
+fn check_unused(name: &str, patience: Duration) -> anyhow::Result<()> {
+    let client = ClientConfig::from_env().map(|config| Client::new(&config)).transpose()?;
+    let silent = if client.is_some() { "the cluster" } else { "RIPPLECAST_HOME" };
+    let ((reply, replied), asked) = (std::sync::mpsc::channel(), name.to_owned());
+    // A server that is paused takes the request and says nothing.
+    std::thread::spawn(move || {
+        drop(reply.send(client.map_or_else(|| is_in_home(&asked), |it| is_on_cluster(&it, &asked))))
+    });
+    let taken =
+        replied.recv_timeout(patience).unwrap_or_else(|_| bail!("{silent} does not answer"));
     match taken {
         Ok(true) => bail!(
             "a trace is already named {name:?}; pick another, or run `ripplecast delete {name}`"
         ),
-        Ok(false) => Ok(None),
+        Ok(false) => Ok(()),
         Err(error) => {
             note(format!("warning: the job will start all the same, but {error}"));
-            Ok(Some(began.elapsed()))
+            Ok(())
         }
     }
 }
 
-fn is_on_cluster(client: Client, name: String) -> anyhow::Result<bool> {
-    let (reply, replied) = std::sync::mpsc::channel();
-    // A server that is paused takes the request and says nothing.
-    std::thread::spawn(move || drop(reply.send(client.with_patience(START_PATIENCE).trace(&name))));
-    match replied.recv_timeout(2 * START_PATIENCE).context("the cluster does not answer")? {
+fn is_on_cluster(client: &Client, name: &str) -> anyhow::Result<bool> {
+    match client.with_patience(START_PATIENCE).trace(name) {
         Err(error) if error.kind == ErrorKind::NotFound => Ok(false),
         found => Ok(found.map(|_| true)?),
     }
@@ -364,15 +395,20 @@ pub fn import_spool(
     {
         note(format!("{} holds another job, to be imported by itself.", later.display()));
     }
-    let has_dropped = spool.has_dropped()?;
+    let (has_dropped, may_cut) = (spool.has_dropped()?, options.partial && options.part.is_whole());
+    let rest = Rest { client, folder: path, steps: steps.clone() };
     if has_dropped {
         let source = match client.trace(name) {
             Err(error) if error.kind == ErrorKind::NotFound => None,
             trace => Some(trace?.source),
         };
+        if may_cut && source.is_none() {
+            return rest.import_alone(name);
+        }
         ensure!(
             source.as_ref() == Some(&spool.header().source),
-            "this spool has dropped the chunks that its trace acknowledged, so it can only complete that trace"
+            "this spool has dropped the chunks that its trace acknowledged, so it can only complete that \
+             trace. If that is lost, --partial with a new name gives the job's end"
         );
     }
     let stubs = spool.stubs()?;
@@ -393,6 +429,9 @@ pub fn import_spool(
     let imported = upload(client, name, options.part, uploader, |sink, meter| {
         Ok(spool.send(options, sink, &|done, total| meter.set("sending ranks", done, total))?)
     });
+    if has_dropped && may_cut {
+        rest.import_after(name)?;
+    }
     imported.map_err(|error| match error.downcast_ref::<ApiError>() {
         // Its own cure is another name, or to delete the trace.
         Some(refusal) if stubs > 0 && refusal.kind == ErrorKind::Conflict => {
@@ -400,7 +439,8 @@ pub fn import_spool(
         }
         Some(refusal) if has_dropped && !options.partial && refusal.kind == ErrorKind::Invalid => {
             error.context(
-                "the spool has dropped chunks to keep its limit, and cannot send those again",
+                "the spool has dropped chunks to keep its limit, and cannot send those again. \
+                 --partial gives the steps before and after them",
             )
         }
         _ => error,

@@ -1,7 +1,8 @@
-//! Sets a spool up in a process of its own, so that a file system that hangs cannot hold the job.
+//! Sets a job's folders up in a process of its own, so that a file system that hangs cannot hold the job.
 //!
 //! A thread would not do: a process cannot end while one of its threads is stuck in the kernel.
 
+use std::any::Any;
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufRead, BufReader, ErrorKind, Write};
@@ -9,18 +10,24 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{ChildStdin, Command, Stdio};
 use std::sync::mpsc::{Receiver, channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use ripplecast_agent::signals;
 use ripplecast_agent::spool::{self, SpoolError};
+use ripplecast_agent::{signals, variable};
 use ripplecast_api::Provenance;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, to_value};
 
-use super::{launch, slurm};
+use super::{launch, local, slurm};
 use crate::files;
+use crate::recordings::{Entry, Job};
 
-const PATIENCE: Duration = Duration::from_secs(4);
+/// How long a job's start waits for file systems and the cluster, in all.
+const PATIENCE: Duration = Duration::from_millis(3500);
+/// A start may take so long with nothing amiss.
+pub const USUAL: Duration = Duration::from_millis(400);
 const RELEASE_PATIENCE: Duration = Duration::from_millis(500);
 /// Has the name and the labels of the job that a spool is for. A running `record` keeps it locked.
 pub const RESERVATION: &str = "ripplecast-reserved";
@@ -31,6 +38,40 @@ pub enum Task {
     Spool { name: String, provenance: Provenance, is_lasting: bool },
     /// A user's root for the spools of `slurm prolog`.
     Root,
+    /// The job's entry in the home.
+    Entry(Job),
+    /// Only finds out whether the folder answers, or `is_for_writing` takes a file.
+    Probe { is_for_writing: bool },
+}
+
+/// For how long a job's start has been held up.
+pub struct Delay {
+    earlier: Duration,
+    began: Instant,
+}
+
+impl Delay {
+    pub fn new() -> Self {
+        Self { earlier: Duration::ZERO, began: Instant::now() }
+    }
+
+    /// The same with what the job's script has waited.
+    pub fn of_job() -> Self {
+        let held_ms = std::env::var(variable::HELD_MS).ok().and_then(|text| text.parse().ok());
+        Self { earlier: Duration::from_millis(held_ms.unwrap_or(0)).min(PATIENCE), ..Self::new() }
+    }
+
+    pub fn patience(&self) -> Duration {
+        PATIENCE.saturating_sub(self.earlier + self.began.elapsed()).max(USUAL)
+    }
+
+    /// What makes the ranks wait that much less.
+    pub fn variable(&self) -> Option<(&'static str, OsString)> {
+        let held = Some(self.earlier + self.began.elapsed()).filter(|&held| held > USUAL);
+        let cleared = || std::env::var_os(variable::HELD_MS).map(|_| OsString::new());
+        let value = held.map(|held| held.as_millis().to_string().into()).or_else(cleared)?;
+        Some((variable::HELD_MS, value))
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -62,17 +103,38 @@ pub struct Prepared {
 }
 
 impl Prepared {
-    pub fn new(folder: &Path, task: &Task) -> Result<Self, Failure> {
-        Ok(Self::ask(folder, task)?)
+    /// With the task's reply.
+    pub fn new<R: DeserializeOwned>(
+        folder: &Path,
+        task: &Task,
+        patience: Duration,
+    ) -> Result<(Self, R), Failure> {
+        Ok(Self::ask(folder, task, patience)?)
     }
 
-    fn ask(folder: &Path, task: &Task) -> anyhow::Result<Self> {
+    fn ask<R: DeserializeOwned>(
+        folder: &Path,
+        task: &Task,
+        patience: Duration,
+    ) -> anyhow::Result<(Self, R)> {
+        let silent = || anyhow::anyhow!("{} does not answer", folder.display());
+        // A job has a prolog for its script and one for each step, and must not wait in all of them.
+        let marker = matches!(task, Task::Root).then(|| local::hang_marker(folder).ok()).flatten();
+        if let Some(marker) = &marker {
+            if let Err(TryLockError::WouldBlock) = marker.try_lock_shared() {
+                return Err(silent());
+            }
+            let _ = marker.unlock();
+        }
         let mut command = Command::new(std::env::current_exe()?);
         command
             .arg("record-prepare")
             .env("LD_PRELOAD", launch::users_preloads().join(OsStr::new(":")))
             .process_group(0);
-        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+        command.stdin(Stdio::piped()).stdout(Stdio::piped());
+        // A lock lasts for as long as any process has the file through which it was taken.
+        let shared = marker.as_ref().and_then(|marker| marker.try_clone().ok());
+        command.stderr(shared.map_or(Stdio::null(), Stdio::from));
         let mut child = signals::while_blocked(|| command.spawn())?;
         let (mut input, output) = child.stdin.take().zip(child.stdout.take()).expect("piped");
         writeln!(input, "{}", serde_json::to_string(&(folder.as_os_str(), task))?)?;
@@ -84,11 +146,12 @@ impl Prepared {
                 .for_each(|it| drop(reply.send(it)));
             let _ = child.wait();
         })?;
-        let silent = |_| anyhow::anyhow!("{} did not answer within {PATIENCE:?}", folder.display());
-        serde_json::from_str::<Result<(), Failure>>(
-            &replies.recv_timeout(PATIENCE).map_err(silent)?,
-        )??;
-        Ok(Self { input: Some(input), replies })
+        let Ok(reply) = replies.recv_timeout(patience) else {
+            let _ = marker.map(|marker| marker.try_lock());
+            return Err(silent());
+        };
+        let reply = serde_json::from_str::<Result<R, Failure>>(&reply)??;
+        Ok((Self { input: Some(input), replies }, reply))
     }
 }
 
@@ -104,19 +167,32 @@ pub fn serve() -> anyhow::Result<()> {
     let mut input = io::stdin().lines();
     let line = input.next().context("record-prepare is started by `ripplecast record`")??;
     let (folder, task): (OsString, Task) = serde_json::from_str(&line)?;
-    let folder = PathBuf::from(folder);
-    let outcome = match task {
-        Task::Root => slurm::prepare_root(&folder).map(|()| None),
-        Task::Spool { name, provenance, is_lasting } => prepare_spool(&folder, &name, &provenance)
-            .map(|mut reservation| {
-                reservation.is_lasting = is_lasting;
-                Some(reservation).filter(|_| !is_lasting)
-            }),
-    };
-    let outcome = outcome.map_err(Failure::from);
-    writeln!(io::stdout(), "{}", serde_json::to_string(&outcome.as_ref().map(drop))?)?;
+    let outcome = perform(Path::new(&folder), task).map_err(Failure::from);
+    writeln!(io::stdout(), "{}", serde_json::to_string(&outcome.as_ref().map(|it| &it.0))?)?;
     input.next();
     Ok(())
+}
+
+/// Gives the reply, and what is to be held.
+fn perform(folder: &Path, task: Task) -> anyhow::Result<(Value, Box<dyn Any>)> {
+    Ok(match task {
+        Task::Root => (to_value(slurm::prepare_root(folder)?.as_os_str())?, Box::new(())),
+        Task::Spool { name, provenance, is_lasting } => {
+            let mut reservation = prepare_spool(folder, &name, &provenance)?;
+            reservation.is_lasting = is_lasting;
+            (Value::Null, Box::new(Some(reservation).filter(|_| !is_lasting)))
+        }
+        Task::Entry(job) => {
+            let (entry, held) = Entry::make(&job)?;
+            (to_value(entry)?, Box::new(held))
+        }
+        Task::Probe { is_for_writing } => {
+            // An error is an answer too, and whatever follows will word it better.
+            let _ = fs::read_dir(folder).map(|mut entries| entries.next());
+            let _ = is_for_writing.then(|| tempfile::tempdir_in(folder));
+            (Value::Null, Box::new(()))
+        }
+    })
 }
 
 fn prepare_spool(spool: &Path, name: &str, provenance: &Provenance) -> anyhow::Result<Reservation> {

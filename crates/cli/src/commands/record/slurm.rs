@@ -1,5 +1,6 @@
 //! `slurm`: records every job of a centre from a task prolog.
 
+use std::ffi::OsString;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -10,8 +11,8 @@ use clap::{Args, Subcommand};
 use ripplecast_agent::{LIBRARY, variable};
 
 use super::collect::collect;
-use super::launch;
-use super::prepare::{Prepared, Task};
+use super::prepare::{Delay, Prepared, Task};
+use super::{launch, local};
 use crate::output::{self, Output};
 use crate::{embedded, files};
 
@@ -36,7 +37,7 @@ enum Command {
     /// Print the lines with which a TaskProlog has each MPI launch of a job record itself
     ///
     /// The traces are named slurm-JOB.STEP, and go to RIPPLECAST_URL. It always exits with 0, and
-    /// prints nothing for a job that has RIPPLECAST_RECORD=off or is recorded already.
+    /// leaves out a job that has RIPPLECAST_RECORD=off or is recorded already.
     #[command(after_help = "Example:\n  ripplecast slurm prolog --spools /scratch/ripplecast")]
     Prolog {
         /// The most that one launch keeps on disk, but at least 256 KiB a rank
@@ -85,18 +86,23 @@ impl Slurm {
 
     fn prolog(&self, limit_bytes: u64) -> anyhow::Result<String> {
         let is_off = std::env::var(SWITCH).is_ok_and(|value| value == "off");
-        if is_off || std::env::var_os(variable::SPOOL).is_some() {
+        if std::env::var_os(variable::SPOOL).is_some() {
             return Ok(String::new());
+        } else if is_off {
+            return Ok(unloading().unwrap_or_default());
         }
-        let root = self.root()?;
-        let mut variables = launch::loading_from(&library_folder(&root))?;
-        Prepared::new(&root, &Task::Root)?;
+        let (root, delay) = (self.root()?, Delay::of_job());
+        let shared = library_folder(&root).join(launch::LIBRARY_FILE);
+        let (_, folder): (_, OsString) = Prepared::new(&root, &Task::Root, delay.patience())?;
+        let mut variables = launch::loading_from(folder.as_ref())?;
+        variables.extend(delay.variable());
+        variables.push((variable::SHARED_LIBRARY, shared.into()));
         variables.push((variable::SPOOL_ROOT, root.into()));
         variables.push((variable::SPOOL_LIMIT, limit_bytes.to_string().into()));
         // Under other names, so that the job's own commands keep their cluster.
         let cluster = variable::CLUSTER.map(|name| std::env::var_os(name).unwrap_or_default());
         variables.extend(variable::PROLOGS_CLUSTER.into_iter().zip(cluster));
-        let line = |(name, value): &(&str, std::ffi::OsString)| {
+        let line = |(name, value): &(&str, OsString)| {
             let value = value.to_str().filter(|value| !value.contains('\n'));
             Ok(format!(
                 "export {name}={}\n",
@@ -128,7 +134,8 @@ pub(super) fn is_private(root: &Path) -> std::io::Result<bool> {
         && root.metadata()?.mode() & 0o022 == 0)
 }
 
-pub(super) fn prepare_root(root: &Path) -> anyhow::Result<()> {
+/// Gives the folder from which tasks load the library.
+pub(super) fn prepare_root(root: &Path) -> anyhow::Result<PathBuf> {
     files::create_private_dir(root)?;
     ensure!(
         is_private(root)?,
@@ -136,9 +143,6 @@ pub(super) fn prepare_root(root: &Path) -> anyhow::Result<()> {
         root.display()
     );
     let folder = library_folder(root);
-    files::create_private_dir(&folder)?;
-    if !folder.join(launch::LIBRARY_FILE).try_exists()? {
-        launch::write_library(&folder)?;
-    }
-    Ok(())
+    launch::provide_library(&folder)?;
+    Ok(local::copy_library(&folder).unwrap_or(folder))
 }

@@ -229,3 +229,31 @@ fn a_rank_does_not_wait_anew_for_an_agent_that_has_long_stood_still() {
     std::fs::write(site.path("go-on"), []).unwrap();
     assert!(record.wait().unwrap().success());
 }
+
+#[test]
+fn agents_that_stop_in_turn_share_one_patience_and_a_short_stop_loses_nothing() {
+    let site = Site::embedded();
+    if !compile(&site, "/usr/bin/mpicc.mpich", &[&format!("{PROGRAMS}/turns.c"), "-rdynamic"]) {
+        return;
+    }
+    let tool = env!("CARGO_BIN_EXE_ripplecast");
+    script(&site, "agent", &format!("echo $$ > agent-$PMI_RANK; exec {tool} \"$@\""));
+    let job = "mpirun.mpich -n 3 env RIPPLECAST_AGENT=./agent ./a.out";
+    site.text(&format!("record --name t --offline --spool long -- {job} 1000000"));
+    site.text(&format!("record --name t --offline --spool short -- {job} 300000"));
+    for rank in 0..3 {
+        let calls = Recorded::new(&site, "short", rank).calls;
+        assert_eq!(calls.iter().filter(|call| call.1 == Op::Send).count(), 300_000);
+    }
+}
+
+#[test]
+fn looking_at_a_call_before_it_is_made_ends_no_job() {
+    let site = Site::embedded();
+    if build(&site, "openmpi", "refused") {
+        record(&site, "t", &format!("{} ./refused", launcher("openmpi", 1)));
+        let launcher =
+            launcher("openmpi", 1).replace("self,vader", "self,tcp --mca btl_tcp_if_include lo");
+        site.text(&format!("record --name u --offline -- {launcher} ./refused spawn"));
+    }
+}

@@ -35,7 +35,9 @@ fn a_real_stall_is_traced_to_its_rank_and_the_spool_is_removed() {
         assert_eq!((int(&origin["rank"]), int(&origin["step"])), (1, 8));
         assert_eq!(origin["region"], "before pass_on");
         assert_eq!(std::fs::read_dir(site.path("home/spool")).unwrap().count(), 0);
-        assert!(site.error(&record).contains("already named"));
+        // A home that is slow to answer does not hold the job up, and the import then refuses the name.
+        let said = site.error(&record);
+        assert!(said.contains("already named") || said.contains("HOME does not answer"), "{said}");
     }
 }
 

@@ -2,8 +2,10 @@
 
 mod calls;
 mod complete;
+mod gaps;
 mod hangs;
 mod harmless;
+mod hung_folders;
 mod jobs;
 mod kept;
 mod labels;

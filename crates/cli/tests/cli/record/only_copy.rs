@@ -1,10 +1,12 @@
-//! A spool's file goes only when a sealed trace holds it, and a spool that fails never holds a job up.
+//! A spool's file goes only when a sealed trace holds it.
 
 use std::fs;
+use std::net::{TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
 
 use ripplecast_agent::spool::{self, Spool};
+use ripplecast_api::{Client, ClientConfig};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -14,14 +16,22 @@ use crate::support::{Site, eventually, free_address, int, succeeded};
 const OFFLINE: &str = "RIPPLECAST_URL= RIPPLECAST_PROLOG_URL=";
 const COLLECT: &str = "--json slurm collect --spools spools --idle 0s";
 
-fn site(servers: usize) -> Option<Site> {
+struct Server(Child);
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+pub fn site(servers: usize) -> Option<Site> {
     let site = if servers == 0 { Site::embedded() } else { Site::cluster(servers) };
     let library = ["-shared", "-fPIC", &format!("{PROGRAMS}/faulty.c"), "-o", "faulty.so"];
     (build(&site, "mpich", "steps") && compile(&site, "/usr/bin/cc", &library)).then_some(site)
 }
 
 /// Starts a line of a job script, with the variables that the prolog gives it.
-fn start(site: &Site, line: &str) -> Child {
+pub fn start(site: &Site, line: &str) -> Child {
     let (ours, lines) = (site.command(""), site.text("slurm prolog --spools spools"));
     let mut shell = Command::new("sh");
     shell.envs(ours.get_envs().filter_map(|(name, value)| Some((name, value?))));
@@ -31,7 +41,7 @@ fn start(site: &Site, line: &str) -> Child {
 }
 
 /// Its warnings.
-fn finish(site: &Site, job: Child) -> String {
+pub fn finish(site: &Site, job: Child) -> String {
     fs::write(site.path("go-on"), []).unwrap();
     let ended = job.wait_with_output().unwrap();
     let said = String::from_utf8_lossy(&ended.stderr).into_owned();
@@ -39,7 +49,7 @@ fn finish(site: &Site, job: Child) -> String {
     said
 }
 
-fn with_fault(site: &Site, fault: &str, line: &str) -> Output {
+pub fn with_fault(site: &Site, fault: &str, line: &str) -> Output {
     let mut command = site.command(line);
     command.env("LD_PRELOAD", site.path("faulty.so")).env("FAULT", fault);
     command.env("PATH", format!("{}:/usr/bin:/bin", site.path("").display())).output().unwrap()
@@ -51,12 +61,27 @@ fn recordings(site: &Site) -> Vec<PathBuf> {
     spools.iter().flat_map(|spool| spool::recordings(spool).unwrap()).collect()
 }
 
-/// It leaves a spool whose agents have yet to end.
-fn collect_all(site: &Site) {
-    eventually("all is collected", || {
-        site.text(COLLECT);
-        recordings(site).is_empty()
+/// `collect` leaves a spool whose agents have yet to end.
+pub fn wait_for_agents(site: &Site) {
+    let folder = site.path("").canonicalize().unwrap();
+    let own =
+        ["SPOOL", "SPOOL_ROOT"].map(|name| format!("RIPPLECAST_{name}={}/", folder.display()));
+    let is_agent = |process: fs::DirEntry| {
+        let variables = fs::read(process.path().join("environ")).unwrap_or_default();
+        own.iter().any(|setting| String::from_utf8_lossy(&variables).contains(setting))
+    };
+    let is_written =
+        |folder: &PathBuf| Spool::open(folder).unwrap().is_being_written().unwrap() == Some(true);
+    eventually("the agents end", || {
+        !fs::read_dir("/proc").unwrap().flatten().any(is_agent)
+            && !recordings(site).iter().any(is_written)
     });
+}
+
+fn collect_all(site: &Site) {
+    wait_for_agents(site);
+    site.text(COLLECT);
+    assert_eq!(recordings(site), Vec::<PathBuf>::new());
 }
 
 fn ready_traces(site: &Site) -> Vec<Value> {
@@ -140,22 +165,15 @@ fn a_failed_last_upload_warns_and_is_collected_into_the_jobs_own_cluster() {
     let said = finish(&site, job);
     assert!(said.contains("slurm collect") || said.contains("may be cut off"), "{said}");
     site.up(2);
-    eventually("it is collected", || {
-        succeeded(COLLECT, site.command(COLLECT).env_remove("RIPPLECAST_URL").output().unwrap());
-        recordings(&site).is_empty()
-    });
+    wait_for_agents(&site);
+    succeeded(COLLECT, site.command(COLLECT).env_remove("RIPPLECAST_URL").output().unwrap());
+    assert_eq!(recordings(&site), Vec::<PathBuf>::new());
     assert!(!site.path("home").exists());
     assert_eq!(ready_traces(&site)[0]["steps"], 12);
 }
 
 #[test]
 fn a_job_sends_a_restored_cluster_what_the_backup_lacks() {
-    struct Server(Child);
-    impl Drop for Server {
-        fn drop(&mut self) {
-            let _ = self.0.kill().and_then(|()| self.0.wait());
-        }
-    }
     let (Some(mut site), address) = (site(0), free_address()) else { return };
     site.cluster = Some(serde_json::json!({ "url": format!("http://{address}"), "token": "" }));
     let serve = |data: &str| {
@@ -222,30 +240,6 @@ fn a_spool_is_refused_from_when_another_job_is_given_it() {
 }
 
 #[test]
-fn a_job_starts_though_its_spool_hangs_or_cannot_be_written() {
-    let Some(site) = site(0) else { return };
-    for hangs in [false, true] {
-        if hangs {
-            fs::write(site.path("is-frozen"), []).unwrap();
-        }
-        let lines = succeeded("prolog", with_fault(&site, "hang", "slurm prolog --spools frozen"));
-        assert!(lines.starts_with("print ") && !lines.contains("export"), "{lines}");
-        let record = with_fault(&site, "hang", "record --name t --spool frozen -- echo ran");
-        assert_eq!((record.status.code(), &record.stdout[..]), (Some(1), &b"ran\n"[..]));
-    }
-}
-
-#[test]
-fn a_spool_that_stays_too_slow_ends_the_recording() {
-    let Some(site) = site(0).filter(|site| build(site, "mpich", "chatty")) else { return };
-    let tool = env!("CARGO_BIN_EXE_ripplecast");
-    script(&site, "agent", &format!("FAULT=slow LD_PRELOAD=./faulty.so exec {tool} \"$@\""));
-    let job = "mpirun.mpich -n 1 env RIPPLECAST_AGENT=./agent ./chatty 20000 0";
-    site.text(&format!("record --name t --offline --spool s -- {job}"));
-    assert!(!Spool::open(&site.path("s")).unwrap().is_whole().unwrap());
-}
-
-#[test]
 fn any_rank_that_cannot_upload_says_so() {
     let Some(site) = site(0) else { return };
     // It has no certificate for that.
@@ -255,4 +249,45 @@ fn any_rank_that_cannot_upload_says_so() {
         start(&site, &format!("mpirun.mpich -n 1 ./steps 9 : -n 1 {unusable} ./steps 9")),
     );
     assert!(said.contains("goes to the spool for now"), "{said}");
+}
+
+#[test]
+fn a_jobs_token_goes_to_the_prologs_cluster_only_if_that_is_the_jobs_under_another_name() {
+    let (Some(site), address) = (site(0), free_address()) else { return };
+    let (host, _) = address.split_once(':').unwrap();
+    site.text(&format!("access setup --dir keys --hosts {host}"));
+    let mut serve =
+        site.command(&format!("serve --alone --data data --access keys --listen {address}"));
+    let _server = Server(serve.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    let token = fs::read_to_string(site.path("keys/admin.token")).unwrap().trim().to_owned();
+    let config = ClientConfig::new(format!("https://{address}"), Some(token.clone()));
+    let client =
+        Client::new(&ClientConfig { ca_file: Some(site.path("keys/ca.pem")), ..config }).unwrap();
+    eventually("it serves", || client.traces().is_ok());
+    let relay = TcpListener::bind((host, 0)).unwrap();
+    let (alias, target) = (relay.local_addr().unwrap().to_string(), address.clone());
+    std::thread::spawn(move || {
+        for near in relay.incoming().flatten() {
+            let far = TcpStream::connect(&target).unwrap();
+            for ends in [[&near, &far], [&far, &near]] {
+                let [mut from, mut to] = ends.map(|end| end.try_clone().unwrap());
+                std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+            }
+        }
+    });
+    let job = |own: &str| {
+        let settings = format!(
+            "RIPPLECAST_PROLOG_URL=https://{address} RIPPLECAST_URL=https://{own} RIPPLECAST_TOKEN={token}"
+        );
+        start(
+            &site,
+            &format!("{settings} RIPPLECAST_CA=keys/ca.pem mpirun.mpich -n 2 ./steps 9 pause"),
+        )
+    };
+    let running = job(&alias);
+    eventually("it uploads", || client.traces().unwrap().traces.len() == 1);
+    finish(&site, running);
+    finish(&site, job(&free_address()));
+    wait_for_agents(&site);
+    assert_eq!(client.traces().unwrap().traces.len(), 1);
 }

@@ -102,7 +102,7 @@ fn snapshots_go_on_while_threads_are_blocked_and_the_whole_trace_has_their_calls
     watched(&site, "it has all steps", |look| look["step"] == 300);
     fs::remove_file(site.path("run")).unwrap();
     let health = &finish(job)["health"];
-    assert_eq!(json!([health["messages"], health["unmatched"]]), json!([3, 0]), "{health}");
+    assert_eq!(json!([health["messages"], health["unmatched"]]), json!([5, 0]), "{health}");
 }
 
 #[test]
