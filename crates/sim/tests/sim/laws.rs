@@ -200,9 +200,14 @@ fn changes_combine_in_their_documented_order_in_any_order_of_flags_and_any_windo
         let mut changes = Vec::from_iter((0..rng.usize(2..9)).map(|_| Change::draw(rng)));
         changes.sort_by_key(|change| change.kind);
         changes.iter().for_each(|change| change.apply(&mut job));
-        // A mend takes its share of each window's part of a piece.
-        let has_mend = changes.iter().any(|it| matches!(it.kind, Kind::RemoveShare { .. }));
-        let timelines = [&graphs[0], &graphs[usize::from(!has_mend)]].map(|graph| {
+        // A mend levels each window's part of a piece. Only a change of single blocks makes the steps show that.
+        let has = |is: fn(Kind) -> bool| changes.iter().any(|it| is(it.kind));
+        let has_mend = has(|kind| matches!(kind, Kind::RemoveShare { .. }));
+        let sees_blocks = has(|kind| {
+            matches!(kind, Kind::Trim { of_work: false, .. } | Kind::ShortenEvent { .. })
+        });
+        let layouts = [0, 0, usize::from(!has_mend || !sees_blocks)];
+        let timelines = layouts.map(|at| &graphs[at]).map(|graph| {
             let mut all = Scenario::default();
             rng.shuffle(&mut changes);
             changes.iter().for_each(|change| change.add_to(&mut all));
@@ -218,6 +223,7 @@ fn changes_combine_in_their_documented_order_in_any_order_of_flags_and_any_windo
             timeline(&run)
         });
         assert!(timelines[0] == timelines[1], "seed {seed}: {changes:?}");
+        assert!(has_mend || timelines[0] == timelines[2], "seed {seed}: {changes:?}");
     }
 }
 
