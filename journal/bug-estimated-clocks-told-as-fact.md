@@ -9,12 +9,12 @@
 **Fix.** The build adds up the room along the shortest way between clocks (`clock/slack.rs`), taking no message for slower than 50 us and 2 ns a byte. That widens the range of a prediction, and that of the gain from communication. Bandwidths of 8 and 400 Gbit/s are rivals of the fitted one. Exits are compared after their steady drift is taken out.
 
 The fit allows rates within 2,000 ppm, so it could not follow a clock that jumps. Jumps now come out first (`clock/jumps.rs`). The difference of two clocks is read at each exit from a meeting and at each message. A lasting step in it is a jump if no slower call
-or network explains it, and all other ties agree. A first version took the waits for non-blocking collectives for exits, and found a jump in one of 150 programs that had none. Now it finds none.
+or network explains it, and the other ties agree. Earlier versions found jumps in two programs that had none: one took the waits for non-blocking collectives for exits, and one took a late receiver for a waiting one. In 1,000 fresh programs under drift it finds none.
 
 **Left.**
 
-- We set one node's clock forward by 2, 20 or 300 ms in 126 of the judge's programs. The jump was found in 103, and in 92 of those at most two events of any rank were over 0.1 ms off.
-  The others' messages go one way, or scatter by over an eighth of the jump. A jump within the first or last three exchanges is not found either.
+- We set one node's clock forward by 2, 20 or 300 ms in the 848 of those that have several nodes. The jump was found in 695, and in 623 of those at most two events of any rank were over 0.1 ms off.
+  In most of the misses that we looked at, messages go one way and are not waited for, or scatter by over an eighth of the jump. A jump within the first or last three exchanges is not found either.
 - In seed 52001329, repaired clocks are 5 to 17 us off, within the room that their messages leave. A reduce's inner rank then seems to leave before its child enters, and is tied to the member that came before; `why` says that this hop goes by the times.
   232 of 3,053 waits get another cause than under true clocks. Dropping such edges would turn waits of up to 94 ms into fixed costs, and members that run in step offer many false bounds for the clocks, so neither was built.
 

@@ -4,7 +4,7 @@
 //! call moves only some: it lengthens the calls, and makes no reply quicker.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use ripplecast_trace::{ClockSample, Nanos};
 
@@ -112,8 +112,8 @@ impl<'a> Web<'a> {
             let [before_ns, after_ns] = step.sides.map(|side| level(side, |it| it.call_ns).0);
             return is_small(after_ns - before_ns);
         }
-        let has_waited = slowest_ns(step).is_some();
-        if slowest_ns(step).is_some_and(|ns| ns < step.ns.saturating_abs() / CLEAR)
+        let has_waited = step.slowest_ns().is_some();
+        if step.slowest_ns().is_some_and(|ns| ns < step.ns.saturating_abs() / CLEAR)
             || has_waited && self.is_undone(tie, step)
         {
             return true;
@@ -143,7 +143,7 @@ impl<'a> Web<'a> {
             let ties = (0..self.hosts.len()).filter(is_mate).flat_map(|rank| &self.sides[rank]);
             ties.filter(|it| it.1 != side).any(|&(at, side)| {
                 let other = self.ties[at].shift(self.ties[at].between(side, within));
-                other.filter(|it| slowest_ns(it).is_some()).is_some_and(|it| {
+                other.filter(|it| it.slowest_ns().is_some()).is_some_and(|it| {
                     it.ns.saturating_add(step.ns).saturating_abs()
                         < step.ns.saturating_abs() / CLEAR
                 })
@@ -157,11 +157,16 @@ impl<'a> Web<'a> {
         let size_ns = step.ns.saturating_abs();
         let are_alike = |a_ns: i64, b_ns: i64| a_ns.abs_diff(b_ns) < size_ns as u64 / 4;
         let (mut gains, mut levels) = (BTreeMap::<u32, Jump>::new(), vec![0, step.ns]);
-        let first = |side: usize| Reverse((-1, tie.ranks[side], levels[side], around(step, side)));
+        let first =
+            |side: usize| Reverse((-1, tie.ranks[side], levels[side], around(step, side), false));
         let mut queue = BinaryHeap::from([0, 1].map(first));
-        while let Some(Reverse((scatter_ns, rank, by_ns, within))) = queue.pop() {
+        let mut votes = [0; 2];
+        while let Some(Reverse((scatter_ns, rank, by_ns, within, is_of_meetings))) = queue.pop() {
             if let Some(known) = gains.get(&rank) {
-                (are_alike(known.by_ns, by_ns) || scatter_ns > size_ns / CLEAR).then_some(())?;
+                let is_clear = scatter_ns <= size_ns / CLEAR;
+                let agrees = are_alike(known.by_ns, by_ns);
+                (agrees || !is_clear || !is_of_meetings).then_some(())?;
+                votes[usize::from(agrees)] += i64::from(is_clear);
                 continue;
             }
             let known_ns = levels.iter().copied().find(|&ns| are_alike(ns, by_ns));
@@ -178,11 +183,19 @@ impl<'a> Web<'a> {
                     let by_ns = by_ns.saturating_add(shift.ns.saturating_mul([1, -1][side]));
                     let other = 1 - side;
                     let within = around(&shift, other);
-                    queue.push(Reverse((shift.scatter_ns, tie.ranks[other], by_ns, within)));
+                    queue.push(Reverse((
+                        shift.scatter_ns,
+                        tie.ranks[other],
+                        by_ns,
+                        within,
+                        tie.is_of_meetings,
+                    )));
                 }
             }
         }
-        Some(gains)
+        // Work that changes at the same moment moves the ties of ranks that do not wait.
+        let [against, agreeing] = votes;
+        (CLEAR * against <= agreeing).then_some(gains)
     }
 
     /// The clocks of most ranks are taken to have stayed. Where that leaves a choice, those stayed whose
@@ -204,7 +217,16 @@ impl<'a> Web<'a> {
             }
         }
         let mut counts = BTreeMap::<i64, usize>::new();
-        gains.values().for_each(|it| *counts.entry(it.by_ns).or_default() += 1);
+        // A clock that no tie tells about counts with its nearest partner's.
+        let mut queue = VecDeque::from_iter(gains.values().map(|it| (it.rank as usize, it.by_ns)));
+        let mut is_counted = vec![false; self.hosts.len()];
+        while let Some((rank, by_ns)) = queue.pop_front() {
+            if !std::mem::replace(&mut is_counted[rank], true) {
+                *counts.entry(by_ns).or_default() += 1;
+                let partner = |&(at, side): &(usize, usize)| self.ties[at].ranks[1 - side] as usize;
+                queue.extend(self.sides[rank].iter().map(|own| (partner(own), by_ns)));
+            }
+        }
         let ([.., earlier, _], [last_ns, next_ns]) = (step.sides[0], around(step, 0)) else {
             return None;
         };
@@ -219,12 +241,6 @@ impl<'a> Web<'a> {
         };
         jumped.map(place).collect()
     }
-}
-
-/// If all messages around a shift were waited for, the longest that any network takes for one.
-fn slowest_ns(shift: &Shift) -> Option<i64> {
-    let mut all = shift.sides.iter().copied().flatten();
-    all.try_fold(0, |ns, it| Some(it.waited_for_ns?.max(ns)))
 }
 
 /// The last reading before a shift and the first after it, on the clock of one side.

@@ -42,6 +42,19 @@ pub(super) struct Shift<'a> {
     pub sides: [&'a [Reading]; 2],
 }
 
+impl Shift<'_> {
+    /// If a message was waited for at each of its levels, the longest that any network takes for one.
+    pub fn slowest_ns(&self) -> Option<i64> {
+        let [before, after] = self.sides.map(|side| {
+            let (level_ns, near_ns) =
+                (level(side, |it| it.apart_ns).0, (self.ns / CLEAR).unsigned_abs());
+            let at_level = side.iter().filter(|it| it.apart_ns.abs_diff(level_ns) <= near_ns);
+            at_level.filter_map(|it| it.waited_for_ns).max()
+        });
+        Some(before?.max(after?))
+    }
+}
+
 /// Their median, and the width of their middle half.
 pub(super) fn level(readings: &[Reading], of: fn(&Reading) -> i64) -> (i64, i64) {
     let mut all = [i64::MAX; LEVEL_READINGS.0];

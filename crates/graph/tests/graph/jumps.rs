@@ -58,7 +58,7 @@ fn slower_calls_are_no_jump_under_wrong_clocks() {
 
 #[test]
 fn no_planted_fault_is_a_jump_under_drifting_clocks() {
-    for seed in 30..60 {
+    for seed in (30..60).chain([1273]) {
         let case = Case::simulated(seed);
         let mut table = case.disturbed.table.clone();
         Disguise::ClockDrift.apply(seed, &mut table, &mut case.truth(true));
