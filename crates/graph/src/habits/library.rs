@@ -188,6 +188,17 @@ impl Library {
         }
     }
 
+    /// Below which sum of shares it runs an `MPI_Allgatherv` as a gather to rank 0 and a broadcast.
+    pub fn funnels_below(self, Call { kind, has_request, members, .. }: Call) -> u64 {
+        let mean_bytes = match (self.family, kind, has_request, members) {
+            (Family::OpenMpi, Collective::Allgather, false, 3..8) => 256,
+            (Family::OpenMpi, Collective::Allgather, false, 8..16) => 1024,
+            (Family::OpenMpi, Collective::Allgather, false, 16) => 128,
+            _ => 0,
+        };
+        mean_bytes * u64::from(members)
+    }
+
     pub fn large_bcast(self, call: Call) -> Option<LargeBcast> {
         let Call { kind, has_request, members, bytes, .. } = call;
         let is_known = self.family == Family::Mpich && kind == Collective::Bcast;

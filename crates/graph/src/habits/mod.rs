@@ -200,6 +200,11 @@ impl Habits {
         (halving.unanswered_bytes() <= eager_bytes).then_some(halving)
     }
 
+    /// Below which sum of shares nobody waits for a member of an allgather that has none, but for rank 0.
+    pub fn funnels_below(&self, call: Call) -> u64 {
+        if self.has_shape(call) { self.library.funnels_below(call) } else { 0 }
+    }
+
     /// Whether the moves of even ranks hold only even ones, and those of odd ranks odd ones.
     pub fn moves_by_parity(&self, call: Call) -> bool {
         self.has_shape(call) && self.library.doubles_distances(call)

@@ -56,6 +56,7 @@ impl Half {
             && self.peer != SPARSE
             && !recipe.habits.guesses_peers(kind, self.bytes)
             && self.standing != Standing::Empty
+            && (self.bytes > 0 || self.funnels_below(recipe) == 0)
             && (binds(kind, self.bytes) || stays)
     }
 }

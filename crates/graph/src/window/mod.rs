@@ -12,6 +12,7 @@ mod deal;
 mod draft;
 mod emit;
 mod ends;
+mod few_shares;
 mod held;
 mod link;
 mod matched;

@@ -49,6 +49,7 @@ impl Matched<'_> {
             _ if self.recipe.habits.is_exact() => false,
             Role::Collective(kind) => {
                 self.recipe.habits.guesses_peers(kind, half.bytes)
+                    || self.may_funnel(half)
                     || Moment::ALL
                         .into_iter()
                         .any(|moment| self.holders_of(rank, half, moment) != Holders::default())
@@ -139,8 +140,7 @@ impl Wait<'_> {
         let (Some(number), Some(call)) = (half.partner(), window.call_of(half)) else { return };
         let (instance, link) =
             (&window.collectives.all[number], window.collective_link(half, kind, self.kind.op));
-        if self.halving(instance, half).is_some_and(|it| it.shares.iter().any(|&own| own > Some(0)))
-        {
+        if self.few_causes(instance, half).is_some() {
             let all = window.collectives.members(instance).filter(|it| it.rank != self.rank);
             let all = all.filter_map(|member| window.holder(member, Moment::Post));
             all.filter(|it| it.from_ns < end_ns).for_each(|it| add(it.source, it.entry, link));

@@ -4,14 +4,15 @@
 //! A member waits for those of the awaited moments that came before its own end.
 
 use ripplecast_tile::{Link, LinkKind};
-use ripplecast_trace::{Collective, Op, RankId};
+use ripplecast_trace::{Collective, RankId};
 
 use super::Matched;
 use super::collectives::{Entry, Instance};
 use super::ties::Firmness;
 use super::track::{Half, Standing};
-use super::wait::{Edges, Source, Wait, is_far_over};
-use crate::habits::{Call, Halving, Moment, Pair, Reach, Tree};
+use super::wait::{Edges, Source, Wait};
+use crate::Recipe;
+use crate::habits::{Call, Moment, Pair, Reach, Tree};
 use crate::read::{Role, SPARSE};
 
 /// Some of the moments of a collective's members, which others wait for together.
@@ -28,6 +29,17 @@ impl Awaited {
 
     pub fn moment(self) -> Moment {
         if self == Self::Posts { Moment::Post } else { Moment::Move }
+    }
+}
+
+impl Half {
+    pub(super) fn call_in(&self, recipe: &Recipe) -> Option<Call> {
+        let Role::Collective(kind) = self.role else { return None };
+        let comm = &recipe.communicators[self.comm as usize];
+        let (members, is_like_world) = (comm.members, comm.is_like_world);
+        let has_request = self.standing == Standing::Started;
+        let (spans_nodes, bytes) = (comm.nodes > 1, self.bytes);
+        Some(Call { kind, has_request, members, is_like_world, spans_nodes, bytes })
     }
 }
 
@@ -48,12 +60,7 @@ impl Matched<'_> {
     }
 
     pub(super) fn call_of(&self, half: &Half) -> Option<Call> {
-        let Role::Collective(kind) = half.role else { return None };
-        let comm = &self.recipe.communicators[half.comm as usize];
-        let (members, is_like_world) = (comm.members, comm.is_like_world);
-        let has_request = half.standing == Standing::Started;
-        let (spans_nodes, bytes) = (comm.nodes > 1, half.bytes);
-        Some(Call { kind, has_request, members, is_like_world, spans_nodes, bytes })
+        half.call_in(self.recipe)
     }
 
     /// The tree along which a half waits for others' `moment`, and they for its own.
@@ -192,51 +199,6 @@ impl Wait<'_> {
                 self.edge(edges, own, half.entry(), link, Firmness::Likely);
             }
         }
-    }
-
-    /// The entry of a member that came before the call's end.
-    fn earlier_entry(&self, instance: &Instance, rank: u32) -> Option<(Source, &Half)> {
-        let member = self.window.collectives.member(instance, rank)?;
-        let half = member.half(self.window.tracks);
-        (half.start_ns < self.call.end_ns)
-            .then_some((Source::Half(rank, member.half as usize), half))
-    }
-
-    /// For a member that gets nothing of a reduce-scatter, its rounds if they are known.
-    pub(super) fn halving(&self, instance: &Instance, half: &Half) -> Option<Halving> {
-        (instance.group.kind == Collective::Allreduce && half.gets_nothing()).then_some(())?;
-        let call = Call {
-            has_request: matches!(self.kind.op, Op::Wait | Op::Test),
-            ..self.window.call_of(half)?
-        };
-        let share = |rank| Some(self.earlier_entry(instance, rank)?.1.bytes);
-        self.window.recipe.habits.halving(call, share)
-    }
-
-    /// Adds the edges of those rounds, and says whether it did. A wait for any other member refutes them.
-    pub(super) fn by_halving(
-        &mut self,
-        edges: &mut impl Edges,
-        (instance, half): (&Instance, &Half),
-        link: Link,
-    ) -> bool {
-        let Some(halving) = self.halving(instance, half) else { return false };
-        let came = halving.awaited(self.rank).filter_map(|it| self.earlier_entry(instance, it));
-        let causes = Vec::from_iter(came.map(|(source, half)| (source, half.entry())));
-        let needed_ns = causes.iter().map(|it| it.1.start_ns).fold(self.call.start_ns, i64::max);
-        let last_ns = instance.last.start_ns;
-        if instance.is_whole() && last_ns < self.call.end_ns && is_far_over(last_ns - needed_ns, 0)
-        {
-            return false;
-        }
-        self.refused = true;
-        if self.waited_beyond(instance, half, link).is_some() && instance.is_whole() {
-            self.for_nothing_ns = needed_ns - self.call.start_ns;
-        }
-        for (source, entry) in causes {
-            self.doubtful_edge(edges, (source, Some(source)), entry, link, Firmness::Likely);
-        }
-        true
     }
 
     /// Adds the edges from the members that pass a half's data on, or that must first take it.

@@ -318,12 +318,7 @@ impl<'a> Wait<'a> {
     }
 
     /// When the call could have left with its data, if it stayed on until the last member came.
-    pub(super) fn waited_beyond(
-        &self,
-        instance: &Instance,
-        half: &Half,
-        link: Link,
-    ) -> Option<i64> {
+    fn waited_beyond(&self, instance: &Instance, half: &Half, link: Link) -> Option<i64> {
         let giver = instance.last_giver.filter(|_| !half.gets_nothing());
         let data_ns = giver.map(|it| it.start_ns + self.window.network.anchored_ns(&link));
         let needed_ns = data_ns.map_or(self.call.start_ns, |ns| ns.max(self.call.start_ns));
@@ -345,7 +340,7 @@ impl<'a> Wait<'a> {
             return;
         };
         let (instance, is_root) = (&collectives.all[number], half.peer == self.rank);
-        if kind == Collective::Allreduce && self.by_halving(edges, (instance, half), link) {
+        if self.add_few_causes(edges, (instance, half), link) {
             return;
         }
         if let Some(source) = instance.needless_cause(number, half)

@@ -77,6 +77,27 @@ fn a_member_that_gets_nothing_of_a_short_reduce_scatter_waits_only_for_those_tha
     }
 }
 
+/// Rank 1 alone gives anything, and comes last.
+#[test]
+fn a_short_allgather_of_open_mpi_waits_for_its_givers_and_its_first_member() {
+    for (library, share, is_funnelled) in
+        [(OPEN_MPI, 8, true), (OPEN_MPI, 4000, false), (MPICH, 8, false)]
+    {
+        let mut trace = TraceBuilder::new(4).ranks_per_node(4);
+        for rank in 0..4 {
+            let (bytes, entry_us) = if rank == 1 { (share, 900) } else { (0, 10) };
+            let own = part(Collective::Allgather, None, 8).with_size(bytes);
+            enter(trace.rank(rank), own, [entry_us, 903]);
+        }
+        for (late, holds) in [(0, [false, true, true]), (1, [true; 3]), (3, [false, false, true])] {
+            let right = holds.map(|holds| {
+                Vec::from_iter((0..4).filter(|&rank| rank != late && (holds || !is_funnelled)))
+            });
+            assert_eq!(held(library, &trace, (late, 0)), right, "{library}: {share} after {late}");
+        }
+    }
+}
+
 #[test]
 fn a_tree_that_is_known_leaves_nothing_open() {
     let trace = downwards(Collective::Bcast, 4);
