@@ -1,6 +1,7 @@
 # Tests were weakened
 
 Commits that made a test pass had asked less of it. The earlier ones were on the list of known bugs. A tester (a model) that had not written the fixes listed the later ones, and another model that had not written them restored these.
+A third model, which had written none of it, then read the changes to existing tests since 0.5.0, up to d60deac1. It ran the audit and some trials on a build of 851f94fb, and no Rust test.
 
 ## Before 0.5.0
 
@@ -8,9 +9,9 @@ Commits that made a test pass had asked less of it. The earlier ones were on the
 |---|---|---|
 | 6d8f4cc8 | A wipe beside a down voter | Restored by 24bdc8a8 |
 | 0ca54471 | One load, for a loop | Restored by 8454910e |
-| 5ae6a9dd | Incremental backups under load | Restored in tests/audit/restores.py |
+| 5ae6a9dd | Incremental backups under load | Restored in tests/audit/restores.py. In one scene `three`, with 15,784 calls and 22 faults, that held 17 times of 17 |
 | 3cde9350 | The store's seeds 1733 and 5048 | Examined in store-seeds-that-failed.md |
-| 734c9ad7, 6315bd07 | `accidents` waits for copies before it fills the disks | The waits are still there, and their cause is only inferred |
+| 734c9ad7, 6315bd07 | `accidents` waits for copies before it fills the disks | The waits stay, and the assertions were never changed. A run that was saved beside a full disk was followed by the loss of 8 or 10 tiles with no import, in 2 of 3 trials, and in none of 3 without it. So a repair can evict. The first failure did not repeat in 6 trials without the waits |
 
 ## Loosened by 931fd163, and restored
 
@@ -24,16 +25,19 @@ Commits that made a test pass had asked less of it. The earlier ones were on the
 
 The judge counts `always_slow` as right only if the sentence names a culprit (`a_list_of_slow_ranks_does_not_excuse_the_sentence`). It checks "throughout" over all ranks where a finding names none.
 
-## Restored, failed, and still open
+## Loosened later, and restored
 
-- **The ten newer cases of `restarts_move_the_time_that_noise_adds_by_under_a_hundredth` do not pass a flat 1%.** On `exchanges_first`, `--jitter share=4% --slow-compute by=-99.9%` added 42.842 ms with restarts and 43.290 ms with one clock, over seeds 1 to 6,304.
-  That is 1.03% too little, with a standard error of 0.33%, so the true bias may lie on either side of 1%. `rank=1..,share=4%` added 0.88% too little. That test is unchanged, and allows 1% plus three standard errors, up to 10%.
-- **No fault test covers restarts.** `runs::servers_that_join_later_...` was tried on `ocean` with 8 ranks, 2 a node, and 70,000 steps. The trace was spread over six servers, but no run of `--jitter share=2%` used all six, so no fault was reached.
-  The cause was not found, and may be the narrow trace. The test still asks six servers only of `--slow-comm`.
+- The newer cases of `restarts_move_the_time_that_noise_adds_by_under_a_hundredth` allowed up to 10%, and failed a flat 1%. That was [the product's fault](bug-restarts-lose-noise.md).
+  They and the three earlier ones now demand a flat 1%, or the exact clock's digests where noise no longer restarts. Restarts have a fault test of their own.
+- `relay::a_relay_goes_on_...` demands batons again.
+- A range no longer excuses a wrong prediction of a polling job before the judge.
+- Two tests in `record::only_copy` repeated `slurm collect` until it had taken all. They wait for the agents, and demand it of one call.
 
 ## Still looser
 
-- `relay::a_relay_goes_on_...` has the same faults and digests, but takes one partition on several servers for a relay, where it demanded two batons. Timetables and rehearsals share a segment without batons, so it is less strict.
-- `laws` compares no layouts of windows if a case has a `--mend`, which depends on them.
-- `sums` allows `caused_ns` 1,000 ns of slack.
-- `upgrade` cannot compare run-3's `waits` with what releases since 0.3.0 said, because that question is now refused.
+- `sums` allows a rank's `caused_ns` 1,000 ns of slack, where it was exact.
+- The tests of [plans](bug-tests-fail-under-load.md) make a run again if its log has a race. A task that fails counts as one.
+- `laws` compares no layouts of windows if a case has both a `--mend` and a change of single blocks.
+- `upgrade` cannot compare run-3's `waits` with what releases since 0.3.0 said, because that question is now refused. It holds `caused_ns` only to the same timeline's new run, and its total to the old one's.
+- `upgrade` opens a copy of 0.5.0's cluster, which rightly refuses the old tokens. That they work after an upgrade in place was tried once, outside the tests.
+- `record::jobs` takes any failure for the refusal of a name that is taken, if the home was too slow to be asked first.
