@@ -6,10 +6,11 @@
 
 **Cause.** All chunks of an upload without a seal were counted against its snapshot's number, so later ones stood in for those that were gone.
 
-**Fix.** For the largest kept snapshot, each server counts only the chunks that the snapshot's manifests cover. One that was found whole is counted again when the membership changes, or its upload has fewer chunks.
+**Fix.** For the largest kept snapshot, each server counts only the chunks that the snapshot's manifests cover. So it does for the largest temporary one, once servers may hide data, have left or have found damage.
+An upload that was found whole is counted again when the membership changes, when any server finds a damaged copy, or when it has fewer chunks.
 
-**Limit.** Temporary snapshots, which `watch` replaces within seconds, are counted as before. While a job uploads, damage to every copy of a chunk may show only at the next change of membership.
+**Failed attempt.** Without the count of damaged copies, chunks that came between two counts hid damage to every copy of an earlier one.
 
-**Test.** `snapshots::later_chunks_of_a_job_do_not_hide_…` in `crates/cli`.
+**Tests.** `snapshots::later_chunks_of_a_job_…` and `chunks_that_come_between_two_counts_…` in `crates/cli`. No test has a temporary snapshot.
 
-**Cost.** Not measured. After a change of membership, a server's first count calls every server once more for each such snapshot.
+**Cost.** Not measured. While any open upload has a snapshot, each count calls every server once more. After each such change, it does so for each snapshot too.

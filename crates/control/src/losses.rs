@@ -90,12 +90,12 @@ impl Catalogue {
     }
 
     /// What decides how servers count an upload.
-    fn sealing_of(&self, owner: Owner) -> (bool, Option<BlobRef>, Option<Seal>) {
+    fn sealing_of(&self, owner: Owner) -> (bool, Option<BlobRef>, [Option<Seal>; 2]) {
         let id = TraceId(owner.id());
         (
             self.traces.get(&id).is_some_and(|trace| trace.is_open()),
             self.traces.root(id),
-            self.kept_snapshot_of(owner),
+            self.largest_snapshots_of(owner),
         )
     }
 

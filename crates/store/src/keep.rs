@@ -44,12 +44,20 @@ impl Store {
         purpose: Purpose,
     ) -> Result<(), StoreError> {
         let entries: Vec<_> = records.iter().map(Record::entry).collect();
-        let find_room = || {
+        let find_room = |sets_aside: bool| {
             let (store, entries) = (self.clone(), entries.clone());
-            let new = move |store: &Store| store.0.packs.lacking(owner, entries);
-            self.offload(move || store.find_room(owner, &new(&store), purpose))
+            self.offload(move || {
+                let new = store.0.packs.lacking(owner, entries);
+                let room = store.find_room(owner, &new, purpose)?;
+                if let Some(spare) = store.0.spare.as_ref().filter(|_| sets_aside) {
+                    spare.cover(
+                        new.iter().filter(|it| it.id.key.conflict().is_some()).count() as u64
+                    );
+                }
+                Ok::<_, StoreError>(room)
+            })
         };
-        let _room = find_room().await?;
+        let _room = find_room(purpose != Purpose::Repair).await?;
         self.check_takes_data()?;
         let written = self.0.packs.write(owner, records).await;
         if !self.is_deleted(owner) {
@@ -57,7 +65,7 @@ impl Store {
         }
         if let Err(mut error) = written {
             // If the disk has filled meanwhile, this gives the figures.
-            let room = find_room().await?;
+            let room = find_room(false).await?;
             if let StoreError::NoSpace { used_and_request_bytes, .. } = &mut error {
                 *used_and_request_bytes = Some((room.used_bytes, room.bytes));
             }
@@ -67,7 +75,7 @@ impl Store {
         self.check_takes_data()
     }
 
-    fn check_takes_data(&self) -> Result<(), StoreError> {
+    pub(crate) fn check_takes_data(&self) -> Result<(), StoreError> {
         if self.layout().is_up(self.id()) {
             return Ok(());
         }

@@ -88,6 +88,8 @@ pub struct Membership {
     pub last_removal: Moment,
     /// Machines whose servers left, though they may have taken or lost copies that are not made good yet.
     pub lost_machines: BTreeMap<String, Moment>,
+    /// Whether a member may run release 0.5.0, which neither sends nor reads the mark of a repeat.
+    pub has_unmarked_repeats: bool,
 }
 
 type Candidate = (ServerId, u64, usize);
@@ -116,13 +118,20 @@ pub(crate) struct Layout {
     down_since: BTreeMap<ServerId, Instant>,
     /// How many copies a group ought to have. It stays 3 while a third machine is listed, and does not drain.
     pub wanted_copies: usize,
+    pub has_unmarked_repeats: bool,
 }
 
 impl Layout {
     pub fn new(membership: &Membership, earlier: &Self) -> Self {
-        let Membership { epoch, ref eras, last_removal, .. } = *membership;
+        let Membership { epoch, ref eras, last_removal, has_unmarked_repeats, .. } = *membership;
         let mut machines = BTreeMap::new();
-        let mut layout = Self { epoch, eras: eras.clone(), last_removal, ..Self::default() };
+        let mut layout = Self {
+            epoch,
+            eras: eras.clone(),
+            last_removal,
+            has_unmarked_repeats,
+            ..Self::default()
+        };
         for member in &membership.members {
             let Member { id, machine, standing, changed, may_be_old, struck, thin, .. } = member;
             layout.relabelled.extend(member.relabelled.map(|it| (*id, it)));

@@ -36,8 +36,28 @@ impl Spread for CountPrefix {
     const PROXIED: &'static str = "store.count_prefix.proxied";
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+struct CountDamage;
+
+impl Request for CountDamage {
+    const NAME: &'static str = "store.count_damage";
+    type Reply = u64;
+}
+
+impl Spread for CountDamage {
+    const PROXIED: &'static str = "store.count_damage.proxied";
+}
+
 impl Store {
+    /// How many damaged copies the live servers have found since they started, if all answer.
+    pub async fn count_damage(&self) -> Option<u64> {
+        let replies = self.ask_all(self.layout().live(), &CountDamage, READ_TIMEOUT).await;
+        replies.into_iter().map(|(_, reply)| reply.ok()).sum()
+    }
+
     pub(crate) fn serve_prefix_counts(&self) {
+        self.serve_proxy::<CountDamage>();
+        self.handle(|store, CountDamage| async move { store.0.packs.damaged_records() });
         self.serve_proxy::<CountPrefix>();
         self.handle(|store, CountPrefix(owner, seal)| async move {
             let mut groups = store.0.packs.tallies(owner);

@@ -8,15 +8,13 @@ use std::collections::BTreeSet;
 
 use ripplecast_trace::ServerId;
 
+use crate::disk::is_full;
 use crate::inventory::Selection;
 use crate::keep::Purpose;
 use crate::record::{Key, Record};
 use crate::vote::{FINAL, groups, vote};
 use crate::write::{Admission, Fence};
 use crate::{Owner, Store, StoreError};
-
-/// One block of most file systems, since another writer may take what is given up and not used.
-const FIRST_CUT_BYTES: u64 = 4 << 10;
 
 fn lacks_room<T>(outcome: &Result<T, StoreError>) -> bool {
     matches!(outcome, Err(StoreError::Full { .. } | StoreError::NoSpace { .. }))
@@ -31,7 +29,7 @@ impl Store {
         admission: Admission,
     ) -> Result<BTreeSet<ServerId>, StoreError> {
         let saved = self.choose_and_save(owner, &records, Fence::Terms, &admission).await;
-        match lacks_room(&saved) {
+        match lacks_room(&saved) && !self.layout().has_unmarked_repeats {
             true => Box::pin(self.take_again(owner, records, admission)).await?.map_or(saved, Ok),
             false => saved,
         }
@@ -72,17 +70,22 @@ impl Store {
         owner: Owner,
         records: Vec<Record>,
     ) -> Result<(), StoreError> {
-        let mut cut_bytes = FIRST_CUT_BYTES;
-        loop {
-            let kept = self.keep(owner, records.clone(), Purpose::Repeat).await;
-            let new = || self.0.packs.lacking(owner, records.iter().map(Record::entry).collect());
-            if !lacks_room(&kept)
-                || !new().iter().all(|entry| matches!(entry.id.key, Key::Vote { .. }))
-                || !self.cut_spare_room(cut_bytes).await?
-            {
-                return kept;
+        let kept = self.keep(owner, records.clone(), Purpose::Repeat).await;
+        if !lacks_room(&kept) {
+            return kept;
+        }
+        let store = self.clone();
+        let write = move || {
+            let (votes, others): (Vec<_>, Vec<_>) =
+                records.into_iter().partition(|it| matches!(it.id.key, Key::Vote { .. }));
+            match store.0.packs.lacking(owner, others.iter().map(Record::entry).collect())[..] {
+                [] => store.0.packs.write_to_spare(owner, votes),
+                _ => Err(std::io::ErrorKind::StorageFull.into()),
             }
-            cut_bytes *= 2;
+        };
+        match self.offload(write).await {
+            Err(error) if is_full(&error) => kept,
+            written => written.map_err(StoreError::from).and_then(|()| self.check_takes_data()),
         }
     }
 }

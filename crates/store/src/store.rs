@@ -22,6 +22,7 @@ use crate::layout::{Layout, Membership};
 use crate::pack::Packs;
 use crate::record::{GROUP_RANKS, Group};
 use crate::seal::Progress;
+use crate::spare::{Spare, SpareDisk};
 use crate::sweep::Leases;
 use crate::write::Gate;
 use crate::{Cache, Health, Moment, Owner, Seals, StoreError};
@@ -117,7 +118,7 @@ pub(crate) struct Shared {
     pub surveys: Coalescer<Findings>,
     pub seals: Mutex<BTreeMap<Owner, Arc<Progress>>>,
     pub leases: Mutex<Leases>,
-    pub spare: crate::spare::Spare,
+    pub spare: Option<Arc<Spare>>,
 }
 
 impl Store {
@@ -128,19 +129,23 @@ impl Store {
         net: Net,
         settings: Settings,
     ) -> io::Result<Self> {
-        Self::open_with_roll(disk, cache_disk, None, net, settings)
+        Self::open_with_roll(disk, cache_disk, None, None, net, settings)
     }
 
-    /// The same with a disk that lists the packs, so that one which is missing is known to be.
+    /// The same with a disk that lists the packs, so that one which is missing is known to be, and one
+    /// for [spare room](Self::keep_spare_room).
     pub fn open_with_roll(
         disk: Arc<dyn Disk>,
         cache_disk: Arc<dyn Disk>,
         roll_disk: Option<Arc<dyn Disk>>,
+        spare_disk: Option<Arc<dyn Disk>>,
         net: Net,
         settings: Settings,
     ) -> io::Result<Self> {
+        let spare = spare_disk.map(|home| Arc::new(SpareDisk::open(disk.clone(), home)));
+        let disk = spare.clone().map_or(disk, |it| it as _);
         let store = Self(Arc::new(Shared {
-            packs: Packs::open(disk.clone(), roll_disk, &settings)?,
+            packs: Packs::open(disk.clone(), roll_disk, spare.clone(), &settings)?,
             cache: Cache::open(cache_disk)?,
             layout: watch::Sender::default(),
             layout_changed: Notify::new(),
@@ -171,7 +176,7 @@ impl Store {
             surveys: Coalescer::default(),
             seals: Mutex::default(),
             leases: Mutex::default(),
-            spare: Default::default(),
+            spare: spare.map(Spare::new).map(Arc::new),
             net,
             settings,
             disk,

@@ -100,9 +100,9 @@ impl<const SMALL: bool> Write<SMALL> {
         let numbers = groups(ids.iter().copied());
         store.check_terms(self.owner, &numbers, epoch).await?;
         store.check_token(token).await?;
-        match self.fence {
-            Fence::Repeat(_) => store.keep_repeat(self.owner, records).await?,
-            _ => store.keep(self.owner, records, Purpose::Write).await?,
+        match matches!(self.fence, Fence::Repeat(_)) || store.layout().has_unmarked_repeats {
+            true => store.keep_repeat(self.owner, records).await?,
+            false => store.keep(self.owner, records, Purpose::Write).await?,
         }
         store.fulfil_claims(self.owner, &ids);
         store.check_terms(self.owner, &numbers, epoch).await

@@ -315,6 +315,26 @@ fn later_chunks_of_a_job_do_not_hide_those_that_its_snapshot_has_lost() {
     site.json("snapshot job --name kept");
     job.send(|_, _| true);
     eventually("it is healthy", || site.client().status().unwrap().healthy);
+    damage_all_copies_of_a_chunk(&site, &job);
+    eventually("the loss shows", || site.client().status().unwrap().lost_chunks == 1);
+}
+
+#[test]
+fn chunks_that_come_between_two_counts_do_not_hide_damage_either() {
+    let site = Site::cluster(2);
+    let job = Job::start(&site);
+    job.send(|_, number| number < 10);
+    site.json("snapshot job --name kept");
+    let client = site.client();
+    let client = client.at([&client.servers()[0]]).unwrap();
+    eventually("it is healthy", || client.status().unwrap().healthy);
+    damage_all_copies_of_a_chunk(&site, &job);
+    crate::uploads::read(&client, client.trace("job").unwrap().id.0, 3, 0).unwrap_err();
+    job.send(|_, number| number >= 10);
+    eventually("the loss shows", || client.status().unwrap().lost_chunks == 1);
+}
+
+fn damage_all_copies_of_a_chunk(site: &Site, job: &Job) {
     let chunk = job.trace.chunks(RankId(3)).into_iter().next().unwrap().bytes;
     for pack in (0..2).flat_map(|server| files(&site.data(server).join("store/packs"))) {
         let bytes = std::fs::read(&pack).unwrap_or_default();
@@ -323,5 +343,4 @@ fn later_chunks_of_a_job_do_not_hide_those_that_its_snapshot_has_lost() {
             file.write_all_at(&[!chunk[0]], start as u64).unwrap();
         }
     }
-    eventually("the loss shows", || site.client().status().unwrap().lost_chunks == 1);
 }

@@ -337,6 +337,10 @@ impl Catalogue {
         heirs.into_iter().map(|heir| heir.id).filter(|id| are_several || was_held(id)).collect()
     }
 
+    pub(crate) fn last_removal(&self) -> Moment {
+        self.custody.last_removal
+    }
+
     /// What a store needs to know.
     pub fn membership(&self) -> Membership {
         let held_back = self.held_back();
@@ -368,6 +372,7 @@ impl Catalogue {
             eras: self.eras.clone(),
             last_removal: self.custody.last_removal,
             lost_machines: self.custody.lost_machines.clone(),
+            has_unmarked_repeats: self.agreed_rules() < super::Rules::V6,
         }
     }
 }

@@ -50,7 +50,14 @@ pub(crate) fn open_store(config: &Config, folder: &Folder, net: Net) -> std::io:
     let watch = Arc::new(crate::stuck::Watch::default());
     let cache = watch.over(folder.cache.clone());
     net.fall_silent_while(move || watch.is_stuck());
-    Store::open_with_roll(folder.packs.clone(), cache, folder.roll.clone(), net, settings)
+    Store::open_with_roll(
+        folder.packs.clone(),
+        cache,
+        folder.roll.clone(),
+        folder.spare.clone(),
+        net,
+        settings,
+    )
 }
 
 pub(crate) fn register(server: &Arc<Server>) {
@@ -62,12 +69,10 @@ pub(crate) fn register(server: &Arc<Server>) {
 });
     let catalogue = server.control.watch();
     server.store.foreign_when(move |owner| !catalogue.borrow().has_issued(owner));
-    if let Some(disk) = server.folder.spare.clone() {
-        let control = server.control.clone();
-        server.store.keep_spare_room(disk, move || {
-            control.catalogue().traces.uploading().map(|trace| Owner::Trace(trace.id.0)).collect()
-        });
-    }
+    let control = server.control.clone();
+    server.store.keep_spare_room(move || {
+        control.catalogue().traces.uploading().map(|trace| Owner::Trace(trace.id.0)).collect()
+    });
     warrant::register(server);
     server.control.govern(&server.store);
     server.spawn(retire_when_drained(server.clone()));

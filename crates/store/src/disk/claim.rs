@@ -21,6 +21,8 @@ use super::is_full;
 
 const PREFIX: &str = "in-use-";
 const LOBBY_PREFIX: &str = "held-by-";
+/// Comes before each part of the path that a file in a lobby had.
+const PART_MARK: char = '~';
 const TOUCH_EVERY: Duration = Duration::from_millis(500);
 const QUIET_FOR: Duration = Duration::from_secs(10);
 
@@ -30,6 +32,23 @@ pub struct Claim {
     path: PathBuf,
     lobby: PathBuf,
     visits: AtomicU64,
+}
+
+/// Undoes the renames that an earlier holder has left half done.
+fn put_back(folder: &Path, lobby: &Path) -> io::Result<()> {
+    let put_back = |entry: io::Result<fs::DirEntry>| {
+        let entry = entry?;
+        let origin =
+            PathBuf::from_iter(entry.file_name().to_string_lossy().split(PART_MARK).skip(1));
+        match folder.join(&origin).try_exists()? {
+            true => Ok(()),
+            false => fs::rename(entry.path(), folder.join(origin)),
+        }
+    };
+    let unless_gone = |error: io::Error| if is_gone(&error) { Ok(()) } else { Err(error) };
+    fs::read_dir(lobby)
+        .and_then(|mut entries| entries.try_for_each(|entry| put_back(entry).or_else(unless_gone)))
+        .or_else(unless_gone)
 }
 
 impl Claim {
@@ -43,6 +62,7 @@ impl Claim {
     ///
     /// The caller holds a lock that keeps out the other processes of `host`.
     pub fn take(folder: &Path, host: &str) -> io::Result<Arc<Self>> {
+        let folder = &std::path::absolute(folder)?;
         let (host, mut watched) = (host.replace('/', "_"), Vec::new());
         loop {
             let own = Self::new(folder, &format!("{:016x}-{host}", fastrand::u64(..)));
@@ -105,6 +125,7 @@ impl Claim {
         self.check()?;
         for entry in entries {
             if entry.file_name().to_string_lossy().starts_with(LOBBY_PREFIX) {
+                put_back(folder, &entry.path())?;
                 // Its name must go, even if NFS keeps a file in it that is still open.
                 let closed = folder.join(format!("{LOBBY_PREFIX}{:016x}", fastrand::u64(..)));
                 match fs::remove_dir_all(entry.path()) {
@@ -117,14 +138,21 @@ impl Claim {
         fs::DirBuilder::new().mode(0o700).create(&self.lobby)
     }
 
-    /// Moves a file into the lobby, and has `change` remove or rename it there.
+    /// Moves a file into the lobby, and has `change` remove or rename it there. If that is cut short,
+    /// the next holder puts back one that `is_kept`.
     pub(super) fn through(
         &self,
         file: &Path,
+        is_kept: bool,
         change: impl FnOnce(&Path) -> io::Result<()>,
     ) -> io::Result<()> {
         self.check()?;
-        let inside = self.lobby.join(self.visits.fetch_add(1, Relaxed).to_string());
+        let mut name = self.visits.fetch_add(1, Relaxed).to_string();
+        let origin = self.lobby.parent().and_then(|folder| file.strip_prefix(folder).ok());
+        for part in origin.filter(|_| is_kept).into_iter().flatten() {
+            name = format!("{name}{PART_MARK}{}", part.display());
+        }
+        let inside = self.lobby.join(name);
         match fs::rename(file, &inside) {
             // It may be the only copy, as a log is that was to be set aside.
             Ok(()) => change(&inside).inspect_err(|_| _ = fs::rename(&inside, file)),
@@ -237,6 +265,20 @@ mod tests {
         File::create(&first.path).unwrap();
         assert!(disk.rename("draft", "log").is_err() && disk.remove("log").is_err());
         assert_eq!(disk.list().unwrap(), ["draft", "log"]);
+    }
+
+    #[test]
+    fn a_file_whose_renaming_is_cut_short_by_a_crash_is_put_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let claim = Claim::take(folder.path(), "a").unwrap();
+        let disk = RealDisk::open(folder.path().join("files")).unwrap();
+        for (name, is_kept) in [("log", true), ("old", false)] {
+            disk.create(name).unwrap();
+            claim.through(&folder.path().join("files").join(name), is_kept, |_| Ok(())).unwrap();
+        }
+        assert!(disk.list().unwrap().is_empty());
+        let _next = Claim::take(folder.path(), "a").unwrap();
+        assert_eq!(disk.list().unwrap(), ["log"]);
     }
 
     #[test]

@@ -36,6 +36,10 @@ pub trait Disk: Send + Sync + 'static {
     /// Replaces `to` in one step.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     fn sync_names(&self) -> io::Result<()>;
+    /// Durably replaces bytes that a file has. That takes no room, unless its file system copies on write.
+    fn overwrite(&self, _name: &str, _offset: u64, _bytes: &[u8]) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     /// A reserve counts as free for the disk that may use it.
     fn space(&self) -> io::Result<Space>;
     /// Tells a file from copies of it, and stays when it is renamed. A clone of the whole device

@@ -142,7 +142,7 @@ impl Disk for RealDisk {
     fn remove(&self, name: &str) -> io::Result<()> {
         let path = self.folder.join(name);
         match &self.guards.claim {
-            Some(claim) => claim.through(&path, |path| fs::remove_file(path)),
+            Some(claim) => claim.through(&path, false, |path| fs::remove_file(path)),
             None => fs::remove_file(path),
         }
     }
@@ -151,7 +151,7 @@ impl Disk for RealDisk {
         let rename =
             |from: &Path| self.guards.with_own_room(|| fs::rename(from, self.folder.join(to)));
         match &self.guards.claim {
-            Some(claim) => claim.through(&self.folder.join(from), rename),
+            Some(claim) => claim.through(&self.folder.join(from), true, rename),
             None => rename(&self.folder.join(from)),
         }
     }
@@ -159,6 +159,13 @@ impl Disk for RealDisk {
     fn sync_names(&self) -> io::Result<()> {
         self.guards.in_turn(|| File::open(&self.folder)?.sync_all())?;
         self.guards.own_reserve().inspect(|reserve| reserve.fill(0));
+        self.guards.check()
+    }
+
+    fn overwrite(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let file = File::options().write(true).open(self.folder.join(name))?;
+        self.guards.check()?;
+        self.guards.in_turn(|| file.write_all_at(bytes, offset).and_then(|()| file.sync_data()))?;
         self.guards.check()
     }
 

@@ -235,6 +235,16 @@ impl Disk for SimDisk {
         Ok(())
     }
 
+    fn overwrite(&self, name: &str, offset: u64, new: &[u8]) -> io::Result<()> {
+        let mut state = self.change()?;
+        state.fail_during(Outage::SyncErrors)?;
+        let file = *state.names.get(name).ok_or(io::ErrorKind::NotFound)?;
+        let Content { bytes, synced_bytes, .. } = &mut state.contents[file];
+        bytes[offset as usize..][..new.len()].copy_from_slice(new);
+        *synced_bytes = bytes.len();
+        Ok(())
+    }
+
     fn space(&self) -> io::Result<Space> {
         let state = self.access()?;
         Ok(Space { free_bytes: state.free_bytes(), total_bytes: state.capacity_bytes })

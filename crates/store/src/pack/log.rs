@@ -27,6 +27,8 @@ const PACK_BYTES: u64 = 64 << 20;
 pub(super) struct Tail {
     /// The pack that takes the next frame, and its size.
     pub open: Option<(u32, u64)>,
+    /// The same for the next frame in spare room.
+    pub spare: Option<(u32, u64)>,
     pub freed: bool,
 }
 
@@ -185,11 +187,58 @@ impl Log {
         Ok(())
     }
 
+    /// Stores those of the records that are not here, with no new block or file.
+    pub(super) fn commit_to_spare(&self, mut records: Vec<Record>) -> io::Result<()> {
+        let (mut tail, mut taken) = (self.tail.lock(), BTreeSet::new());
+        self.check_is_kept(&tail)?;
+        records.retain(|record| taken.insert(record.id) && !self.index.read().has(record.id));
+        if records.is_empty() {
+            return Ok(());
+        }
+        let disk = self.folder.spare.as_ref().ok_or(io::ErrorKind::StorageFull)?;
+        let new = || (self.folder.next_pack.fetch_add(1, Relaxed), 0);
+        let (pack, start) = *tail.spare.get_or_insert_with(new);
+        self.folder.known.lock().insert((self.owner, pack));
+        let entries: Vec<_> = records.iter().map(Record::entry).collect();
+        let mut frame = frame_head(start, &entries);
+        let offset = start + frame.len() as u64;
+        records.iter().for_each(|record| frame.extend(record.bytes()));
+        frame.extend(frame_head(start + frame.len() as u64, &[]));
+        disk.append(&self.name(pack), &frame)?;
+        self.index_frame(pack, offset, entries);
+        tail.spare = Some((pack, start + frame.len() as u64));
+        Ok(())
+    }
+
+    pub(super) fn is_in_spare_room(&self, pack: u32) -> bool {
+        self.folder.spare.as_ref().is_some_and(|it| it.is_in_use() && it.holds(&self.name(pack)))
+    }
+
+    fn check_is_kept(&self, tail: &Tail) -> io::Result<()> {
+        match tail.freed {
+            true => Err(io::Error::other(format!("{} has been freed", self.owner))),
+            false => Ok(()),
+        }
+    }
+
+    /// Indexes durable records that begin at `offset`, and gives their end.
+    fn index_frame(&self, pack: u32, mut offset: u64, entries: Vec<Entry>) -> u64 {
+        let mut index = self.index.write();
+        for Entry { id, bytes, voteless } in entries {
+            let (is_synced, state) = (true, State::Readable);
+            index.insert(
+                id,
+                Place { pack, offset: offset as u32, bytes, voteless, is_synced, state },
+            );
+            offset += u64::from(bytes);
+        }
+        index.packs.entry(pack).or_default().size_bytes = offset;
+        offset
+    }
+
     /// Writes one frame, makes it durable, and only then indexes it.
     pub(super) fn append(&self, tail: &mut Tail, records: &[Record]) -> io::Result<()> {
-        if tail.freed {
-            return Err(io::Error::other(format!("{} has been freed", self.owner)));
-        }
+        self.check_is_kept(tail)?;
         if records.is_empty() {
             return Ok(());
         }
@@ -224,18 +273,7 @@ impl Log {
             return Err(error);
         }
 
-        let mut offset = start + head.len() as u64;
-        let mut index = self.index.write();
-        for Entry { id, bytes, voteless } in entries {
-            let (is_synced, state) = (true, State::Readable);
-            index.insert(
-                id,
-                Place { pack, offset: offset as u32, bytes, voteless, is_synced, state },
-            );
-            offset += u64::from(bytes);
-        }
-        index.packs.entry(pack).or_default().size_bytes = offset;
-        drop(index);
+        let offset = self.index_frame(pack, start + head.len() as u64, entries);
         self.folder.roll.add(self.owner, pack, records.len());
         let marker = frame_head(offset, &[]);
         // It must fit in the room that a full disk has left, or it could never be compacted.

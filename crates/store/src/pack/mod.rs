@@ -30,6 +30,7 @@ pub use self::tally::GroupTally;
 use self::tally::{OwnerTally, blob_mark};
 use crate::disk::{Disk, offload};
 use crate::record::{Entry, Group, Id, Key, Only, Record};
+use crate::spare::SpareDisk;
 use crate::{Owner, Settings, StoreError};
 
 const EXTENSION: &str = "pack";
@@ -47,6 +48,8 @@ impl Changes {
 struct Folder {
     disk: Arc<dyn Disk>,
     roll: Roll,
+    /// The same disk, if it has spare room.
+    spare: Option<Arc<SpareDisk>>,
     next_pack: AtomicU32,
     /// Each pack that this process has written or found.
     known: Mutex<BTreeSet<(Owner, u32)>>,
@@ -89,6 +92,7 @@ impl Packs {
     pub fn open(
         disk: Arc<dyn Disk>,
         roll: Option<Arc<dyn Disk>>,
+        spare: Option<Arc<SpareDisk>>,
         &Settings { index_bytes, idle_sweeps, .. }: &Settings,
     ) -> io::Result<Self> {
         let (next_pack, known, damaged_records, newly_damaged, changes) = Default::default();
@@ -96,6 +100,7 @@ impl Packs {
         let folder = Arc::new(Folder {
             disk,
             roll,
+            spare,
             next_pack,
             known,
             damaged_records,
@@ -371,6 +376,11 @@ impl Packs {
     /// The records whose copies have been found damaged since the last call.
     pub fn take_damaged(&self) -> Vec<(Owner, Id)> {
         std::mem::take(&mut self.folder.newly_damaged.lock())
+    }
+
+    /// As [`Self::write`], but into spare room. It blocks.
+    pub fn write_to_spare(&self, owner: Owner, records: Vec<Record>) -> io::Result<()> {
+        self.log_or_new(owner).commit_to_spare(records)
     }
 
     /// Returns once the records are durable.

@@ -9,6 +9,7 @@ use std::io;
 use super::format::scan;
 use super::index::{Place, State};
 use super::log::Log;
+use crate::disk::is_full;
 use crate::record::{Entry, Id};
 
 /// How much of a pack from before this start has been indexed.
@@ -178,6 +179,22 @@ impl Log {
         self.is_blind() || self.index.read().pending_records() > 0
     }
 
+    /// With no room to write them again, takes records as durable once the device itself gives them.
+    fn confirm_in_place(&self, pack: u32, records: Vec<(Id, Place)>) -> io::Result<()> {
+        let file = self.folder.disk.open(&self.name(pack))?;
+        file.sync().and_then(|()| self.folder.disk.sync_names())?;
+        file.uncache();
+        for (id, place) in records {
+            if self.read_one(id, &mut None)?.is_some() {
+                let mut index = self.index.write();
+                if index.get(id) == Some(place) {
+                    index.update(id, Place { is_synced: true, ..place });
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Reads again what could not be read, and writes again what may not have reached the disk.
     /// It leaves a pack at the first error, and the rest of that pack to the scrub.
     pub fn retry(&self) -> io::Result<()> {
@@ -196,7 +213,10 @@ impl Log {
                 records.into_iter().partition(|(_, place): &(_, Place)| place.is_synced);
             synced.iter().try_for_each(|(id, _)| self.read(&[*id]).map(drop))?;
             let bytes = unsynced.iter().map(|(_, place)| u64::from(place.bytes)).sum();
-            if self.has_room_for(bytes)? { self.rewrite(unsynced) } else { Ok(()) }
+            match self.has_room_for(bytes)?.then(|| self.rewrite(unsynced.clone())) {
+                Some(written) if !written.as_ref().is_err_and(is_full) => written,
+                _ => self.confirm_in_place(pack, unsynced),
+            }
         };
         pending.into_iter().map(retry).fold(Ok(()), Result::and)
     }

@@ -64,7 +64,13 @@ impl Log {
     }
 
     pub fn may_compact(&self) -> bool {
-        !self.sparse_packs(DEAD_SHARE_WHEN_SHORT).is_empty() || !self.shrunk.lock().is_empty()
+        !self.sparse_packs(DEAD_SHARE_WHEN_SHORT).is_empty()
+            || !self.shrunk.lock().is_empty()
+            || !self.spare_packs().is_empty()
+    }
+
+    fn spare_packs(&self) -> Vec<u32> {
+        self.packs().into_iter().filter(|&pack| self.is_in_spare_room(pack)).collect()
     }
 
     /// Whether all is sound and nothing is left to do, so that its packs alone would give this index again.
@@ -73,6 +79,7 @@ impl Log {
         packs.iter().all(|(&pack, usage)| usage.unsound_records == 0 && self.is_understood(pack))
             && self.sparse_packs(DEAD_SHARE).is_empty()
             && self.shrunk.lock().is_empty()
+            && self.spare_packs().is_empty()
             && !self.has_forgotten()
     }
 
@@ -89,7 +96,9 @@ impl Log {
         let compact = |(live_bytes, pack)| {
             if self.has_room_for(live_bytes)? { self.evacuate(pack) } else { Ok(()) }
         };
-        packs.into_iter().map(compact).fold(Ok(()), Result::and)
+        let has_room = space.free_bytes > reserve_bytes(space);
+        let spare = self.spare_packs().into_iter().filter(|_| has_room).map(|it| self.evacuate(it));
+        packs.into_iter().map(compact).chain(spare).fold(Ok(()), Result::and)
     }
 
     /// Whether so many bytes can be written again, and leave a little for the catalogue.
@@ -100,6 +109,7 @@ impl Log {
 
     fn evacuate(&self, pack: u32) -> io::Result<()> {
         self.tail.lock().open.take_if(|(open, _)| *open == pack);
+        self.tail.lock().spare.take_if(|(open, _)| *open == pack);
         let live = self.index.read().in_pack(pack);
         self.rewrite(live)?;
         self.recover(pack)?;

@@ -304,21 +304,33 @@ fn a_cut_that_lists_no_leftovers_takes_again_what_is_stored_only_if_an_earlier_r
     }
 }
 
+async fn assert_nearly_full_disks_take_a_repeat(world: &World) {
+    let mut large = chunk(TRACE, 2, 0, 0);
+    large.bytes = vec![0; 60_000].into();
+    world.upload(TRACE, RANKS, single(large)).await.unwrap();
+    upload_at(&world.store(1), 0).await.unwrap();
+    world.crash(3, SimDisk::clone);
+    world.boot(3);
+    world.repaired().await;
+    (1..=3).map(|id| world.disk(id)).for_each(|it| it.set_capacity(it.used_bytes() + 500));
+    let new = world.upload(TRACE, RANKS, single(chunk(TRACE, 1, 1, 0))).await;
+    assert!(matches!(new, Err(StoreError::Full { .. })), "{new:?}");
+    assert_eq!(upload_at(&world.store(1), 0).await, Ok(()));
+}
+
 #[test]
 fn a_repeat_after_a_restart_is_taken_by_disks_that_are_too_full_for_anything_new() {
     simulate(async {
+        assert_nearly_full_disks_take_a_repeat(&*World::start(1, &[1, 2, 3]).await).await;
+    });
+}
+
+#[test]
+fn a_repeat_without_its_mark_is_taken_by_nearly_full_disks_midway_through_an_upgrade() {
+    simulate(async {
         let world = World::start(1, &[1, 2, 3]).await;
-        let mut large = chunk(TRACE, 2, 0, 0);
-        large.bytes = vec![0; 60_000].into();
-        world.upload(TRACE, RANKS, single(large)).await.unwrap();
-        upload_at(&world.store(1), 0).await.unwrap();
-        world.crash(3, SimDisk::clone);
-        world.boot(3);
-        world.repaired().await;
-        (1..=3).map(|id| world.disk(id)).for_each(|it| it.set_capacity(it.used_bytes() + 500));
-        let new = world.upload(TRACE, RANKS, single(chunk(TRACE, 1, 1, 0))).await;
-        assert!(matches!(new, Err(StoreError::Full { .. })), "{new:?}");
-        assert_eq!(upload_at(&world.store(1), 0).await, Ok(()));
+        *world.has_unmarked_repeats.lock() = true;
+        assert_nearly_full_disks_take_a_repeat(&world).await;
     });
 }
 
@@ -400,8 +412,7 @@ fn a_repeat_of_what_every_holder_has_outranks_a_rival_that_an_old_disk_brings_ba
 fn repeats_are_taken_in_term_after_term_by_disks_that_stay_full() {
     simulate(async {
         let world = World::start(1, &[1, 2, 3]).await;
-        let set_aside =
-            |id| world.store(id).keep_spare_room(Arc::new(world.disk(id)), || vec![TRACE]);
+        let set_aside = |id| world.store(id).keep_spare_room(|| vec![TRACE]);
         (1..=3).for_each(set_aside);
         let batch = |number| Upload {
             chunks: (0..RANKS).map(|rank| chunk(TRACE, rank, number, 0)).collect(),
@@ -434,6 +445,45 @@ fn repeats_are_taken_in_term_after_term_by_disks_that_stay_full() {
             let rival = upload_at(&world.store(1), 1).await;
             assert!(matches!(rival, Err(StoreError::Conflict { .. })), "{rival:?}");
         }
+    });
+}
+
+#[test]
+fn repeats_need_no_room_even_if_nothing_that_is_given_up_comes_back() {
+    simulate(async {
+        let world = World::start(1, &[1, 2, 3]).await;
+        let set_aside = |id| world.store(id).keep_spare_room(|| vec![TRACE]);
+        let send =
+            async |number| world.upload(TRACE, RANKS, single(chunk(TRACE, 1, number, 0))).await;
+        let records = || [1, 2, 3].map(|id| world.store(id).usage().records);
+        let restart_all = async || {
+            let before = records();
+            (1..=3).for_each(|id| world.crash(id, SimDisk::power_loss));
+            (1..=3).for_each(|id| world.boot(id));
+            assert_eq!(records(), before);
+            (1..=3).for_each(set_aside);
+            pause_ms(1000).await;
+        };
+        (1..=3).for_each(set_aside);
+        for number in 0..600 {
+            send(number).await.unwrap();
+        }
+        pause_ms(100).await;
+        (1..=3).for_each(|id| world.disk(id).set_capacity(0));
+        world.set_standing(3, Standing::Up);
+        for round in 0..3 {
+            for number in 0..600 {
+                assert_eq!(send(number).await, Ok(()), "round {round}, chunk {number}");
+            }
+            pause_ms(1000).await;
+            restart_all().await;
+        }
+        let before = records();
+        (1..=3).for_each(|id| world.disk(id).set_capacity(1 << 40));
+        pause_ms(10_000).await;
+        (1..=3).for_each(|id| world.disk(id).overwrite("spare", 0, &[0; 8]).unwrap());
+        restart_all().await;
+        assert!(before[0] > 600 && records() >= before, "the votes have been moved out");
     });
 }
 

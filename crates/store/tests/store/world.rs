@@ -46,6 +46,7 @@ pub struct World {
     last_removal: Mutex<Option<Moment>>,
     lapses: Arc<Mutex<Lapses>>,
     lost_machines: Mutex<BTreeMap<String, Moment>>,
+    pub has_unmarked_repeats: Mutex<bool>,
 }
 
 pub fn simulate<T>(work: impl Future<Output = T>) -> T {
@@ -101,6 +102,7 @@ impl World {
             last_trace: Mutex::default(),
             lapses: Arc::default(),
             lost_machines: Mutex::default(),
+            has_unmarked_repeats: Mutex::default(),
             last_removal: Mutex::new(Some(Moment::default())),
         });
         machines.iter().for_each(|&machine| _ = world.join(machine));
@@ -136,7 +138,9 @@ impl World {
         let settings = Settings { admitted_bytes: 64 << 10, ..self.settings.clone() };
         let (disk, cache) = (Arc::new(slot.disk.clone()), Arc::new(SimDisk::new(0)));
         let roll = slot.roll.clone().map(|roll| Arc::new(roll) as _);
-        let store = Store::open_with_roll(disk, cache, roll, net.clone(), settings).unwrap();
+        let store =
+            Store::open_with_roll(disk.clone(), cache, roll, Some(disk), net.clone(), settings)
+                .unwrap();
         let deleted = self.deleted.clone();
         store.free_when(move |owner| deleted.lock().contains(&owner));
         let lapses = self.lapses.clone();
@@ -256,6 +260,7 @@ impl World {
             eras: self.eras.lock().clone(),
             last_removal: *self.last_removal.lock().get_or_insert(now),
             lost_machines: self.lost_machines.lock().clone(),
+            has_unmarked_repeats: *self.has_unmarked_repeats.lock(),
         });
         for (net, store) in slots.values().filter_map(|slot| slot.running.clone()) {
             let (membership, lag_ms) =
