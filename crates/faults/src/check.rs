@@ -8,8 +8,8 @@ use std::fmt;
 use ripplecast_api::{ApiError, ErrorKind, Refusal, RunId, RunState, TraceId};
 
 use crate::history::{Call, Entry, Key, Reply};
-use crate::menu::Job;
-use crate::reference::{Reference, runs_of};
+use crate::reference::{Reference, Runs, runs_of};
+use crate::releases::Releases;
 
 const SHOWN_VIOLATIONS: usize = 30;
 /// For so long after a disk got room again, servers may still take it for full.
@@ -34,10 +34,12 @@ impl Verdict {
 
     pub fn check(&mut self, name: &str, entries: &[Entry], reference: &Reference) {
         let facts = Facts::of(entries);
+        let releases = Releases::of(entries, &facts.runs, |run| facts.asked_us(run), reference);
         for entry in entries {
             self.tally(entry, &facts);
-            if let Err(broken) = facts.check(entry, reference) {
+            if let Err(broken) = facts.check(entry, &releases) {
                 let entry = serde_json::to_string(entry).expect("an entry serialises");
+                self.add(&format!("violations: {broken}"), 1);
                 self.violations.push(format!("{name}: {broken}: {entry}"));
             }
         }
@@ -118,7 +120,9 @@ fn acknowledged<'a>(sent: &Sent<'a>) -> BTreeSet<&'a String> {
 #[derive(Default)]
 struct Facts<'a> {
     sent: BTreeMap<Key, Vec<(&'a String, &'a Entry)>>,
-    runs: BTreeMap<RunId, (TraceId, Job)>,
+    runs: Runs,
+    /// When the first call to make each began.
+    traces_begun_us: BTreeMap<TraceId, u64>,
     keys: BTreeMap<&'a String, RunId>,
     /// Calls that name a run, or that were told of it.
     about: BTreeMap<RunId, Vec<&'a Entry>>,
@@ -155,6 +159,7 @@ fn final_state(entry: &Entry) -> Option<RunState> {
 impl<'a> Facts<'a> {
     fn of(entries: &'a [Entry]) -> Self {
         let mut facts = Self { runs: runs_of(entries), ..Self::default() };
+        let mut names_us = BTreeMap::new();
         for entry in entries {
             if let Some(run) = run_of(entry) {
                 facts.about.entry(run).or_default().push(entry);
@@ -167,6 +172,13 @@ impl<'a> Facts<'a> {
                 }
                 (Call::Submit { key, .. }, Reply::Run { run, .. }) => {
                     facts.keys.insert(key, *run);
+                }
+                (Call::Send { name } | Call::Restep { name }, _) => {
+                    let begun_us = names_us.entry(name).or_insert(entry.begin_us);
+                    *begun_us = entry.begin_us.min(*begun_us);
+                }
+                (Call::AwaitTrace { name, .. }, Reply::Trace { trace, .. }) => {
+                    facts.traces_begun_us.extend(names_us.get(name).map(|&it| (*trace, it)));
                 }
                 (Call::AwaitRun { run }, _) => {
                     facts.first_await.entry(*run).or_insert(entry.begin_us);
@@ -184,16 +196,40 @@ impl<'a> Facts<'a> {
         facts
     }
 
+    fn begun_us(&self, trace: TraceId) -> u64 {
+        self.traces_begun_us.get(&trace).copied().unwrap_or(0)
+    }
+
+    fn submitted_us(&self, run: RunId) -> Option<u64> {
+        let submits =
+            self.about.get(&run)?.iter().filter(|it| matches!(it.call, Call::Submit { .. }));
+        submits.map(|it| it.begin_us).min()
+    }
+
+    fn asked_us(&self, run: RunId) -> u64 {
+        self.submitted_us(run).unwrap_or_else(|| self.begun_us(self.runs[&run].0))
+    }
+
     fn faulty(&self, since_us: u64, until: &Entry) -> bool {
         self.faults.iter().any(|fault| fault.begin_us < until.end_us && fault.end_us > since_us)
     }
 
-    fn check(&self, entry: &Entry, reference: &Reference) -> Checked {
+    fn check(&self, entry: &Entry, releases: &Releases) -> Checked {
         if let Some(run) = run_of(entry) {
             self.check_order(run, entry)?;
         }
         match (&entry.call, &entry.reply) {
             (_, Reply::Hung) => Err("promise 3: it never ended"),
+            (Call::Ask { run, question }, Reply::Error(error))
+                if error.kind == ErrorKind::Conflict
+                    && releases.may_refuse(
+                        *run,
+                        &(self.runs[run].1.clone(), question.clone()),
+                        entry,
+                    ) =>
+            {
+                Ok(())
+            }
             (_, Reply::Error(error)) => {
                 unless(self.excuses(entry, error), "an error with no excuse")
             }
@@ -215,15 +251,15 @@ impl<'a> Facts<'a> {
                 };
                 unless(right, "promise 1: a chunk reads back as other bytes")
             }
-            (Call::AwaitTrace { workload, .. }, Reply::Trace { summary, .. }) => unless(
-                reference.summaries.get(workload) == Some(summary),
+            (Call::AwaitTrace { workload, .. }, Reply::Trace { summary, run, .. }) => unless(
+                releases.makers(*run).any(|it| it.summaries.get(workload) == Some(summary)),
                 "promise 2: the trace's size or health differs from the reference",
             ),
             (Call::Submit { key, .. }, Reply::Run { run, .. }) if self.keys[key] != *run => {
                 Err("one key made two runs")
             }
             (Call::ListRuns { trace }, Reply::Runs(listed)) => {
-                self.check_list(*trace, listed, entry)
+                self.check_list(*trace, listed, entry, releases)
             }
             (_, Reply::Run { state: RunState::Failed, .. }) => Err("promise 3: a run failed"),
             (_, Reply::Run { run, state: RunState::Cancelled, .. }) => {
@@ -231,7 +267,10 @@ impl<'a> Facts<'a> {
                 unless(self.about[run].iter().any(asked), "promise 3: nobody cancelled it")
             }
             (_, Reply::Run { run, state: RunState::Published, result, .. }) => unless(
-                result.is_some() && reference.results.get(&self.runs[run].1) == result.as_ref(),
+                result.is_some()
+                    && releases
+                        .makers(*run)
+                        .any(|it| it.results.get(&self.runs[run].1) == result.as_ref()),
                 "promise 2: the digest differs from the reference",
             ),
             (_, Reply::Run { result, .. }) => {
@@ -239,8 +278,9 @@ impl<'a> Facts<'a> {
             }
             (Call::Ask { run, question }, Reply::Answer { run: named, hash }) => unless(
                 run == named
-                    && reference.answers.get(&(self.runs[run].1.clone(), question.clone()))
-                        == Some(hash),
+                    && releases.answerers(*run, entry).any(|it| {
+                        it.answers.get(&(self.runs[run].1.clone(), question.clone())) == Some(hash)
+                    }),
                 "promise 4: the answer differs from the reference",
             ),
             _ => Ok(()),
@@ -286,11 +326,33 @@ impl<'a> Facts<'a> {
         unless(before.is_none() || before == final_state(entry), "promise 3: an ended run changed")
     }
 
-    fn check_list(&self, trace: TraceId, listed: &[RunId], entry: &Entry) -> Checked {
-        let is_right =
-            |run: &RunId| self.runs.contains_key(run) && !self.is_deleted_before(*run, entry);
+    /// An upgrade builds a trace again, and runs again each of its what-ifs that is asked about.
+    fn runs_of_upgrade(&self, trace: TraceId, entry: &Entry, releases: &Releases) -> usize {
+        let is_asked = |run: &RunId| {
+            let mut asks = self.about[run].iter().filter(|it| matches!(it.call, Call::Ask { .. }));
+            asks.any(|it| it.begin_us < entry.end_us && releases.may_be_inherited(*run, it))
+        };
+        let own = self.runs.iter().filter(|(_, of)| of.0 == trace).map(|(run, _)| *run);
+        match releases.may_be_old(self.begun_us(trace)) && releases.may_be_new(entry) {
+            true => {
+                1 + own.filter(|run| self.submitted_us(*run).is_some() && is_asked(run)).count()
+            }
+            false => 0,
+        }
+    }
+
+    fn check_list(
+        &self,
+        trace: TraceId,
+        listed: &[RunId],
+        entry: &Entry,
+        releases: &Releases,
+    ) -> Checked {
+        let (known, unknown): (Vec<RunId>, Vec<_>) =
+            listed.iter().partition(|run| self.runs.contains_key(run));
         unless(
-            listed.iter().all(is_right),
+            unknown.len() <= self.runs_of_upgrade(trace, entry, releases)
+                && !known.into_iter().any(|run| self.is_deleted_before(run, entry)),
             "a run is listed that nobody made, or that is deleted",
         )?;
         // Whoever lists a trace's runs is the only one who submits them.

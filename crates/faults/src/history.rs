@@ -102,6 +102,8 @@ pub enum Call {
         kind: String,
         servers: Vec<usize>,
     },
+    /// Finds that the upgrade of the latest server has given the work to the new release.
+    TakeOver,
     /// Waits for what a cluster without faults must come to.
     Expect {
         what: String,

@@ -18,6 +18,7 @@ mod menu;
 mod nemesis;
 mod proxy;
 mod reference;
+mod releases;
 mod trial;
 
 pub use check::Verdict;

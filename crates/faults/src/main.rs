@@ -77,6 +77,9 @@ enum Command {
     Check {
         #[arg(long)]
         dir: PathBuf,
+        /// The next release's `ripplecast`, if they are of an upgrade
+        #[arg(long)]
+        to: Option<PathBuf>,
     },
 }
 
@@ -96,7 +99,7 @@ fn main() -> anyhow::Result<ExitCode> {
         "{} is missing; build it, or give --binary",
         binary.display()
     );
-    let dir = match cli.command {
+    let (dir, next) = match cli.command {
         Command::Inject { common, clusters, servers, faults, full_disks } => {
             let inject = |number: u64| {
                 let servers = servers.unwrap_or([5, 3, 6, 4][number as usize % 4]);
@@ -108,28 +111,28 @@ fn main() -> anyhow::Result<ExitCode> {
                     (0..clusters).map(|it| scope.spawn(move || inject(it))).collect();
                 trials.into_iter().try_for_each(|trial| trial.join().expect("a trial has a bug"))
             })?;
-            common.dir
+            (common.dir, None)
         }
         Command::Upgrade { common, to, servers } => {
             common.trial(0).upgrade([&binary, &to], servers)?;
-            common.dir
+            (common.dir, Some(to))
         }
         Command::Watch(common) => {
             let config = ClientConfig::from_env().context("RIPPLECAST_URL is not set")?;
             common.trial(0).watch(&config)?;
-            common.dir
+            (common.dir, None)
         }
         Command::Direct { which, dir } => {
             return which.run(&binary, &dir).map(|()| ExitCode::SUCCESS);
         }
         Command::Delays(delays) => return delays.measure(&binary).map(|()| ExitCode::SUCCESS),
-        Command::Check { dir } => dir,
+        Command::Check { dir, to } => (dir, to),
     };
     let trials = (0..).map(|number| dir.join(format!("trial-{number}")));
     let trials: Vec<_> = trials.take_while(|trial| trial.exists()).collect();
     anyhow::ensure!(!trials.is_empty(), "{} holds no trial", dir.display());
     eprintln!("asking a cluster without faults the same");
-    let verdict = judge(&binary, &trials, &dir.join("reference"))?;
+    let verdict = judge(&binary, next.as_deref(), &trials, &dir.join("reference"))?;
     println!("{verdict}");
     Ok(ExitCode::from(u8::from(!verdict.violations.is_empty())))
 }

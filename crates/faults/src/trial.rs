@@ -67,7 +67,7 @@ impl Trial {
     /// Starts servers, and loads them while they are upgraded one by one, as the manual says.
     pub fn upgrade(&self, [old, new]: [&Path; 2], servers: usize) -> anyhow::Result<()> {
         self.under_load(old, servers, false, |cluster, history| {
-            let before = cluster.client.status()?.release;
+            let (before, mut is_taken_over) = (cluster.client.status()?.release, false);
             for index in 0..servers {
                 std::thread::sleep(self.length / servers as u32);
                 let number =
@@ -79,11 +79,12 @@ impl Trial {
                 if !is_back || !cluster.expect_whole(history, LIMIT) {
                     return Ok(false);
                 }
+                if !is_taken_over && cluster.client.status()?.release != before {
+                    is_taken_over = true;
+                    history.record(Call::TakeOver, || Ok(Reply::Done));
+                }
             }
-            anyhow::ensure!(
-                cluster.client.status()?.release != before,
-                "{before} still does the work"
-            );
+            anyhow::ensure!(is_taken_over, "{before} still does the work");
             Ok(true)
         })
     }
@@ -135,10 +136,17 @@ impl Trial {
 }
 
 /// Checks the histories in `dirs`, against a reference that `binary` makes in `scratch`.
-pub fn judge(binary: &Path, dirs: &[PathBuf], scratch: &Path) -> anyhow::Result<Verdict> {
+///
+/// Those of an upgrade also need the `next` binary.
+pub fn judge(
+    binary: &Path,
+    next: Option<&Path>,
+    dirs: &[PathBuf],
+    scratch: &Path,
+) -> anyhow::Result<Verdict> {
     let histories: Vec<_> = dirs.iter().map(|dir| History::read(dir)).collect::<Result<_, _>>()?;
     disk::wipe(scratch)?;
-    let reference = Reference::make(binary, scratch, &histories)?;
+    let reference = Reference::make(binary, next, scratch, &histories)?;
     let mut verdict = Verdict::default();
     for (dir, entries) in dirs.iter().zip(&histories) {
         verdict.check(&dir.display().to_string(), entries, &reference);

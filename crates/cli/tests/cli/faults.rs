@@ -19,7 +19,7 @@ fn the_promises_hold_while_servers_fail_under_load() {
     };
     // Enough for every kind of fault that passes, and for a wiped and an old disk.
     trial.inject(binary, 4, 16, false).unwrap();
-    let verdict = judge(binary, &[trial.dir], &dir.path().join("reference")).unwrap();
+    let verdict = judge(binary, None, &[trial.dir], &dir.path().join("reference")).unwrap();
     assert!(verdict.violations.is_empty(), "{verdict}\nin {}", dir.keep().display());
     for checked in ["chunks read back", "runs published", "answers", "faults: Wipe"] {
         assert!(verdict.count(checked) > 0, "no {checked}:\n{verdict}");
@@ -32,7 +32,7 @@ fn no_call_fails_while_servers_are_upgraded_one_by_one() {
     let length = Duration::from_secs(5);
     let trial = Trial { dir: dir.path().join("trial-0"), size: Size::Small, length, seed: 2 };
     trial.upgrade([binary; 2], 5).unwrap();
-    let verdict = judge(binary, &[trial.dir], &dir.path().join("reference")).unwrap();
+    let verdict = judge(binary, Some(binary), &[trial.dir], &dir.path().join("reference")).unwrap();
     assert!(verdict.violations.is_empty(), "{verdict}\nin {}", dir.keep().display());
     assert!(verdict.count("faults: Upgrade") == 5 && verdict.count("answers") > 0, "{verdict}");
 }

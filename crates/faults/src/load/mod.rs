@@ -17,7 +17,7 @@ use fastrand::Rng;
 use parking_lot::Mutex;
 use ripplecast_api::{Client, ClientConfig};
 
-pub use self::user::User;
+pub use self::user::{Trace, User};
 use crate::history::History;
 use crate::menu::{Size, Workload};
 
