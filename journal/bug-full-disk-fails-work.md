@@ -26,5 +26,5 @@ So `delete` has five times as long, and then still fails. `a_write_gets_no_more_
 **Cost.** A build that can never fit tries until its trace is deleted, and says why in its progress. At first it also
 [held up other jobs](bug-oversize-build-stops-queue.md).
 
-**Outcome.** Both are right refusals with their cure, and are limits in the list of promises. They are not fixed. `tiles_that_fit_neither_disk_nor_memory_…` in `crates/server` and
+**Outcome.** Both are refusals with their cure, and [stay open](bug-full-disk-refuses-delete.md). `tiles_that_fit_neither_disk_nor_memory_…` in `crates/server` and
 `a_home_with_no_free_byte_…` in `crates/control` show the refusal, and that all is as before once there is room.

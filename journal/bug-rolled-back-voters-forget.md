@@ -10,13 +10,15 @@
 |---|---|
 | A voter that was not rolled back | Its log is the floor of the others, so nothing is lost. That held already, and now has a test. If it is away just then, its log and theirs later refuse each other |
 | A server without a vote, which has the catalogue in memory | **Fixed.** It was never asked. A voter with the longest log now asks such servers before it votes, unless a voter is at work. If one is ahead, the voters wait, and `cluster recover` takes that one's catalogue |
-| Stored chunks on other servers | They stay on disk, under ids that are never given again. They hold no names, owners or runs, so no catalogue follows from them. They could show that a rollback happened, which was not built |
+| Packs that were not rolled back | They stay on disk, under ids that are never given again. They hold no names or owners, so no catalogue follows from them. **Names are fixed:** a server that starts with a run beyond the catalogue's last logs a warning, and has the numbers skip |
 | A client's `Ripplecast-Version` | It shows the rollback only until the cluster has made as many changes again, and any client could claim it. So it cannot be allowed to stop a cluster |
 
 **Why the rest cannot be fixed.** If every server is rolled back, each disk is bit for bit what it was at a power loss at that moment. A restart after a power loss must go on by itself,
 so this one does too, and the later changes exist nowhere. Only random run names after every start would keep names apart, which would end `run-1`, `run-2`.
 
-**Tests.** `old_disks::voters_that_were_rolled_back_together_...` and `one_voter_that_was_not_rolled_back_...` in `crates/control`.
+A second reader (a model) checked this. The argument holds for whole disks, but the expected failure rolled back only the logs, and left packs that knew better. That case is now fixed, and the expected failure removes them too.
+
+**Tests.** `restores::logs_that_were_all_rolled_back_…` in `crates/cli`. `old_disks::voters_that_were_rolled_back_together_...` and `one_voter_that_was_not_rolled_back_...` in `crates/control`.
 **Expected failure.** `tests/known_issues/cluster/rolled-back-voters-forget.py`.
 
 **Cost.** When all voters start together, those with the longest log read it once more, and wait up to 0.5 s for servers that are silent. That was not timed.

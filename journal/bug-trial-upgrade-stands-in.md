@@ -1,16 +1,18 @@
-# A trial on copied folders of 0.4.0 passes for the original (open)
+# A trial on copied folders of 0.4.0 passed for the original
 
 **Found by** a tester of the operator's tools (a model) that had not written the code.
 
-**How it shows.** A stopped cluster of 0.4.0 or earlier is copied, and this release is tried on the copy. The copy has the original's id, ports and tokens,
-so a user's upload is confirmed there, and is gone with the trial. Folders that 0.5.0 or a later release has opened show that they are copies.
+**How it showed.** A stopped cluster of 0.4.0 or earlier was copied, and the new release was tried on the copy. The copy had the original's id, ports and tokens,
+so a user's upload was confirmed there, and was gone with the trial.
 
-**Cause.** Those releases bound no folder to a name or to its own birth, so `Identity::load` gives it the name that it is started under.
+**Cause.** Those releases bound no folder to a name, so `Identity::load` gave it the name that it was started under.
 
-**Considered, and not built.** The old catalogue has each member's path, which would tell a folder that is elsewhere. But a trial, a move and a restored backup
-are then the same bytes at another path. Treating all as copies voids the tokens of every cluster that is moved or restored during its upgrade, and
-`upgrade` in `crates/cli` demands that those keep working.
+**Fix.** Their catalogue has each member's host and path. A voter that finds itself elsewhere, and is not given that as its `--name`, counts as a copy under another name, as later releases' folders do.
+It calls none of the original's addresses, and goes on only as a new server or, through `cluster recover`, as a new cluster with new tokens.
 
-**Way round.** Try the upgrade where clients cannot reach the copy.
+**Rejected at first,** because a trial, a move and a restored backup are the same bytes at another path. That still holds, so all three are treated as the one that can lose data.
 
-**Expected failure.** `tests/known_issues/cluster/trial-upgrade-stands-in.py`.
+**Tests.** `upgrade::a_trial_of_the_upgrade_…` in `crates/cli`, for four releases. The tests of an upgrade in place now start the stored servers under their former names, and demand as before that the tokens work.
+
+**Cost.** A cluster of 0.4.0 or earlier whose paths or host names change with its upgrade needs `cluster recover --keep-tokens`, or the `--name` that each server asks for. Under `cluster up` it gets new tokens,
+unless it is upgraded before it is moved. Such a folder's log is read once more at its first start, which was not timed.

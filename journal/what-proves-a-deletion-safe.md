@@ -1,6 +1,6 @@
 # What proves a deletion safe
 
-Every place in `backup`, `store` and `server` that removes or replaces stored data, as found by reading them and by searching for the calls.
+Every place in `backup`, `store`, `control` and `server` that removes or replaces stored data, as found by reading them and by searching for the calls.
 A listing, a clock, a failed call or a name is no proof.
 
 ## Backups
@@ -27,7 +27,7 @@ A listing, a clock, a failed call or a name is no proof.
 | The losing value of a key | `vote` | It is only passed over. Its vote is earlier, or [of another history](bug-adopt-replaces-chunks.md) |
 | Tiles, slices and checkpoints | `cache` | They are made again from chunks, to the same bytes |
 | The file `tallies` | `pack/tally` | The packs give it again. It is trusted only for packs of the same names and sizes |
-| The files `reserve` and `spare` | `disk/reserve`, `spare` | They hold random bytes |
+| The file `reserve`, and the end of `spare` | `disk/reserve`, `spare` | They hold random bytes. A pack inside `spare` goes as any other does |
 | Another host's claim on a folder, after 10 s | `disk/claim` | None is needed. That host confirms and removes nothing once its claim is gone |
 
 ## The server
@@ -42,12 +42,21 @@ A listing, a clock, a failed call or a name is no proof.
 | Packs that are newer than the catalogue | `folder` | They are moved aside on the operator's word, and not removed |
 | The files of an access folder | `access` | [Its own entry](bug-failed-stat-means-absent.md) |
 
+## The control plane
+
+| What goes | Where | Proof |
+|---|---|---|
+| A server's log, at a founding, join or adoption | `life` | It is set aside, and not removed |
+| Entries before a snapshot | `raft/log` | The new file has the snapshot, and is synced before its rename |
+| Changes that only lost servers held | `founding` | The operator's word, or a whole log of every majority. Otherwise [expiry ends](bug-recover-drops-a-pin.md), since a missing pin then proves nothing |
+| A server that is down | `storage` | A complete count in which the others had all its data, or the operator's word |
+
 ## Errors that read as absence
 
 | Place | Finding |
 |---|---|
 | Listings of a backup's folder | [Mended](bug-keep-deletes-needed-data.md) |
-| A failed rename in a claimed folder | It removed the file, even a log that was being set aside. It now puts the file back: `claim::a_file_whose_renaming_fails_stays`. A crash between the rename's two steps still loses that file |
+| A failed rename in a claimed folder | It removed the file, even a log that was being set aside. It now puts the file back: `claim::a_file_whose_renaming_fails_stays`. After a crash between the rename's two steps, the next start does: `claim::a_file_whose_renaming_is_cut_short_…` |
 | `exists()` of a claim's lobby | An error read as a lost claim. It is now passed on |
 | `exists()` in `RealDisk::open` | An error only has more folders synced |
 | A scrub that cannot scan a pack | It takes the pack for damaged, and rewrites what it can read. The pack stays while any record is unread |

@@ -20,6 +20,9 @@ pub struct ServerState {
     /// Whether it waits for `cluster recover` because folders were copied or moved, or because it was
     /// the only voter.
     pub needs_recovery: bool,
+    /// Half of its voters or more have lost their folders, so it waits for those or for a recovery.
+    #[serde(default)]
+    pub has_lost_voters: bool,
     /// Why it answers no other calls. Null once it does.
     pub waiting: Option<ApiError>,
 }
@@ -52,6 +55,9 @@ pub struct Founded {
     pub left_out: Vec<String>,
     /// That of the server whose catalogue it began with.
     pub source: Option<String>,
+    /// Whether expiry has been turned off, since a pin may be among the changes that are lost.
+    #[serde(default)]
+    pub expiry_ended: bool,
     /// The admin's first token. Null for servers without a secret.
     pub token: Option<String>,
 }

@@ -21,6 +21,7 @@ mod check;
 mod format;
 mod lineage;
 mod needs;
+mod plan;
 mod prune;
 mod register;
 mod repository;
@@ -30,7 +31,6 @@ mod survey;
 mod take;
 mod turn;
 
-use ripplecast_api::backup::BackupPlan;
 use ripplecast_api::{ApiError, Client};
 use ripplecast_store::backup::Item;
 use serde::de::DeserializeOwned;
@@ -54,11 +54,6 @@ fn with_transfers<T: Send>(
 ) -> Result<T, ApiError> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(TRANSFERS).build();
     pool.map_err(ApiError::internal)?.install(work)
-}
-
-/// It is refused unless the cluster has given out the ids in the history `after`.
-fn plan(client: &Client, after: &str) -> Result<BackupPlan, ApiError> {
-    decode(&client.get_bytes("/v1/backup", &[("after", after)])?)
 }
 
 fn list_page(client: &Client, owner: &str, number: u32) -> Result<Vec<Item>, ApiError> {

@@ -1,8 +1,8 @@
 //! Which cluster may add to the backups at a URL, and so remove the earlier ones.
 //!
 //! It must have given out the ids of the latest backup, which its servers check. But uploads, pins and
-//! seals take no id. So it must also be that backup's cluster, or have been restored from that
-//! backup, or have been recovered from that cluster with all its chunks.
+//! labels take no id. So it must also be that backup's cluster, or have been restored from that
+//! backup, or have been recovered or copied from that cluster with all of those.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use std::sync::Arc;
 use chrono::{DateTime, Utc};
 use ripplecast_api::backup::{BackupPlan, another_cluster};
 use ripplecast_api::{ApiError, Client};
+use ripplecast_control::{Catalogue, Trace};
 use ripplecast_trace::ChunkHash;
 
 use crate::check::refusal;
@@ -52,22 +53,35 @@ impl Previous {
     ) -> Result<(), ApiError> {
         let (cluster, source) = (self.manifest.cluster(), plan.restored_from);
         let has_same_source = self.manifest.restored_from == source.map(Hex);
-        let is_heir = cluster == plan.cluster
-            || source == Some(self.id)
-            || (has_same_source || cluster.is_empty())
-                && self.chunks_are_in(client, repository, plan)?;
-        is_heir.then_some(()).ok_or_else(another_cluster)
+        if cluster == plan.cluster || source == Some(self.id) {
+            return Ok(());
+        }
+        if !has_same_source && !cluster.is_empty() {
+            return Err(another_cluster());
+        }
+        let shelf = Arc::new(Shelf::list(repository, BTreeSet::new())?);
+        let backup = Backup::on(shelf, self.id, self.manifest.clone());
+        if !self.chunks_are_in(client, &backup, plan)? {
+            return Err(another_cluster());
+        }
+        let then = Catalogue::of_backup(&backup.catalogue()?, &[])?;
+        let now = Catalogue::of_backup(&plan.catalogue, &[])?;
+        let mut kept = then.traces.values().filter_map(|it| Some((it, now.traces.get(&it.id)?)));
+        kept.try_for_each(|(then, now)| check_keeps(then, now))
+    }
+
+    /// The backups from which the cluster that continues this one may have been restored.
+    pub fn sources(&self) -> impl Iterator<Item = ChunkHash> {
+        [self.id].into_iter().chain(self.manifest.restored_from.map(|Hex(hash)| hash))
     }
 
     /// Whether the cluster has each of its chunks, unless it has deleted their trace.
     fn chunks_are_in(
         &self,
         client: &Client,
-        repository: &Repository,
+        backup: &Backup<'_>,
         plan: &BackupPlan,
     ) -> Result<bool, ApiError> {
-        let shelf = Arc::new(Shelf::list(repository, BTreeSet::new())?);
-        let backup = Backup::on(shelf, self.id, self.manifest.clone());
         let held = BTreeMap::from_iter(plan.holdings.iter().map(|it| (&*it.owner, it)));
         // Only sealed traces are archived.
         let is_open = |owner| held.get(owner).is_some_and(|it| it.pages.contains(&None));
@@ -89,4 +103,20 @@ impl Previous {
         }
         Ok(true)
     }
+}
+
+/// A trace that was unpinned since looks like one from before its pin, so the cure serves both.
+fn check_keeps(then: &Trace, now: &Trace) -> Result<(), ApiError> {
+    let (what, cure) = if then.pinned && !now.pinned {
+        ("the pin", "pin it until one backup is made, or back up to another URL")
+    } else if now.provenance.merged(&then.provenance) != now.provenance {
+        ("labels", "back up to another URL")
+    } else {
+        return Ok(());
+    };
+    Err(ApiError::conflict(format!(
+        "the backups there may be of a later state than this one, which lacks {what} of the trace {:?}",
+        now.name
+    ))
+    .cure(cure))
 }

@@ -7,9 +7,11 @@ use rayon::prelude::*;
 use ripplecast_api::backup::{FinishRestore, Holding, RestoreState};
 use ripplecast_api::{ApiError, Client};
 use ripplecast_store::backup::Item;
+use ripplecast_trace::ChunkHash;
 use serde::Serialize;
 
 use crate::format::{Archive, Page, Summary};
+use crate::plan::plan;
 use crate::{Backup, Progress, decode, encode, with_transfers};
 
 /// The most that one entry of the cluster's log may hold.
@@ -25,9 +27,13 @@ pub struct Restored {
     pub sent_bytes: u64,
 }
 
+pub(crate) fn path_of(backup: ChunkHash) -> String {
+    format!("/v1/restores/{backup}")
+}
+
 impl Backup<'_> {
     fn path(&self) -> String {
-        format!("/v1/restores/{}", self.id)
+        path_of(self.id)
     }
 
     /// How far a cluster has got with this backup. It fails if the cluster cannot take it.
@@ -37,7 +43,7 @@ impl Backup<'_> {
 
     /// Refuses a cluster that once restored it, and has since lost any of these `holdings` of it.
     pub fn check_is_still_on(&self, client: &Client, holdings: &[Holding]) -> Result<(), ApiError> {
-        let now = crate::plan(client, "")?.holdings;
+        let now = plan(client, "", [])?.holdings;
         let left = BTreeSet::from_iter(now.iter().filter(|it| it.is_listed).map(|it| &it.owner));
         let Some(gone) = holdings.iter().find(|it| it.is_listed && !left.contains(&it.owner))
         else {

@@ -20,9 +20,10 @@ use serde::Serialize;
 
 use crate::archive::Archiver;
 use crate::format::{Hex, Index, Manifest, Name, Page, Summary, VERSION, bundles_of};
+use crate::plan::plan;
 use crate::shelf::Shelf;
 use crate::turn::Turn;
-use crate::{Progress, Repository, encode, list_page, plan, with_transfers};
+use crate::{Progress, Repository, encode, list_page, with_transfers};
 
 /// How long a page is tried again while the cluster is unavailable, and nothing of it gets copied.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
@@ -96,7 +97,7 @@ fn try_to_take(
     let (archives, paged) = with_transfers(|| archiver.copy(earlier))?;
     let copies: Vec<_> = with_transfers(|| paged.par_iter().map(|it| copier.copy(it)).collect())?;
 
-    let last = plan(client, &first.history)?;
+    let last = plan(client, &first.history, [])?;
     let left = BTreeMap::from_iter(last.holdings.iter().map(|it| (&*it.owner, it.is_listed)));
     let is_listed = |owner: &String| left.get(&**owner) == Some(&true);
     let deleted = first.holdings.iter().filter(|it| it.is_listed && !is_listed(&it.owner));

@@ -10,11 +10,12 @@ use ripplecast_api::{ApiError, Client, request_key};
 use ripplecast_schedule::Backoff;
 use ripplecast_trace::ChunkHash;
 
+use crate::Repository;
 use crate::format::{Manifest, Name};
 use crate::lineage::Previous;
+use crate::plan::plan;
 use crate::register::Register;
 use crate::shelf::Shelf;
-use crate::{Repository, plan};
 
 pub(crate) struct Turn<'a> {
     pub number: u64,
@@ -32,7 +33,8 @@ impl<'a> Turn<'a> {
         loop {
             let register = Register::read(repository)?;
             let (previous, begun_at) = (Previous::of(&register)?, Utc::now().trunc_subsecs(0));
-            let plan = plan(client, previous.as_ref().map_or("", |it| &it.manifest.history))?;
+            let history = previous.as_ref().map_or("", |it| &it.manifest.history);
+            let plan = plan(client, history, previous.iter().flat_map(Previous::sources))?;
             if let Some(previous) = &previous {
                 previous.check_heir(client, repository, &plan)?;
             }
@@ -89,7 +91,7 @@ impl<'a> Turn<'a> {
         for (number, id) in since.finished() {
             match since.manifest(number, id)? {
                 Ok(other) if other.cluster() != self.plan.cluster => return Err(another_cluster()),
-                Ok(other) => _ = plan(client, &other.history)?,
+                Ok(other) => _ = plan(client, &other.history, [])?,
                 // A later one's `--keep` has removed it.
                 Err(_) if !self.read_register()?.has(Name::Manifest(number, id)) => {
                     return self.check_has_no_rival(client, own);

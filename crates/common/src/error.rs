@@ -158,8 +158,8 @@ impl ApiError {
     }
 
     /// The cure for a cluster on one machine.
-    pub const SECOND_MACHINE: &str = "add a server on another machine, or unset RIPPLECAST_URL to \
-        keep one copy here; containers on one host are one machine unless `serve --machine` says otherwise";
+    pub const SECOND_MACHINE: &str = "add a server on another machine; for one copy, use \
+        `serve --alone` or unset RIPPLECAST_URL; containers on one host are one machine unless `serve --machine` says otherwise";
 
     /// The refusal of a server whose folder is empty, and that has found no cluster to join.
     pub fn unfounded() -> Self {

@@ -46,6 +46,8 @@ pub struct Settings {
     pub salter: crate::Salter,
     /// Whether its folder held packs as it started.
     pub has_packs: bool,
+    /// The highest number of a run among them.
+    pub last_stored_run: u64,
     /// Random bits, for the id of a cluster that this start is told to found.
     pub entropy: u128,
     /// How many entries of the log lie between snapshots.
@@ -202,6 +204,11 @@ impl Control {
                 obstacle,
                 Some(Obstacle::Copies | Obstacle::OnlyVoter | Obstacle::RolledBack(_))
             ) && !self.is_ready()
+    }
+
+    /// Whether other servers answer in the place of so many voters that the rest are no majority.
+    pub fn has_lost_voters(&self) -> bool {
+        self.0.known.lock().obstacle == Some(Obstacle::Lost) && !self.is_ready()
     }
 
     /// Refuses calls while this server has not caught up, and says what it waits for.

@@ -6,12 +6,14 @@
 
 use std::{fmt, io};
 
+use futures::executor::block_on;
 use ripplecast_store::disk::Disk;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
+use tokio::task::unconstrained;
 
 use crate::Profile;
-use crate::raft::Log;
+use crate::raft::{Log, logged_catalogue};
 use crate::records::{self, RecordFile};
 
 /// Ids stay exact as JSON numbers.
@@ -75,18 +77,33 @@ struct Unnamed {
     voters: Vec<Contact>,
 }
 
+/// Where the catalogue on this disk has a server. A log that cannot be replayed is dealt with later.
+fn logged_home(disk: &dyn Disk, id: ServerId) -> io::Result<Option<String>> {
+    let logged = block_on(unconstrained(logged_catalogue(&Log::open(disk)?))).unwrap_or_default();
+    Ok(logged.members.get(&id).map(|member| member.home.clone()))
+}
+
 impl Identity {
     pub const FILE: &str = "identity";
 
     /// Reads the disk's identity. A new id comes from `random`, and is saved once it has a cluster.
-    pub fn load(disk: &dyn Disk, name: &str, random: u64) -> io::Result<Self> {
+    ///
+    /// `home` is the folder's host and path, which is all that releases up to 0.4.0 knew it by. With
+    /// none, such a folder may be anywhere.
+    pub fn load(disk: &dyn Disk, name: &str, home: Option<&str>, random: u64) -> io::Result<Self> {
         let empty = Self::empty(name, random);
         let records = records::read(disk, Self::FILE)?.unwrap_or_default().records;
         let Some(record) = records.first() else { return Ok(empty) };
         let mut identity = match postcard::take_from_bytes(record).map_err(io::Error::other)? {
             (Unnamed { id, founder, voters }, []) => {
                 let cluster = founder.map(|founder| ClusterId(founder.0.into()));
-                Self { id, cluster, voters, ..empty.clone() }
+                let own = Self { id, cluster, voters, ..empty.clone() };
+                let was = if home.is_some() { logged_home(disk, id)? } else { None };
+                match was.filter(|was| was != name && Some(&**was) != home) {
+                    // Nothing in it tells a move from a copy, whose original may go on.
+                    Some(name) => Self { name, is_copy: true, ..own },
+                    None => own,
+                }
             }
             (_, rest) => {
                 let (identity, birth): (Self, u64) = records::decode(rest)?;

@@ -216,9 +216,13 @@ async fn take_part(node: &Arc<Node>) {
     let stay = async {
         if node.settings.is_alone && node.own_card().folder_origin == FolderOrigin::Copied {
             // The original may have gone on, and given out the next numbers.
-            let skip = Command::SkipRunsAtRandom { roll: node.dice.roll() };
-            while node.ask_leader(Some(skip.clone())).await.is_err() {}
+            skip_runs(node).await;
             node.update_identity(|it| it.is_copy = false).await.ok();
+        }
+        let run = node.settings.last_stored_run;
+        if !node.settings.is_alone && node.replica.get().would_soon_name_run(run) {
+            tracing::warn!(run, "this server holds a run that the catalogue has lost");
+            skip_runs(node).await;
         }
         let watch = || node.replica.catalogue.subscribe();
         timeout(VOTER_WAIT, until(watch(), |c| (c.missing_voters() == 0).then_some(()))).await.ok();
@@ -245,6 +249,11 @@ async fn take_part(node: &Arc<Node>) {
         () = stay => {}
         _ = futures::future::join3(follow::run(node), remember, report_disk(node)) => {}
     }
+}
+
+async fn skip_runs(node: &Arc<Node>) {
+    let skip = Command::SkipRunsAtRandom { roll: node.dice.roll() };
+    while node.ask_leader(Some(skip.clone())).await.is_err() {}
 }
 
 /// Or until it has no vote.

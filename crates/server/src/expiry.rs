@@ -32,11 +32,15 @@ async fn keep_expiring(server: Arc<Server>) {
         let (catalogue, Time { earliest: now, is_witnessed, .. }) =
             (server.control.catalogue(), server.control.time());
         let leads = server.control.leader().is_some_and(|(leader, _)| leader == server.id);
-        if !leads
-            || !is_witnessed
-            || server.stands_by()
-            || catalogue.retention.events.or(catalogue.retention.what_ifs).is_none()
-        {
+        if !leads || !is_witnessed || server.stands_by() {
+            continue;
+        }
+        // One machine has nothing to check its clock by, so its tokens work again once that is set right.
+        if catalogue.tokens_are_due(now) && !catalogue.is_on_one_machine() {
+            // If it fails, the next turn tries again.
+            server.control.propose(Command::ExpireTokens).await.ok();
+        }
+        if catalogue.retention.events.or(catalogue.retention.what_ifs).is_none() {
             continue;
         }
         let all = catalogue.clone();

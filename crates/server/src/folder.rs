@@ -63,6 +63,12 @@ fn close(folder: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// The name of the server in a folder, unless it is given one.
+pub(crate) fn default_name(folder: &Path) -> String {
+    let path = fs::canonicalize(folder).unwrap_or_else(|_| folder.to_owned());
+    format!("{}:{}", host_name(), path.display())
+}
+
 fn owner_of(file: &str) -> Option<Owner> {
     Some(Owner::of_file(file, file.split_once('.')?.1)?.0)
 }
@@ -126,8 +132,13 @@ impl Folder {
     /// Reads the identity, and fits the settings to it and to what else the folder holds.
     pub(crate) fn identify(&self, settings: &mut Settings) -> io::Result<Identity> {
         let (control, name) = (&*self.control, &settings.profile.home);
-        let mut identity = Identity::load(control, name, crate::access::random())?;
-        settings.has_packs = !self.packs.list()?.is_empty();
+        let home = (!settings.is_alone).then(|| default_name(&self.path));
+        let mut identity = Identity::load(control, name, home.as_deref(), crate::access::random())?;
+        let packs = self.packs.list()?;
+        let runs =
+            packs.iter().filter_map(|it| owner_of(it)).filter(|it| matches!(it, Owner::Run(_)));
+        settings.last_stored_run = runs.map(Owner::number).max().unwrap_or(0);
+        settings.has_packs = !packs.is_empty();
         if settings.is_alone && !identity.has_cluster() {
             identity = Identity::of_only_voter(control, name)?.unwrap_or(identity);
         }

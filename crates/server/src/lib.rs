@@ -40,7 +40,7 @@ pub use backup::BackupContents;
 pub use config::Config;
 pub use context::Server;
 pub use folder::Folder;
-pub use ripplecast_control::Ended;
+pub use ripplecast_control::{Ended, MAX_VOTERS};
 pub use ripplecast_store::disk::is_full;
 pub use start::{plain_address, yield_to_control};
 

@@ -248,8 +248,7 @@ pub fn plain_address(server: &str) -> Result<String, ApiError> {
 }
 
 fn settings(config: &Config, address: &str, access: &Access) -> Result<Settings, ApiError> {
-    let path = std::fs::canonicalize(&config.data).unwrap_or_else(|_| config.data.clone());
-    let name = config.name.clone().unwrap_or_else(|| format!("{}:{}", host_name(), path.display()));
+    let name = config.name.clone().unwrap_or_else(|| crate::folder::default_name(&config.data));
     for (what, name) in [("a server", &config.name), ("a zone", &config.zone)] {
         if name
             .as_ref()

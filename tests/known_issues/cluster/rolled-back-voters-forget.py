@@ -1,4 +1,4 @@
-"""All servers' logs are rolled back in place, and the next run gets the name of a lost one.
+"""All servers' logs and packs are rolled back, and the next run gets the name of a lost one.
 
 The control only restarts them.
 """
@@ -20,6 +20,8 @@ def check() -> tuple[bool, str, object]:
     if not kit.CONTROL:
         for log, then in earlier.items():
             log.write_bytes(then)
+        for pack in Path().glob(f"*/data/store/packs/{first}-*"):
+            pack.unlink()
     cluster.start_all()
     second = cluster.cli("run t --jitter share=30%").must()["run"]
     return first != second, "two names for two runs", f"{first} and {second}"

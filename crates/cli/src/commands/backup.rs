@@ -1,5 +1,7 @@
 //! `backup`, and the restore that `cluster init --from` makes.
 
+use std::time::{Duration, Instant};
+
 use anyhow::Context;
 use clap::Args;
 use ripplecast_api::backup::RestoreState;
@@ -12,6 +14,8 @@ use crate::output::progress::Meter;
 use crate::output::units::{self, counted};
 use crate::output::{Output, note};
 use crate::session::Session;
+
+const JOIN_TIME: Duration = Duration::from_secs(10);
 
 /// Copy a running cluster or home to a folder or an S3 bucket
 ///
@@ -122,6 +126,19 @@ fn due(backup: &backup::Backup<'_>) -> Result<BackupContents, ApiError> {
     BackupContents::of(&backup.catalogue()?, backup.deleted())
 }
 
+/// Servers that were not named may still be joining.
+fn await_second_machine(backup: &backup::Backup<'_>, session: &Session) -> Result<(), ApiError> {
+    let begun = Instant::now();
+    loop {
+        match backup.state_on(&session.client) {
+            Err(error) if error.kind == ErrorKind::Conflict && begun.elapsed() < JOIN_TIME => {
+                std::thread::sleep(JOIN_TIME / 100);
+            }
+            state => return state.map(drop),
+        }
+    }
+}
+
 fn contents(summary: &Summary) -> String {
     format!(
         "{} and {} as of {}, in {}",
@@ -182,6 +199,7 @@ impl Source {
                 note(format!("note: the new cluster's admin token is {token}"));
             }
             session = Session::remote(ClientConfig { token: token.clone(), ..config })?;
+            await_second_machine(&backup, &session)?;
         } else {
             state = backup.state_on(&session.client)?;
             match state {

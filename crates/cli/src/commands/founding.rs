@@ -110,6 +110,7 @@ pub fn recall(servers: &Servers, client: &Client) -> anyhow::Result<Option<Found
         servers: status.servers.into_iter().map(|server| server.address).collect(),
         left_out: Vec::new(),
         source: None,
+        expiry_ended: false,
         token: servers.config()?.token,
     };
     servers.note_token(&founded);
@@ -144,6 +145,7 @@ pub fn recover(servers: &Servers, keep_tokens: bool, output: Output) -> anyhow::
         false => client.recover(keep_tokens)?,
     };
     servers.note_token(&founded);
+    crate::local::warn_of_ended_expiry(&founded);
     output.show(&founded, |text, founded| {
         describe(text, founded);
         text.line(format!(

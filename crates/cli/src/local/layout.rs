@@ -35,6 +35,8 @@ struct Stored {
 pub(super) struct Layout {
     dir: PathBuf,
     stored: Stored,
+    /// How many of its servers this command has added.
+    pub added: usize,
 }
 
 impl Layout {
@@ -55,13 +57,14 @@ impl Layout {
         let Some(stored) = files::read_json::<Stored>(&dir.join(FILE))? else { return Ok(None) };
         ensure!(stored.version == VERSION, "{} was made by another release", dir.display());
         ensure!(!stored.ports.is_empty(), "{} lists no server", dir.join(FILE).display());
-        Ok(Some(Self { dir: dir.canonicalize()?, stored }))
+        Ok(Some(Self { dir: dir.canonicalize()?, stored, added: 0 }))
     }
 
     /// Makes the cluster's files, or adds servers to them.
     pub fn open(dir: &Path, options: UpOptions) -> anyhow::Result<Self> {
         let stored = Stored { version: VERSION, ports: Vec::new(), threads: None };
-        let mut layout = Self::read(dir)?.unwrap_or(Self { dir: dir.canonicalize()?, stored });
+        let mut layout =
+            Self::read(dir)?.unwrap_or(Self { dir: dir.canonicalize()?, stored, added: 0 });
         let (had, threads) = (layout.len(), layout.stored.threads);
         let servers = options.servers.unwrap_or(if had == 0 { DEFAULT_SERVERS } else { had });
         ensure!(
@@ -69,6 +72,7 @@ impl Layout {
             "the cluster in {} has {had} servers, whose data it needs; ask for {had} or more",
             dir.display()
         );
+        layout.added = servers - had;
         while layout.len() < servers {
             layout.stored.ports.push(layout.unused_port()?);
         }
@@ -135,7 +139,7 @@ impl Layout {
         self.data(index).exists()
     }
 
-    fn access(&self) -> PathBuf {
+    pub fn access(&self) -> PathBuf {
         self.dir.join("access")
     }
 

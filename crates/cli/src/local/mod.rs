@@ -2,7 +2,7 @@
 //!
 //! `up` brings the processes into line with the cluster's folder, whatever has become of them. The
 //! folder lists all servers, so it can speak for the operator: it founds a cluster if all are empty,
-//! and recovers one whose folders were copied or moved.
+//! and recovers one whose folders were copied or moved. Only the operator gives up folders that are gone.
 
 mod layout;
 mod process;
@@ -10,8 +10,9 @@ mod process;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
-use ripplecast_api::{Client, ClientConfig};
+use anyhow::{Context, bail, ensure};
+use ripplecast_api::{Client, ClientConfig, Founded};
+use ripplecast_server::MAX_VOTERS;
 use rustix::process::Signal;
 use serde::Serialize;
 
@@ -93,7 +94,10 @@ pub fn up(dir: &Path, options: UpOptions) -> anyhow::Result<LocalCluster> {
         let late = || processes.iter().enumerate().filter(|(_, process)| !process.ready);
         match late().find(|(_, process)| process.starts > 0) {
             Some((index, process)) if last_news.elapsed() > PATIENCE => {
-                bail!("server {index} has not become ready: {}", process.last_words())
+                let waiting =
+                    client.server_state(&layout.url(index)).ok().and_then(|it| it.waiting);
+                let cause = waiting.map_or_else(|| process.last_words(), |it| it.to_string());
+                bail!("server {index} has not become ready: {cause}")
             }
             None if ready > 0 && last_news.elapsed() > RUNNING_PATIENCE => {
                 late().for_each(|(index, _)| {
@@ -164,27 +168,51 @@ fn found_if_needed(
         }
     }
     let servers = client.at(urls)?;
+    let is_ready = |url: &String| client.server_state(url).is_ok_and(|it| it.waiting.is_none());
+    let goes_on = || soon(|| servers.servers().iter().any(is_ready));
+    let (had, needs_recovery) =
+        (layout.len() - layout.added, states.iter().any(|it| it.needs_recovery));
+    let empty = states.iter().take(had).filter(|it| it.cluster.is_none()).count();
+    let may_lack_changes = needs_recovery && 2 * empty > had.min(MAX_VOTERS);
     let founded = if states.iter().all(|it| it.cluster.is_none()) {
         servers.init()
-    } else if states.iter().any(|it| it.needs_recovery) {
+    } else if may_lack_changes || !needs_recovery && states.iter().any(|it| it.has_lost_voters) {
+        ensure!(
+            goes_on(),
+            "{empty} of the {had} servers' folders are empty, so the rest may lack confirmed changes; \
+             put them back after `cluster down`, or run `ripplecast cluster recover {} --access {}` \
+             to go on without them",
+            cluster_url(layout),
+            layout.access().display()
+        );
+        return Ok(false);
+    } else if needs_recovery {
         // If nothing was copied, there is no original that its tokens could be meant for.
         let is_copy = states.iter().any(|it| it.copy);
         let recovered = servers.recover(!is_copy);
         // The others may have been electing a leader, whom a server on a moved folder then joins.
-        let is_ready = |url: &String| client.server_state(url).is_ok_and(|it| it.waiting.is_none());
-        if recovered.is_err() && soon(|| servers.servers().iter().any(is_ready)) {
+        if recovered.is_err() && goes_on() {
             return Ok(false);
         }
         if is_copy && recovered.is_ok() {
             note("note: these folders are copies, so they go on as a new cluster with new tokens");
         }
-        recovered
+        recovered.inspect(warn_of_ended_expiry)
     } else {
         return Ok(false);
     };
     match founded {
         Err(error) if error.is_transient() => Ok(false),
         founded => Ok(founded.map(|_| true)?),
+    }
+}
+
+pub fn warn_of_ended_expiry(founded: &Founded) {
+    if founded.expiry_ended {
+        note(
+            "warning: nothing expires now, since the latest pins may be lost; once they are checked, \
+             set `ripplecast retention` again",
+        );
     }
 }
 

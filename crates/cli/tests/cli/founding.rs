@@ -234,3 +234,18 @@ fn empty_servers_are_founded_from_a_backup_only_if_it_is_whole() {
     assert_eq!(restored["cluster"].as_str(), servers.await_ready(1).cluster.as_deref());
     assert_eq!(servers.site.json("steps t"), home.json("steps t"));
 }
+
+#[test]
+fn a_restore_on_one_server_is_refused_with_the_cure_and_resumes_with_a_second() {
+    let (home, mut servers) = (Site::embedded(), Servers::new());
+    home.json(&format!("{GENERATE} t"));
+    home.json("backup backups");
+    let restore =
+        format!("cluster init {} --from {}", servers.addresses[0], home.path("backups").display());
+    servers.start(0);
+    let refusal = servers.site.error(&restore);
+    assert!(refusal.contains("--alone"), "{refusal}");
+    servers.start(1);
+    servers.await_ready(1);
+    assert_eq!(servers.site.json(&restore)["traces"], 1);
+}

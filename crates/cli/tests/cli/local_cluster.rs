@@ -67,3 +67,23 @@ fn up_lets_one_moved_folder_join_the_others() {
     site.up(3);
     settled(&site, 3);
 }
+
+#[test]
+fn up_names_the_command_that_gives_up_most_folders_also_after_a_move() {
+    for has_moved in [false, true] {
+        let (mut site, elsewhere) = (Site::cluster(3), Site::embedded());
+        site.json("generate ring --name t --ranks 4 --steps 3");
+        settled(&site, 3);
+        site.json("cluster down --dir cluster");
+        (0..2).for_each(|server| fs::remove_dir_all(site.data(server)).unwrap());
+        if has_moved {
+            fs::rename(site.path("cluster"), elsewhere.path("cluster")).unwrap();
+            site = elsewhere;
+        }
+        let refusal = site.error("cluster up --dir cluster");
+        assert!(refusal.contains("2 of the 3 servers' folders are empty"), "{refusal}");
+        site.json(&crate::upgrade::named_command(&refusal));
+        site.up(3);
+        site.json("traces t");
+    }
+}

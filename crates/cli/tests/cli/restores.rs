@@ -306,3 +306,18 @@ fn a_home_whose_folder_has_joined_a_cluster_says_so() {
     std::fs::rename(site.path("cluster/server-0"), site.path("home/data")).unwrap();
     assert!(site.error("traces").contains("belongs to a cluster"));
 }
+
+#[test]
+fn logs_that_were_all_rolled_back_give_out_no_name_of_a_run_that_is_still_stored() {
+    let mut site = Site::cluster(3);
+    import(&site, "kept", 2);
+    site.json("cluster down --dir cluster");
+    let logs = [0, 1, 2].map(|server| site.data(server).join("control/raft"));
+    let earlier = logs.each_ref().map(|log| std::fs::read(log).unwrap());
+    site.up(3);
+    assert_eq!(number_of_next_run(&site), 2);
+    site.json("cluster down --dir cluster");
+    logs.iter().zip(earlier).for_each(|(log, then)| std::fs::write(log, then).unwrap());
+    site.up(3);
+    assert!(number_of_next_run(&site) > 2);
+}

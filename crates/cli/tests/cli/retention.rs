@@ -195,3 +195,17 @@ fn watching_takes_no_quota_and_a_snapshot_counts_all_that_it_keeps() {
     site.json("delete early");
     assert_eq!(used_bytes(), 0);
 }
+
+#[test]
+fn a_recovery_that_may_have_lost_a_pin_ends_expiry_and_a_move_does_not() {
+    let (site, mut earlier, mut moved) = (Site::cluster(2), Site::embedded(), Site::embedded());
+    let unlimited = site.json("retention --quota 1TB");
+    let limited = site.json("retention --events 90d --what-ifs 14d");
+    site.json("cluster down --dir cluster");
+    crate::accidents::copy(&site.path("cluster"), &earlier.path("cluster"));
+    std::fs::rename(site.path("cluster"), moved.path("cluster")).unwrap();
+    for (site, expected) in [(&mut moved, limited), (&mut earlier, unlimited)] {
+        site.up(2);
+        assert_eq!(site.json("retention"), expected);
+    }
+}

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
-use crate::support::{Site, eventually, int};
+use crate::support::{Site, eventually, free_address, int};
+use crate::waits::Running;
 
 const RELEASES: [&str; 5] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"];
 
@@ -35,6 +36,42 @@ pub fn stored(release: &str, name: &str) -> (Site, Value) {
         fields.insert("release".to_owned(), release.into());
     }
     (site, said)
+}
+
+/// The host and path that a stored server's `folder` had, from the log in that of a `voter`.
+pub fn former_name(site: &Site, voter: &str, folder: &str) -> String {
+    let log = std::fs::read(site.path(voter).join("control/raft")).unwrap();
+    let end = log.windows(voter.len()).position(|it| it == voter.as_bytes()).unwrap();
+    // A text follows its length.
+    let is_start = |&at: &usize| usize::from(log[at - 1]) == end - at + voter.len();
+    let start = (1..end).rfind(|at| is_start(at) && log[*at..end].contains(&b':')).unwrap();
+    format!("{}{folder}", String::from_utf8_lossy(&log[start..end]))
+}
+
+/// Starts the stored cluster's servers under their former names, as in the folders where they were.
+fn start_in_place(site: &mut Site) -> Vec<Running> {
+    ripplecast_server::access::set_up(&site.path("cluster/access"), &[]).unwrap();
+    let addresses = [(); 3].map(|()| free_address());
+    let start = |(index, address)| {
+        let (data, join) = (format!("cluster/server-{index}"), addresses.join(","));
+        let line = format!(
+            "serve --data {data} --name {} --machine local-{index} --access cluster/access \
+             --listen {address} --join {join} --threads 2",
+            former_name(site, &data, &data)
+        );
+        Running(site.command(&line).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+    };
+    let running = Vec::from_iter(addresses.iter().enumerate().map(start));
+    site.cluster = Some(json!({
+        "url": addresses.map(|it| format!("http://{it}")).join(","),
+        "token": std::fs::read_to_string(site.path("cluster/access/admin.token")).unwrap().trim(),
+        "servers": Value::from_iter(running.iter().map(|it| json!({ "pid": it.0.id() }))),
+    }));
+    let client = site.client().with_patience(Duration::ZERO);
+    for server in client.servers().iter().map(|url| client.at([url]).unwrap()) {
+        eventually("the server is ready", || server.get::<bool>("/readyz", &()).is_ok());
+    }
+    running
 }
 
 /// What the `--json` of earlier releases printed for a fraction. They read the reply's digits into a
@@ -65,11 +102,16 @@ fn times(steps: &Value) -> Vec<Value> {
     steps.as_array().unwrap().iter().map(times).collect()
 }
 
-/// Where waiting began takes detail, so this has each of those traces rebuilt.
-fn assert_old_waits_are_kept(site: &Site, said: &Value, is_asked: fn(&str) -> bool) {
+/// Where waiting began and which steps are unusual take detail, so this has each of those traces rebuilt.
+fn assert_old_steps_and_waits_are_kept(site: &Site, said: &Value, is_asked: fn(&str) -> bool) {
     let find = |runs: &Value, key: &str, wanted: &Value| {
         runs["runs"].as_array().unwrap().iter().rfind(|it| it[key] == *wanted).cloned().unwrap()
     };
+    for (run, steps) in said["steps"].as_object().unwrap() {
+        if is_asked(text(&find(said, "run", &json!(run))["trace"])) {
+            assert_eq!(times(&site.json(&format!("steps {run}"))["steps"]), times(steps));
+        }
+    }
     let waits = |run: &str| site.json(&format!("waits {run}"))["ranks"].take();
     for (run, ranks) in said["ranks"].as_object().into_iter().flatten() {
         let then = find(said, "run", &json!(run));
@@ -106,9 +148,6 @@ fn assert_noisy_is_refused(site: &Site, question: &str) {
 fn assert_old_runs_are_kept(site: &Site, said: &Value) {
     let runs = site.json("runs");
     assert!(keeps(&runs["runs"], &said["runs"]), "{runs}\n{}", said["runs"]);
-    for (run, steps) in said["steps"].as_object().unwrap() {
-        assert_eq!(times(&site.json(&format!("steps {run}"))["steps"]), times(steps));
-    }
     if stores_totals(said) {
         let ranks = site.json(&format!("waits {NOISY}"))["ranks"].take();
         let waits = ranks.as_array().unwrap().iter().map(|it| it["waiting_ns"].clone());
@@ -116,14 +155,14 @@ fn assert_old_runs_are_kept(site: &Site, said: &Value) {
     } else {
         assert_noisy_is_refused(site, &format!("waits {NOISY}"));
     }
-    assert_old_waits_are_kept(site, said, |trace| trace != "cg");
+    assert_old_steps_and_waits_are_kept(site, said, |trace| trace != "cg");
     assert_eq!(site.json("stalls run-1")["stalls"][0]["step"], 8);
     assert_eq!(site.json("compare run-3")["base"], "run-1");
 }
 
 fn assert_whole(site: &Site, said: &Value) {
     assert_whole_but_cg(site, said);
-    assert_old_waits_are_kept(site, said, |trace| trace == "cg");
+    assert_old_steps_and_waits_are_kept(site, said, |trace| trace == "cg");
 }
 
 fn assert_whole_but_cg(site: &Site, said: &Value) {
@@ -164,7 +203,7 @@ fn a_released_home_opens_whole_and_rebuilds_only_what_is_asked_for() {
         assert_old_runs_are_kept(&site, &said);
         assert_whole_but_cg(&site, &said);
         assert!(keeps(&site.json("traces cg"), &said["traces"][1]));
-        assert_old_waits_are_kept(&site, &said, |trace| trace == "cg");
+        assert_old_steps_and_waits_are_kept(&site, &said, |trace| trace == "cg");
         assert_ne!(site.json("wait cg")["run"], said["traces"][1]["run"]);
     }
 }
@@ -216,6 +255,17 @@ fn a_released_run_has_detail_unless_its_timeline_has_changed_and_chosen_steps_ar
     }
 }
 
+#[test]
+fn the_steps_of_a_released_run_are_judged_by_its_detail_whatever_was_asked_before() {
+    let (site, _) = stored("0.5.0", "home");
+    let (first, digest) = (site.json("steps run-7"), site.json("wait run-7")["digest"].take());
+    let runs = site.json("runs");
+    let twins = runs["runs"].as_array().unwrap().iter().filter(|it| it["digest"] == digest);
+    assert_eq!(twins.count(), 2);
+    site.json("stalls run-7");
+    assert_eq!(site.json("steps run-7"), first);
+}
+
 /// The runs of `data/edges`, where one graph has more edges now, and another a repaired clock.
 #[test]
 fn a_run_keeps_its_detail_under_another_digest_exactly_if_no_event_moves() {
@@ -239,7 +289,7 @@ fn a_run_keeps_its_detail_under_another_digest_exactly_if_no_event_moves() {
     assert_eq!(kept, [true, true, true, false, false, false, false]);
 }
 
-fn named_command(refusal: &str) -> String {
+pub fn named_command(refusal: &str) -> String {
     let (_, again) = refusal.split_once("`ripplecast ").unwrap_or_else(|| panic!("{refusal}"));
     again.split('`').next().unwrap().to_owned()
 }
@@ -263,7 +313,10 @@ fn kills_during_an_upgrade_lose_nothing() {
 fn a_released_cluster_rebuilds_every_trace_by_itself() {
     for release in RELEASES {
         let (mut site, said) = stored(release, "cluster");
-        site.up(3);
+        let in_place = (release < "0.5.0").then(|| start_in_place(&mut site));
+        if in_place.is_none() {
+            site.up(3);
+        }
         eventually("cg has a new as-recorded run", || {
             let run = &site.json("traces cg")["run"];
             !run.is_null() && *run != said["traces"][1]["run"]
@@ -279,21 +332,43 @@ fn a_released_cluster_rebuilds_every_trace_by_itself() {
     }
 }
 
-/// Nothing in such a folder shows that it is a copy, and both have one cluster id.
+#[test]
+fn a_trial_of_the_upgrade_on_copied_folders_is_whole_and_takes_no_token_of_the_original() {
+    for release in &RELEASES[..4] {
+        let (mut trial, said) = stored(release, "cluster");
+        trial.up(3);
+        let mut as_ana = trial.command("traces");
+        let refusal = as_ana.env("RIPPLECAST_TOKEN", text(&said["token"])).output().unwrap();
+        assert!(String::from_utf8_lossy(&refusal.stderr).contains("token"), "{release}");
+        assert!(!refusal.status.success());
+        assert_old_runs_are_kept(&trial, &said);
+        trial.json("generate ring --name open --ranks 32 --steps 5 --part 1/2");
+        assert_eq!(trial.json("wait open")["state"], "ready");
+    }
+}
+
 #[test]
 fn a_released_backup_that_is_tried_beside_its_upgraded_original_takes_no_servers_place() {
     let [(mut site, said), (trial, _)] = [(); 2].map(|()| stored("0.4.0", "cluster"));
-    site.up(3);
+    let mut servers = start_in_place(&mut site);
+    let (client, address) = (site.client(), free_address());
+    let state = |url: &str| client.server_state(url).ok().filter(|it| it.waiting.is_none());
+    let original = state(&client.servers()[2]).unwrap().server;
     site.signal(2, rustix::process::Signal::STOP);
-    let join = text(&site.cluster.as_ref().unwrap()["url"]);
     let line = format!(
-        "serve --data cluster/server-2 --access {} --listen 127.0.0.1:0 --join {join}",
-        site.path("cluster/access").display()
+        "serve --data cluster/server-2 --access {} --listen {address} --join {}",
+        site.path("cluster/access").display(),
+        client.servers().join(",")
     );
-    let refusal = trial.error(&line);
-    assert!(refusal.contains("a copy of this folder"), "{refusal}");
+    let _tried = Running(trial.command(&line).stdout(Stdio::null()).spawn().unwrap());
+    eventually("the copy has joined", || state(&address).is_some());
+    assert_ne!(state(&address).unwrap().server, original);
     site.signal(2, rustix::process::Signal::CONT);
+    eventually("the original is back", || {
+        client.status().unwrap().servers.iter().any(|it| it.id == original && it.alive)
+    });
     assert_whole(&site, &said);
+    assert!(servers[2].0.try_wait().unwrap().is_none());
 }
 
 /// The traces of `data/uneven`, which release 0.1.0 accepted and 0.2.0 refused.

@@ -62,12 +62,13 @@ impl Servers {
         assert!(tar.unwrap().success());
         let ports = [(); 5].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let flags = ports.iter().enumerate().map(|(index, port)| {
+            let name = crate::upgrade::former_name(&site, "s0/data", &format!("s{index}/data"));
             (
                 port.local_addr().unwrap().to_string(),
-                format!("--data s{index}/data --machine s{index}"),
+                format!("--data s{index}/data --machine s{index} --name {name}"),
             )
         });
-        Self { running: BTreeMap::new(), site, flags: flags.collect(), token: None }
+        Self { running: BTreeMap::new(), flags: flags.collect(), site, token: None }
     }
 
     fn start(&mut self, servers: impl IntoIterator<Item = usize>) {

@@ -233,13 +233,14 @@ impl Catalogue {
             Command::PinTrace { by, trace, pinned } => self.pin_trace(&by, trace, pinned)?,
             Command::ExpireEvents { trace, summary } => self.expire_events(trace, summary, now),
             Command::ExpireWhatIfs { runs } => self.expire_what_ifs(runs, now),
+            Command::ExpireTokens => self.expire_tokens(now),
             Command::Strike { server } => self.note_lapse(Lapse::Struck, server),
             Command::NoteThin { server } => self.note_lapse(Lapse::Thin, server),
             Command::WithdrawThin { members_version } => self.withdraw_thin(members_version),
             Command::Cover { members_version } => self.cover(members_version),
             Command::TakeOver { reign } => self.skip_lost_history(reign * 1000),
             Command::SkipRuns => self.skip_runs(),
-            Command::SkipRunsAtRandom { roll } => self.skip_runs_at_random(roll),
+            Command::SkipRunsAtRandom { roll } => self.go_on_as_copy(roll),
             Command::DeclareLost { by, server } => self.declare_lost(&by, server)?,
             Command::BeginSnapshot { by, order } => {
                 return self.begin_snapshot(by, order, unix_ms).map(Outcome::Trace);

@@ -288,6 +288,8 @@ pub enum Command {
     ExpireWhatIfs {
         runs: Vec<RunId>,
     },
+    /// Notes the tokens that have expired, so that no clock brings them back.
+    ExpireTokens,
 }
 
 impl Command {
@@ -358,6 +360,7 @@ impl Command {
             | Self::KeepSummary { .. }
             | Self::ExpireEvents { .. }
             | Self::ExpireWhatIfs { .. }
+            | Self::ExpireTokens
             | Self::Rebuild { .. }
             | Self::Crashed { .. }
             | Self::Cover { .. }

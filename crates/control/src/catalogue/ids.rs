@@ -120,6 +120,24 @@ impl Catalogue {
         }
     }
 
+    /// Whether a run is yet to get this number, and one skip would pass it.
+    pub(crate) fn would_soon_name_run(&self, number: u64) -> bool {
+        // A restore saves the packs before the catalogue that lists them.
+        !self.is_restoring() && (1..=SKIPPED).contains(&number.saturating_sub(self.last_run.0))
+    }
+
+    pub(super) fn go_on_as_copy(&mut self, roll: u64) {
+        self.skip_runs_at_random(roll);
+        if let Some(additions) = self.additions_mut() {
+            additions.copy_mark = Some(roll);
+        }
+    }
+
+    /// Tells a copied home, or a catalogue that is known to have gone back, from the one whose cluster id it keeps.
+    pub fn copy_mark(&self) -> Option<u64> {
+        self.additions.copy_mark
+    }
+
     /// What a run's own data is stored under.
     pub fn run_owner(&self, run: RunId) -> Owner {
         Owner::Run(self.run_tags.id_of(run.0))

@@ -202,6 +202,7 @@ impl Catalogue {
             | Command::KeepSummary { .. }
             | Command::ExpireEvents { .. }
             | Command::ExpireWhatIfs { .. }
+            | Command::ExpireTokens
             | Command::Rebuild { .. }
             | Command::Crashed { .. }
             | Command::SetAlive { .. }

@@ -140,6 +140,12 @@ impl Catalogue {
         Ok(())
     }
 
+    /// Lets nothing expire any more, and says whether anything did.
+    pub(crate) fn end_expiry(&mut self) -> bool {
+        let Retention { events, what_ifs, .. } = Arc::make_mut(&mut self.retention);
+        events.take().or(what_ifs.take()).is_some()
+    }
+
     pub(super) fn pin_trace(
         &mut self,
         by: &Caller,

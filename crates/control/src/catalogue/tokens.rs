@@ -6,7 +6,7 @@ use ripplecast_common::{ApiError, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::apply::check_room;
-use super::{Caller, Catalogue, Groups, Role};
+use super::{Caller, Catalogue, Groups, Role, Rules};
 
 const MAX_TOKENS: u64 = 20_000;
 
@@ -35,11 +35,36 @@ impl Grant {
 }
 
 impl Catalogue {
+    /// When a token ended, if it has. The time may go back, once a wrong clock is one of only two.
+    fn end_of(&self, hash: &TokenHash, now: Timestamp) -> Option<Timestamp> {
+        let grant = &self.tokens[hash];
+        if self.additions.expired_tokens.contains(hash) {
+            grant.expires_at
+        } else {
+            grant.expired_by(now)
+        }
+    }
+
+    /// Whether [`Command::ExpireTokens`](super::Command) would note any.
+    pub fn tokens_are_due(&self, now: Timestamp) -> bool {
+        let mut expired = self.tokens.iter().filter(|(_, grant)| grant.expired_by(now).is_some());
+        self.agreed_rules() >= Rules::V6
+            && expired.any(|(hash, _)| !self.additions.expired_tokens.contains(hash))
+    }
+
+    pub(super) fn expire_tokens(&mut self, now: Timestamp) {
+        let expired =
+            self.tokens.keys().copied().filter(|it| self.end_of(it, now).is_some()).collect();
+        if let Some(additions) = self.additions_mut() {
+            additions.expired_tokens = expired;
+        }
+    }
+
     /// Who holds a token.
     pub fn caller(&self, hash: TokenHash, now: Timestamp) -> Result<Caller, ApiError> {
         let grant =
             self.tokens.get(&hash).ok_or_else(|| Caller::unknown("the token is not known"))?;
-        if let Some(end) = grant.expired_by(now) {
+        if let Some(end) = self.end_of(&hash, now) {
             return Err(Caller::unknown(&format!("the token expired at {end}")));
         }
         let caller = Caller::new(&grant.user, grant.role.clone());
@@ -56,11 +81,16 @@ impl Catalogue {
         by.token.map_or(Ok(()), |hash| self.caller(hash, now).map(drop))
     }
 
-    /// The groups of all of a user's tokens that still work.
+    /// The groups of a user's tokens that still work, but for upload tokens.
     ///
     /// Having no group means sharing with all others who have none, so it is never a guess.
     pub fn groups_of(&self, user: &str, now: Timestamp) -> Result<Groups, ApiError> {
-        let own = self.tokens.values().filter(|it| it.user == user && it.expired_by(now).is_none());
+        let working = self
+            .tokens
+            .iter()
+            .filter(|(hash, it)| it.user == user && self.end_of(hash, now).is_none());
+        // An upload token may have been given further groups, to share its one trace.
+        let own = working.map(|it| it.1).filter(|it| !matches!(it.role, Role::Upload { .. }));
         let of_traces = self.traces.values().map(|trace| &trace.groups);
         let mut all = self.tokens.values().map(|grant| &grant.groups).chain(of_traces);
         if own.clone().next().is_none() && all.any(|groups| !groups.names().is_empty()) {
@@ -124,4 +154,16 @@ fn a_user_with_no_working_token_has_unknown_groups_where_there_are_any() {
     catalogue.issue_token(&Caller::admin(), [1; 32], grant, before).unwrap();
     assert_eq!(catalogue.groups_of("ana", before), Ok(groups));
     assert!(catalogue.groups_of("ana", end).is_err());
+}
+
+#[test]
+fn the_groups_of_one_upload_token_are_not_its_users() {
+    let (mut catalogue, now) = (Catalogue::default(), Timestamp::from_unix_ms(1));
+    let groups = |name: &str| Groups::from_iter([name.to_owned()]);
+    let upload = Role::Upload { trace: "shared".into() };
+    for (hash, role, group) in [(1, Role::User, "ocean"), (2, upload, "partner")] {
+        let grant = Grant { groups: groups(group), ..Caller::new("ana", role).into() };
+        catalogue.issue_token(&Caller::admin(), [hash; 32], grant, now).unwrap();
+    }
+    assert_eq!(catalogue.groups_of("ana", now), Ok(groups("ocean")));
 }

@@ -21,7 +21,8 @@ use self::orders::{Act, Charter, Done, Order};
 pub(crate) use self::orders::{Orders, Sequel, register};
 use self::survey::Found;
 use crate::catalogue::Founding;
-use crate::identity::ClusterId;
+use crate::gate::Card;
+use crate::identity::{ClusterId, FolderOrigin};
 use crate::leader::choose_voters;
 use crate::node::Node;
 use crate::{Catalogue, Command, Control, Entrant, records};
@@ -68,6 +69,7 @@ pub struct Founded {
     pub left_out: Vec<String>,
     /// The address of the server whose catalogue it began with.
     pub source: Option<String>,
+    pub has_ended_expiry: bool,
 }
 
 impl Control {
@@ -88,9 +90,11 @@ impl Node {
         let prepare = async {
             let (source, mut first) = self.newest_catalogue(&servers, &held, ticket).await?;
             let founders = held.iter().map(|held| held.entrant.clone()).collect();
-            Ok((self.begin(&mut first, founders, &plan)?, first, source))
+            // A pin, or a longer lifetime, may be among the changes that are lost.
+            let has_ended_expiry = self.may_lack_changes(&first, &servers) && first.end_expiry();
+            Ok((self.begin(&mut first, founders, &plan)?, first, source, has_ended_expiry))
         };
-        let (cluster, first, source) = match prepare.await {
+        let (cluster, first, source, has_ended_expiry) = match prepare.await {
             Ok(prepared) => prepared,
             Err(error) => return Err(self.release(&servers, ticket, error).await),
         };
@@ -122,7 +126,27 @@ impl Node {
             members.map(|member| member.address.clone()).collect()
         };
         let source = source.map(|at| servers[at].report.card.contact.address.clone());
-        Ok(Founded { cluster, servers: addresses(true), left_out: addresses(false), source })
+        Ok(Founded {
+            cluster,
+            servers: addresses(true),
+            left_out: addresses(false),
+            source,
+            has_ended_expiry,
+        })
+    }
+
+    /// Whether a majority of a catalogue's voters has no folder among these that is known to be its latest.
+    fn may_lack_changes(&self, catalogue: &Catalogue, servers: &[Found]) -> bool {
+        // A card does not say whether a renamed folder is a copy, so this server's stands for all.
+        let are_moved = !self.known.lock().identity.is_copy;
+        let is_latest = |card: &&Card| match card.folder_origin {
+            FolderOrigin::Own => true,
+            FolderOrigin::Renamed => are_moved,
+            FolderOrigin::Empty | FolderOrigin::Copied => false,
+        };
+        let latest = servers.iter().map(|it| &it.report.card).filter(is_latest);
+        2 * latest.filter(|it| catalogue.voters.contains(&it.contact.id)).count()
+            < catalogue.voters.len()
     }
 
     /// Turns `catalogue` into the first of a new cluster, and gives that one's id.

@@ -235,7 +235,7 @@ impl World {
             return;
         }
         let name = format!("/data/{}", slot.folder);
-        let identity = Identity::load(&slot.disk, &name, self.dice.roll()).unwrap();
+        let identity = Identity::load(&slot.disk, &name, None, self.dice.roll()).unwrap();
         let profile = Profile {
             id: identity.id,
             boot: self.dice.roll(),

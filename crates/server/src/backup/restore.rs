@@ -87,7 +87,7 @@ async fn restore_state(
     by.may_administer()?;
     let catalogue = server.control.read().await?;
     let state = state(&catalogue, parse_hash(&backup)?)?;
-    if state == RestoreState::NotBegun {
+    if state != RestoreState::Complete {
         server.check_has_peer(&catalogue)?;
     }
     Ok(Json(state))

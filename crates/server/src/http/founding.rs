@@ -38,6 +38,7 @@ async fn state(State(server): State<Arc<Server>>, _: Operator) -> Json<ServerSta
         start: server.start_mark(),
         copy: control.is_in_a_copy() && control.folder_origin() != FolderOrigin::Empty,
         needs_recovery: control.needs_recovery(),
+        has_lost_voters: control.has_lost_voters(),
         waiting: control.check_ready().err(),
     })
 }
@@ -147,6 +148,7 @@ impl Server {
                 servers: new.servers,
                 left_out: new.left_out,
                 source: new.source,
+                expiry_ended: new.has_ended_expiry,
                 token: (!self.access.is_open()).then(|| self.admin_token()),
             };
             Ok(last.insert((request, founded)).1.clone())

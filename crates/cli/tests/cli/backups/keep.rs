@@ -149,3 +149,37 @@ fn a_copy_from_before_a_trace_was_sealed_is_refused_the_url() {
     let refusal = trial.error(&format!("backup {} --keep 1", site.path("backups").display()));
     assert!(refusal.contains("later state"), "{refusal}");
 }
+
+#[test]
+fn a_copy_from_before_a_pin_is_refused_the_url_until_it_has_that() {
+    let (mut site, mut trial) = (Site::cluster(2), Site::embedded());
+    site.json(GENERATE);
+    site.json("cluster down --dir cluster");
+    copy(&site.path("cluster"), &trial.path("cluster"));
+    site.up(2);
+    site.json("pin sea");
+    site.json("backup backups");
+    site.json("cluster down --dir cluster");
+    trial.up(2);
+    let backup = format!("backup {} --keep 1", site.path("backups").display());
+    assert!(trial.error(&backup).contains("lacks the pin of the trace \"sea\""));
+    trial.json("pin sea");
+    assert_eq!(trial.json(&backup)["pruned"]["removed_backups"], 1);
+    trial.json("unpin sea");
+    trial.json(&backup);
+}
+
+#[test]
+fn an_earlier_copy_of_a_home_is_refused_the_url_though_it_has_the_same_id() {
+    let part = |part| format!("generate ring --name open --ranks 48 --steps 5 --part {part}");
+    for later in ["pin sea".to_owned(), part("1/3"), part("0/3 --label queue=long")] {
+        let (home, earlier) = (Site::embedded(), Site::embedded());
+        home.json(GENERATE);
+        home.json(&part("0/3"));
+        copy(&home.path("home"), &earlier.path("home"));
+        home.json(&later);
+        home.json("backup backups");
+        let refusal = earlier.error(&format!("backup {} --keep 1", home.path("backups").display()));
+        assert!(refusal.contains("later state"), "{later}: {refusal}");
+    }
+}

@@ -2,12 +2,14 @@
 //!
 //! Nothing here depends on the model, so a new one must pass it as it is.
 
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 
 use serde_json::Value;
 
 use super::restore;
-use crate::support::Site;
+use crate::support::{Site, succeeded};
 
 const RELEASES: [&str; 1] = ["0.5.0"];
 
@@ -61,4 +63,54 @@ fn a_released_backup_is_restored_whole() {
         site.json("generate ring --name new --ranks 32 --steps 5");
         assert_eq!(site.json("wait open")["digest"], site.json("wait new")["digest"]);
     }
+}
+
+/// Passes one call on, and cuts off of a plan what release 0.5.0 does not send.
+fn pass_on_as_last_release(client: &TcpStream, server: &str, cluster: &str) -> Option<()> {
+    let mut reader = BufReader::new(client);
+    let lines = reader.by_ref().lines().map_while(Result::ok);
+    let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+    let size = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+    let is_plan = head.first()?.starts_with("GET /v1/backup?");
+    let (mut server, mut reply) = (TcpStream::connect(server).ok()?, Vec::new());
+    write!(server, "{}\r\nconnection: close\r\n\r\n", head.join("\r\n")).ok()?;
+    std::io::copy(&mut reader.by_ref().take(size.unwrap_or(0)), &mut server).ok()?;
+    server.read_to_end(&mut reply).ok()?;
+    if is_plan && reply.starts_with(b"HTTP/1.1 200") {
+        let start = reply.windows(4).position(|it| it == b"\r\n\r\n")? + 4;
+        let end = reply.windows(cluster.len()).rposition(|it| it == cluster.as_bytes())? - 1;
+        let head = format!(
+            "HTTP/1.1 200 \r\nconnection: close\r\ncontent-length: {}\r\n\r\n",
+            end - start
+        );
+        reply = [head.as_bytes(), &reply[start..end]].concat();
+    }
+    reader.get_mut().write_all(&reply).ok()
+}
+
+fn back_up_as_last_release(site: &Site, backups: &std::path::Path) -> Value {
+    let (listener, status) =
+        (TcpListener::bind("127.0.0.1:0").unwrap(), site.client().status().unwrap());
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for client in listener.incoming().map_while(Result::ok) {
+            let (server, cluster) = (status.servers[0].address.clone(), status.cluster.clone());
+            std::thread::spawn(move || pass_on_as_last_release(&client, &server, &cluster));
+        }
+    });
+    let line = format!("--json backup {} --keep 1", backups.display());
+    let output = site.command(&line).env("RIPPLECAST_URL", url).output().unwrap();
+    serde_json::from_str(&succeeded(&line, output)).unwrap()
+}
+
+#[test]
+fn servers_of_the_last_release_are_backed_up_and_so_are_those_that_restored_them() {
+    let (site, restored) = (Site::cluster(2), Site::cluster(2));
+    site.json("generate ring --name t --ranks 4 --steps 3");
+    site.json("pin t");
+    assert_eq!(back_up_as_last_release(&site, &site.path("backups"))["traces"], 1);
+    restore(&restored, &site.path("backups"));
+    restored.json("unpin t");
+    let made = back_up_as_last_release(&restored, &site.path("backups"));
+    assert_eq!(made["pruned"]["removed_backups"], 1);
 }

@@ -106,3 +106,20 @@ fn a_tokens_end_is_true_or_refused() {
         });
     }
 }
+
+#[test]
+fn an_expired_token_stays_so_when_a_clock_that_is_behind_becomes_one_of_two() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        keep_for_a_day(world).await;
+        world.clock_errors_ms.lock().extend([(0, YEAR_MS), (1, YEAR_MS)]);
+        sleep(ms(3000)).await;
+        let server = world.get(0).unwrap();
+        assert!(server.catalogue().tokens_are_due(server.time().earliest));
+        server.propose(Command::ExpireTokens).await.unwrap();
+        let then = server.time().earliest;
+        world.kill(1, SimDisk::restart);
+        sleep(ms(30_000)).await;
+        let now = server.time().earliest;
+        assert!(now < then && server.catalogue().caller([1; 32], now).is_err());
+    });
+}
