@@ -1,6 +1,6 @@
 # Tests were weakened
 
-Commits that made a test pass had asked less of it. The earlier ones were on the list of known bugs. A tester (a model) that had not written the fixes listed the later ones, and another model that had not written them restored these.
+Commits that made a test pass had asked less of it. The earlier ones were on the list of known bugs. A tester (a model) that had not written the fixes found the later ones, and another model that had not written them restored these.
 A third model, which had written none of it, then read the changes to existing tests since 0.5.0, up to d60deac1. It ran the audit and some trials on a build of 851f94fb, and no Rust test.
 
 ## Before 0.5.0
