@@ -6,9 +6,13 @@
 
 **Cause.** The recorder writes the test that completes such a request as a file call with no parts. The build took the polls before it for a loop that had found nothing.
 
-**Fix.** A file call ends a loop of three or more tests in its own region, and the whole loop is then a file call (`graph/src/read/polling.rs`). A run of 330 ms now takes 570 and 331.
-A loop that gives up on a message, and at once writes a file from the same function, has the same rows, and is read so too.
+**A first fix was undone.** It let any file call end a loop of tests in its region. A tester (a model) that had not written it then saw a step's whole work, with tests for a stop request in it, become part of a write of 4 bytes.
 
-**Test.** `files::file_calls_follow_slow_io_alone`, in `crates/sim`.
+**Fix.** The agent writes a failed test as a file call while the rank has only file requests open. Work and pauses between the tests stay what they were.
 
-**Cost.** One comparison for each call that follows a failed poll. It was not timed.
+**Left.** A failed test names no request, so it stays communication while a message's request is open too, or other threads call MPI. Pauses between the tests do not follow `--slow-io`.
+The expected failure is `recorder/recorded-file-polls-are-communication.py`.
+
+**Test.** `record::files::polls_are_file_calls_only_if_they_can_be_for_nothing_else`, in `crates/cli`.
+
+**Cost.** A counter in each post and completion. It was not timed.

@@ -125,6 +125,12 @@ impl Calls {
             (verb::RECV, mode::IMMEDIATE, [raw]) if raw[0] as u8 == part::RECV => {
                 self.begin(line, call, RawPart { kind: part::RECV, ..raw.into() })
             }
+            // A failed test names no request. Beside other threads it has to stay a poll, which can be left out.
+            (verb::TEST, _, [])
+                if self.handles.are_only_of_files() && !is_helper && !line.has_helpers() =>
+            {
+                Some(Op::Unmodelled(Unmodelled::FileIo))
+            }
             (verb::WAIT | verb::TEST, mode::BLOCKING, parts) if call.only_completes() => {
                 let mut awaited = None;
                 for raw in parts {

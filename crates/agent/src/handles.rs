@@ -70,11 +70,17 @@ pub struct Handles {
     open: ByHandle<VecDeque<Open>>,
     /// How many requests are in those.
     pub count: usize,
+    /// How many of those are a rank's own file requests.
+    files: usize,
 }
 
 impl Handles {
     pub fn is_open(&self, handle: u64) -> bool {
         self.open.get(handle).is_some_and(|queue| !queue.is_empty())
+    }
+
+    pub fn are_only_of_files(&self) -> bool {
+        self.files > 0 && self.files == self.count
     }
 
     pub fn cancel(&mut self, raw: RawPart) {
@@ -116,6 +122,7 @@ impl Handles {
     #[inline(always)]
     fn add(&mut self, handle: u64, made: Nanos, purpose: Purpose) -> &mut Open {
         self.count += 1;
+        self.files += usize::from(purpose.unmodelled == Some(Unmodelled::FileIo));
         let queue = self.open.entry(handle, |queue| !queue.is_empty());
         let open = queue.push_back_mut(Open::BLANK);
         (open.made, open.purpose) = (made, purpose);
@@ -136,6 +143,7 @@ impl Handles {
         self.count -= 1;
         let unmodelled = queue.front_mut()?.end(line, raw, self.is_concurrent);
         queue.pop_front();
+        self.files -= usize::from(unmodelled == Some(Unmodelled::FileIo));
         unmodelled
     }
 
@@ -163,6 +171,7 @@ impl Handles {
             self.count -= 1;
             queue.remove(place)?
         };
+        self.files -= usize::from(open.purpose.unmodelled == Some(Unmodelled::FileIo));
         open.end(line, raw, self.is_concurrent)
     }
 }

@@ -78,7 +78,9 @@ impl Template {
         let all = records(words).filter(|record| record.kind == record::CALL);
         for (record, (op, parts)) in all.zip(events) {
             if let Some(([how, ..], raw)) = own_call(&record) {
-                let is_empty_poll = parts.is_empty() && matches!(op, Op::Test | Op::Probe);
+                let is_poll = matches!(op, Op::Test | Op::Probe)
+                    || is_incidental(how, raw) && op.is_file_call();
+                let is_empty_poll = parts.is_empty() && is_poll;
                 is_sound &= is_repeatable(how, raw) && !is_empty_poll;
                 calls.push(KnownCall { site: record.aux, op, parts });
             }

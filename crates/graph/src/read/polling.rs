@@ -197,16 +197,6 @@ impl Polling {
             && time_ns - last.end_ns <= TIGHT_NS
     }
 
-    /// The test that completes a rank's own file request is a file call with no parts. It comes where
-    /// the loop's next test would have.
-    fn is_last_test_of_file(&self, call: &Call) -> bool {
-        let last = self.held[self.last_poll()].kind;
-        let polls = self.pauses.len() as i64 + i64::from(self.held[0].kind.events);
-        call.kind.op.is_file_call()
-            && (last.op, last.region) == (Op::Test, call.kind.region)
-            && polls >= FEWEST_PAUSES
-    }
-
     fn push(&mut self, call: Call, out: &mut Vec<Call>) {
         let is_empty = call.kind.opens + call.kind.closes == 0;
         if polls(call.kind.op) && is_empty {
@@ -235,19 +225,17 @@ impl Polling {
                 (_, Op::Wait) => !is_empty && self.spins_until(call.start_ns),
                 _ => false,
             };
-            let ends_file = is_empty && self.is_last_test_of_file(&call);
-            if goes_on && (polls(call.kind.op) || receives || ends_file) {
-                let succeeds = !is_empty || ends_file;
+            if goes_on && (polls(call.kind.op) || receives) {
                 self.end_pause(&call);
                 self.held.push(call);
-                if succeeds {
-                    self.before_successes.successes += u64::from(receives || ends_file);
+                if !is_empty {
+                    self.before_successes.successes += u64::from(receives);
                     self.count_last_pause();
                 }
-                if succeeds || self.held.len() >= MAX_HELD_CALLS {
+                if !is_empty || self.held.len() >= MAX_HELD_CALLS {
                     self.merge_loop(out);
                 }
-                if succeeds {
+                if !is_empty {
                     self.ended_errand = self.errand.filter(|it| it.pieces >= FEWEST_PAUSES);
                     self.undecided = MAX_CALLS_IN_PAUSE;
                     self.flush(out);

@@ -55,24 +55,9 @@ fn independent(rank: &mut RankBuilder, end_ns: i64) {
     rank.compute_until(end_ns - 10 * MS).call(Op::Unmodelled(Unmodelled::FileIo), &[], end_ns);
 }
 
-/// As the recorder has it: the test that completes the request is a file call, and no call names that.
-fn independent_and_polled_for(rank: &mut RankBuilder, end_ns: i64) {
-    rank.compute_until(end_ns - 10 * MS);
-    (1..10).rev().for_each(|ms| _ = rank.test(&[], end_ns - ms * MS));
-    rank.call(Op::Unmodelled(Unmodelled::FileIo), &[], end_ns);
-}
-
 #[test]
 fn file_calls_follow_slow_io_alone() {
-    let writes = [
-        blocking,
-        waited_for,
-        split,
-        polled_for,
-        asleep_for_the_disk,
-        independent,
-        independent_and_polled_for,
-    ];
+    let writes = [blocking, waited_for, split, polled_for, asleep_for_the_disk, independent];
     for (number, graph) in writes.map(job).iter().enumerate() {
         for (flags, change_ms) in [
             ("", 0),

@@ -2,6 +2,7 @@
 
 mod calls;
 mod complete;
+mod files;
 mod gaps;
 mod hangs;
 mod harmless;

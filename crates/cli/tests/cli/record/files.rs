@@ -1,0 +1,18 @@
+//! The time of a rank's own file requests.
+
+use super::{MPIS, build, launcher, record};
+use crate::support::Site;
+
+#[test]
+fn polls_are_file_calls_only_if_they_can_be_for_nothing_else() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if build(&site, mpi, "writes") {
+            record(&site, "t", &format!("{} ./writes", launcher(mpi, 1)));
+            site.json("export t -o t.csv");
+            let rows = std::fs::read_to_string(site.path("t.csv")).unwrap();
+            let has = [",1,file_io,", ",1,test,", ",2,test,"].map(|cells| rows.contains(cells));
+            assert_eq!(has, [true, false, true], "{mpi}");
+        }
+    }
+}

@@ -1,0 +1,26 @@
+/* Step 1 polls a write. Step 2 polls a receive that cannot complete yet, and then writes. */
+#include <mpi.h>
+#include <ripplecast.h>
+#include <stdlib.h>
+
+enum { BYTES = 32 << 20 };
+
+int main(int argc, char **argv) {
+    MPI_File file;
+    MPI_Request request;
+    int done = 0, word = 0, got;
+    char *data = calloc(BYTES, 1);
+    MPI_Init(&argc, &argv);
+    MPI_File_open(MPI_COMM_SELF, "out", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
+    ripplecast_next_step();
+    MPI_File_iwrite_at(file, 0, data, BYTES, MPI_BYTE, &request);
+    while (!done) MPI_Test(&request, &done, MPI_STATUS_IGNORE);
+    ripplecast_next_step();
+    MPI_Irecv(&got, 1, MPI_INT, 0, 0, MPI_COMM_WORLD, &request);
+    for (int poll = 0; poll < 9; poll++) MPI_Test(&request, &done, MPI_STATUS_IGNORE);
+    MPI_File_write_at(file, 0, &word, 1, MPI_INT, MPI_STATUS_IGNORE);
+    MPI_Send(&word, 1, MPI_INT, 0, 0, MPI_COMM_WORLD);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    MPI_File_close(&file);
+    return MPI_Finalize();
+}
