@@ -10,9 +10,10 @@
 The agent reads Open MPI's override file, the files of `--tune` and `--am`, the user's and the system's, in the library's order. Asking the library through `MPI_T` was not tried, since that loads all its components into the job.
 
 In a pipeline a rank receives before it sends, so the waits of a thread that always listens counted as compute. The calls do not say whether the main thread works or waits for its helper, but the recorder has its time asleep.
-Such a wait now counts for as long as the main thread slept, if that sleep can have ended with the message. A recorded rank that waited out a stall of 1 s now has 1.14 s of waiting.
+Such a wait now counts if the listener hears first in every step, and the main thread slept for all the time until its message. A recorded rank that waits out a stall of 1 s so has that waiting.
+A first version took any shorter sleep for the end of such a wait. A tester (a model) that had not written it showed false waits in a rank that sleeps first and then works.
 
-**What no trace shows.** Other tracers do not record sleeps, and a main thread that spins for its helper looks like one that works. Their pipelines keep the old reading. Work that overlaps a helper's wait after the rank's own sends is not seen either, and the health report warns of such waits.
+**Left.** Other tracers do not record sleeps, and a main thread that spins for its helper looks like one that works. The recorder has only the sum of the sleeps between two calls, so work followed by a wait looks like a sleep followed by work. All of these keep the old reading, as compute, and `recorder/threads-and-settings-misread.spin.py` is the expected failure. Work that overlaps a helper's wait after the rank's own sends is not seen either, and the health report warns of such waits.
 
 **Tests.** `waits::a_listener_is_known_without_steps_or_collectives_unless_it_keeps_step` and `waits::a_listeners_wait_is_the_ranks_for_as_long_as_the_main_thread_slept_for_it` in `crates/timeline`, and `setup::open_mpis_files_count_in_its_own_order` in `crates/agent`. Only the pipeline was tried on a real job.
 

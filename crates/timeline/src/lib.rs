@@ -285,8 +285,8 @@ impl<O: Output> Timeline<O> {
         let since_main = self.held.iter_mut().rev().take_while(|held| held.call.thread != main);
         let mut heard = since_main.filter(|held| held.receives > 0).peekable();
         let last = heard.peek().map(|last| last.call);
-        let since =
-            last.and_then(|last| sleep.until(last.end, self.threads.hears_first(last.thread)));
+        let last = last.filter(|last| self.threads.hears_first(last.thread));
+        let since = last.and_then(|last| sleep.until(last.end));
         heard.for_each(|held| held.needed_since = held.needed_since.or(since));
     }
 

@@ -37,13 +37,13 @@ pub struct Sleep {
 }
 
 impl Sleep {
-    /// When it began, if a message that came at `heard` ended it. A single sleep that is too long to have
-    /// ended by then went on through the message. Among several, one is for it only in a pipeline.
-    pub(crate) fn until(self, heard: Nanos, is_pipeline: bool) -> Option<Nanos> {
+    /// When it began, if it lasted just until a message came at `heard`, or there were several that may have.
+    /// Beside work, a shorter sleep may as well have come first, and have been for something else.
+    pub(crate) fn until(self, heard: Nanos) -> Option<Nanos> {
         let before = heard - self.from;
-        let fits = self.length.0 <= before.0 + before.0 / 16 + WAKING.0;
-        (fits && self.times > 0 || is_pipeline && self.times > 1)
-            .then(|| (heard - self.length).max(self.from))
+        let (more_ns, near_ns) = ((self.length - before).0, before.0 / 16 + WAKING.0);
+        let fits = more_ns >= -near_ns && self.times > u64::from(more_ns > near_ns);
+        fits.then(|| (heard - self.length).max(self.from))
     }
 }
 

@@ -124,8 +124,14 @@ fn a_halo_that_comes_before_the_rank_has_sent_its_own_was_not_waited_for() {
 /// The message comes 7 ms into a step, and the rank sends its own 2 ms later.
 #[test]
 fn a_listeners_wait_is_the_ranks_for_as_long_as_the_main_thread_slept_for_it() {
-    for (slept, times, waited) in [(7000, 1, 7000), (3000, 1, 3000), (9000, 2, 7000), (9000, 1, 0)]
-    {
+    for (slept, times, waited) in [
+        (7000, 1, 7000),
+        (6800, 1, 6800),
+        (3000, 1, 0),
+        (3000, 2, 0),
+        (9000, 2, 7000),
+        (9000, 1, 0),
+    ] {
         let (mut line, mut since) = (line(), 0);
         for step in 0..30 {
             let at = 10_000 * step;
