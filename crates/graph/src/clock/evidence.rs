@@ -90,6 +90,18 @@ fn leave_together(turns: &[&[Sample]]) -> bool {
     4 * change(|it| it.end_ns) < change(|it| it.posted_ns)
 }
 
+/// Whether a member with the same share as all others left too early, by no more than most turns' exits lie apart.
+fn are_skewed(turns: &[&[Sample]]) -> bool {
+    let after_first_exit_ns = |members: &[Sample], of: fn(&Sample) -> i64| {
+        let first_ns = members.iter().map(|it| it.end_ns).min().unwrap_or(0);
+        members.iter().map(|it| of(it) - first_ns).max().unwrap_or(0)
+    };
+    let dense = turns.iter().filter(|all| all.iter().all(|it| it.bytes == all[0].bytes.max(1)));
+    let early_ns = dense.map(|all| after_first_exit_ns(all, |it| it.posted_ns)).max().unwrap_or(0);
+    let apart = turns.iter().filter(|all| 2 * after_first_exit_ns(all, |it| it.end_ns) >= early_ns);
+    early_ns > 0 && 2 * apart.count() >= turns.len()
+}
+
 /// The data of a scan, or of a collective with a root, goes one way, as messages do.
 fn one_way_messages(members: &[Sample]) -> Vec<Message> {
     let Role::Collective(kind) = members[0].role else { return Vec::new() };
@@ -190,7 +202,7 @@ impl<'a> Evidence<'a> {
     }
 
     /// Takes in collectives that MPI lets a member leave early, where their members are seen to leave
-    /// together. They never show by a small margin that a clock is wrong.
+    /// together. By a small margin, they show a wrong clock only if all members have equal shares.
     fn admit(&mut self, mut loose: Vec<&'a [Sample]>, is_wrong: bool) {
         let is_wrong = is_wrong || self.violations(&[]).0 > 0;
         let ranks = |members: &'a [Sample]| members.iter().map(|member| member.rank);
@@ -200,7 +212,9 @@ impl<'a> Evidence<'a> {
                 let last_entry = members.iter().map(|member| member.posted_ns).max().unwrap_or(0);
                 members.iter().any(|member| member.end_ns < last_entry - IMPLAUSIBLE_NS)
             };
-            if leave_together(turns) && (is_wrong || turns.iter().all(is_far_out)) {
+            if leave_together(turns)
+                && (is_wrong || turns.iter().all(is_far_out) || are_skewed(turns))
+            {
                 self.meetings.extend(turns);
             }
         }

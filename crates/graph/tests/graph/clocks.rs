@@ -345,3 +345,24 @@ fn a_call_of_a_slower_kind_is_not_taken_to_have_waited() {
         assert_eq!(worst_error_ns(&as_recorded(&build(&trace, None)), &trace), 0, "{kind:?}");
     }
 }
+
+#[test]
+fn collectives_with_equal_shares_show_a_clock_that_is_slightly_off() {
+    for kind in [Collective::Alltoall, Collective::Allgather] {
+        let mut job = TraceBuilder::new(16).ranks_per_node(8);
+        let mut start_ns = 0;
+        for step in 0..100 {
+            let work_ns = |rank| 2_000_000 + dice(rank, step.into()) % 400_000;
+            start_ns += (0..16).map(work_ns).max().unwrap() + 4_000;
+            for rank in 0..16 {
+                let own = job.rank(rank).step(step).bytes(4096).compute(work_ns(rank));
+                own.collective(kind, None, start_ns);
+            }
+        }
+        let truth = job.finish();
+        assert_eq!(build(&truth, None).report.count("clock_repaired"), 0);
+        let misread = skewed(&truth, false, |rank, ns| ns + i64::from(rank / 8) * 20_000);
+        let entries = as_recorded(&build(&misread, None));
+        assert!(worst_error_ns(&entries, &truth) <= 4_000, "{kind:?}");
+    }
+}
