@@ -35,9 +35,12 @@ The judge counts `always_slow` as right only if the sentence names a culprit (`a
 
 ## Still looser
 
-- `sums` allows a rank's `caused_ns` 1,000 ns of slack, where it was exact.
+- `sums` allows a rank's `caused_ns` 1,000 ns of slack, where it was exact. A wait is now divided among its roots in whole nanoseconds, with all that later waits owe to it, so ranges of steps round otherwise than the whole.
+  Exact shares would take a list of all roots for each wait.
 - The tests of [plans](bug-tests-fail-under-load.md) make a run again if its log has a race. A task that fails counts as one.
-- `laws` compares no layouts of windows if a case has both a `--mend` and a change of single blocks.
+- `laws` compares no layouts of windows if a case has both a `--mend` and a change of single blocks, and with any `--mend` only step times. A mend levels each window's part of a piece.
+  Only tests can set the size of windows, so one trace still has one timeline. Joining the parts would have every price in `diagnose` read single events, and was not built.
 - `upgrade` cannot compare run-3's `waits` with what releases since 0.3.0 said, because that question is now refused. It holds `caused_ns` only to the same timeline's new run, and its total to the old one's.
+  A model that had not made that change found it fair: no release stored the figure, its definition changed on purpose, and all other figures are still the old release's.
 - `upgrade` opens a copy of 0.5.0's cluster, which rightly refuses the old tokens. That they work after an upgrade in place was tried once, outside the tests.
 - `record::jobs` takes any failure for the refusal of a name that is taken, if the home was too slow to be asked first.
