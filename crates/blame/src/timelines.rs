@@ -83,6 +83,13 @@ impl Lane {
 }
 
 impl Summary {
+    /// About how many bars the answer has, if its span of time is long.
+    pub fn likely_bars(&self, query: &TimelinesQuery) -> u64 {
+        let ranks = query.ranks.split(',').take(MAX_RANKS).count() as u64;
+        let columns = query.columns.unwrap_or(DEFAULT_COLUMNS).min(MAX_COLUMNS);
+        (ranks * u64::from(columns)).min(2 * self.plan.events())
+    }
+
     /// The windows that may hold what happened during a span of time. Up to the next cut, a rank may
     /// be any number of steps ahead of the last.
     pub(crate) fn windows_during(&self, span_ns: &Range<i64>) -> Range<u32> {

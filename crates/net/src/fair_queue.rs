@@ -24,6 +24,12 @@ impl Permit {
     pub fn claim(&self) -> Claim {
         self.1.claim
     }
+
+    pub fn shrink_to(&mut self, amount: u64) {
+        let spare = self.1.amount.saturating_sub(amount.max(1));
+        self.1.amount -= spare;
+        self.0.change(|_, shares| shares.give_back(self.1.claim, spare));
+    }
 }
 
 impl std::fmt::Debug for Permit {

@@ -164,6 +164,10 @@ struct Door {
     handshakes: Pacer,
 }
 
+/// By itself the kernel wakes a writer only once megabytes have gone, so a slow client would seem to have stopped.
+#[cfg(target_os = "linux")]
+const CLIENT_UNSENT_BYTES: u32 = 256 << 10;
+
 impl Door {
     /// Moves a new connection to the runtime of its lane.
     async fn sort(self: Arc<Self>, mut socket: TcpStream) -> io::Result<()> {
@@ -195,6 +199,10 @@ impl Door {
         };
         if lane.is_some() && vouched == Some(false) {
             return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        #[cfg(target_os = "linux")]
+        if lane.is_none() {
+            SockRef::from(&socket).set_tcp_notsent_lowat(CLIENT_UNSENT_BYTES).ok();
         }
         let stream: Stream = match &self.tcp.tls {
             Some(tls) => Box::new(timeout(OPENING_TIMEOUT, tls.acceptor.accept(socket)).await??),

@@ -221,3 +221,25 @@ async fn a_connection_by_address_ends_only_after_its_calls() {
     }
     assert_eq!(a.peers(), 0);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn the_kernel_holds_little_for_a_client_so_that_a_slow_one_is_seen_to_read() {
+    use tokio::io::AsyncWriteExt;
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, net) =
+        (listener.local_addr().unwrap(), Net::new(B, Tcp::default(), NetOptions::default()));
+    let (sender, mut clients) = tokio::sync::mpsc::unbounded_channel();
+    Tcp::default().listen(&net, listener, move |stream, _| _ = sender.send(stream));
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(64 << 10).unwrap();
+    let mut client = socket.connect(address).await.unwrap();
+    client.write_all(b"GET").await.unwrap();
+    let (mut served, mut taken_bytes) = (clients.recv().await.unwrap(), 0);
+    while let Ok(bytes) =
+        tokio::time::timeout(Duration::from_millis(300), served.write(&[0; 1 << 16])).await
+    {
+        taken_bytes += bytes.unwrap();
+    }
+    assert!(taken_bytes < 1 << 20, "{taken_bytes}");
+}

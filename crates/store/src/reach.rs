@@ -31,10 +31,13 @@ impl Store {
         self.silence(server).await;
     }
 
-    /// Resolves once another server that counts as up now is marked down.
+    /// Resolves once another server is marked down, or if it is so already, answers no ping.
     pub(crate) async fn fall(&self, server: ServerId) {
-        if server == self.id() || !self.is_live(server) {
+        if server == self.id() || self.layout().epoch == 0 {
             return std::future::pending().await;
+        }
+        if !self.is_live(server) {
+            return self.fresh_silence(server).await;
         }
         while let layout = self.layout()
             && layout.is_live(server)

@@ -375,7 +375,7 @@ impl Store {
         self.0.net.handle(move |_, request| handler(store.clone(), request));
     }
 
-    /// It ends early if the server is marked down meanwhile.
+    /// It ends early if the server is known to be gone.
     pub(crate) async fn call<R: Request>(
         &self,
         to: ServerId,

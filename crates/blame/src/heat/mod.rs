@@ -20,6 +20,13 @@ use crate::{BlameError, Result, Run, Stored, Summary};
 const DEFAULT_CELLS: u32 = 256;
 const MAX_CELLS: u32 = 1_024;
 
+impl crate::Summary {
+    pub fn most_heat_cells(&self, query: &HeatMapQuery) -> u64 {
+        let count = |asked: Option<u32>| u64::from(asked.unwrap_or(DEFAULT_CELLS).min(MAX_CELLS));
+        count(query.rows).min(self.plan.ranks().into()) * count(query.columns)
+    }
+}
+
 /// Sums of waiting, in rows that each stand for some consecutive items: nodes or ranks.
 struct Grid {
     items: usize,

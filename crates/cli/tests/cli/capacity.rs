@@ -386,6 +386,7 @@ fn long_lists_take_turns_and_one_that_cannot_fit_is_refused_with_figures() {
     let mut site = Site::embedded();
     let servers = serve(&mut site, "256MiB", &[]);
     site.json("generate ring --name t --ranks 2 --steps 50000");
+    site.json("generate ring --name wide --ranks 512 --steps 3");
     std::thread::scope(|scope| {
         for question in ["steps", "compare"].repeat(3) {
             let site = &site;
@@ -400,8 +401,12 @@ fn long_lists_take_turns_and_one_that_cannot_fit_is_refused_with_figures() {
     assert!(error["cause"].as_str().unwrap().starts_with("this answer needs"), "{error}");
     assert_eq!(error["refusal"]["limit"], 16 << 20);
     let _servers = serve(&mut site, "16MiB", &addresses(servers));
-    let error = site.client().get::<Value>("/v1/runs/t/step-chart", &()).unwrap_err();
-    assert!(error.cause.starts_with("this answer needs"), "{error}");
+    let timelines =
+        format!("t/timelines?from_ns=0&to_ns=9&columns=4000&ranks={}", ["0"; 8].join(","));
+    for path in ["t/step-chart", "wide/heat-map?rows=512&columns=1024", &timelines] {
+        let error = site.client().get::<Value>(&format!("/v1/runs/{path}"), &()).unwrap_err();
+        assert!(error.cause.starts_with("this answer needs"), "{path}: {error}");
+    }
 }
 
 #[test]

@@ -85,6 +85,13 @@ pub struct Waiting {
 }
 
 impl Catalogue {
+    /// Whether a job may be waiting for this member, since no worker has as much memory. It fails if that is forgotten.
+    pub(crate) fn may_be_awaited_for_memory(&self, member: &Member) -> bool {
+        !member.draining
+            && self.workers().all(|other| other.memory_bytes < member.memory_bytes)
+            && self.jobs.values().any(|job| job.setback.is_some() || !job.admitted)
+    }
+
     /// What a job waits for, in words for all who may see its trace.
     pub fn explain_wait(&self, Waiting { job, reason, .. }: &Waiting) -> String {
         match reason {

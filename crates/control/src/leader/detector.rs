@@ -319,6 +319,7 @@ impl Prober<'_> {
                 let catalogue = self.node.replica.get();
                 let up = catalogue.members.values().filter(|it| it.alive).map(|it| &it.domain);
                 BTreeSet::from_iter(up).len() >= ripplecast_store::COPIES
+                    && !catalogue.may_be_awaited_for_memory(member)
             };
             if down_for < FORGET_AFTER || !member.covered || !is_spare() {
                 return;

@@ -123,3 +123,33 @@ fn a_server_that_was_down_as_its_drain_ended_is_retired_when_it_returns() {
     apply(&mut catalogue, join(3, 9)).unwrap();
     assert!(catalogue.is_alive(server));
 }
+
+#[test]
+fn the_one_server_with_the_memory_for_a_job_is_not_forgotten_while_that_waits() {
+    use crate::world::{World, create, ms, on_virtual_clock};
+
+    on_virtual_clock(0, async {
+        let world = World::with_stores(0, 4).await;
+        let (control, large) = (world.get(0).unwrap(), world.get(3).unwrap().id());
+        world.kill(3, Clone::clone);
+        world.memory_bytes.store(4 << 30, std::sync::atomic::Ordering::Relaxed);
+        world.start(3);
+        world.settle().await;
+        world.kill(3, Clone::clone);
+        control.until(|it| (!it.is_alive(large)).then_some(())).await;
+        let (by, trace) = (Caller::admin, control.propose(create("t")).await.unwrap().trace());
+        let needs = Needs { memory_bytes: 2 << 30, ..Needs::default() };
+        let seal = Command::SealTrace {
+            by: by(),
+            trace,
+            seal: Default::default(),
+            stored_bytes: 0,
+            needs,
+        };
+        control.propose(seal).await.unwrap();
+        let forgotten = || control.until(|it| (!it.members.contains_key(&large)).then_some(()));
+        tokio::time::timeout(ms(700_000), forgotten()).await.unwrap_err();
+        control.propose(Command::DeleteTrace { by: by(), trace }).await.unwrap();
+        tokio::time::timeout(ms(700_000), forgotten()).await.unwrap();
+    });
+}

@@ -104,6 +104,8 @@ pub struct World {
     pub alone: AtomicBool,
     /// By how much some servers' clocks are wrong.
     pub clock_errors_ms: Arc<Mutex<BTreeMap<usize, i64>>>,
+    /// The memory of the servers that start from now on.
+    pub memory_bytes: AtomicU64,
     begun: Instant,
     /// Addresses that some servers are given to join instead.
     joins: Mutex<BTreeMap<usize, Option<usize>>>,
@@ -147,6 +149,7 @@ impl World {
             all_join: false.into(),
             alone: false.into(),
             clock_errors_ms: Arc::default(),
+            memory_bytes: (1 << 30).into(),
             begun: Instant::now(),
             joins: Mutex::default(),
             versions: Mutex::default(),
@@ -236,6 +239,7 @@ impl World {
         }
         let name = format!("/data/{}", slot.folder);
         let identity = Identity::load(&slot.disk, &name, None, self.dice.roll()).unwrap();
+        let memory_bytes = self.memory_bytes.load(Relaxed);
         let profile = Profile {
             id: identity.id,
             boot: self.dice.roll(),
@@ -243,7 +247,7 @@ impl World {
             machine: format!("machine-{}", slot.machine),
             home: name,
             cores: 1,
-            memory_bytes: 1 << 30,
+            memory_bytes,
         };
         let settings = Settings {
             profile,
@@ -282,7 +286,7 @@ impl World {
             store
         });
         let world = self.clone();
-        control.lead_jobs(move |attempt| work(attempt, world.dice.roll()));
+        control.lead_jobs(move |attempt| work(attempt, world.dice.roll(), memory_bytes));
         net.spawn(Lane::Fast, self.clone().observe(index, control.clone()));
         slot.running = Some((control, net));
     }
@@ -498,7 +502,10 @@ fn result_of(attempt: u32) -> Bytes {
 }
 
 /// A job that saves after each step, and whose result names the attempt that ended it.
-async fn work(attempt: Attempt, seed: u64) -> Result<Finished, ApiError> {
+async fn work(attempt: Attempt, seed: u64, memory_bytes: u64) -> Result<Finished, ApiError> {
+    if attempt.job.needs.memory_bytes > memory_bytes {
+        return Err(ApiError::unavailable("waiting for a server that has enough memory"));
+    }
     let dice = Dice::new(seed);
     for step in attempt.job.saved.first().copied().unwrap_or(0)..STEPS {
         sleep(ms(dice.below(500))).await;

@@ -15,6 +15,9 @@ use crate::Server;
 use crate::memory::{self, Holding};
 use crate::query::{CLIENT_PATIENCE, CROWDED_PATIENCE, PIECE_BYTES};
 
+/// How long a client may read nothing while others wait. Unlike an export, a reply cannot be resumed.
+const AWAITED_PATIENCE: std::time::Duration = std::time::Duration::from_secs(8);
+
 pub(super) fn json(server: &Arc<Server>, json: Bytes, holding: Holding) -> Response {
     let (about, length) = ([(CONTENT_TYPE, "application/json")], json.len());
     if holding.is_empty() || length <= PIECE_BYTES {
@@ -40,7 +43,8 @@ async fn send(server: Arc<Server>, all: Bytes, sender: mpsc::Sender<Bytes>) {
         let (mut piece, since) = (Bytes::copy_from_slice(part), Instant::now());
         while let Err(error) = sender.send_timeout(piece, CROWDED_PATIENCE).await {
             let SendTimeoutError::Timeout(unsent) = error else { return };
-            if since.elapsed() > CLIENT_PATIENCE || memory::is_awaited_by_client(&server) {
+            let is_awaited = memory::is_awaited_by_client(&server);
+            if since.elapsed() > if is_awaited { AWAITED_PATIENCE } else { CLIENT_PATIENCE } {
                 return;
             }
             piece = unsent;

@@ -1,23 +1,30 @@
 //! Memory that a call holds while it waits for other work: the lists that it puts together, and its reply.
 //!
 //! That work needs memory too, so it never waits for a holding. Each [`Holder`] has a part of `--memory`
-//! to itself instead, and a holding that is larger than that has it alone.
+//! to itself instead, which users and sizes share. A holding that is larger is the only one of its size.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use ripplecast_api::{ApiError, Refusal};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use ripplecast_net::{FairQueue, Permit, claim};
+use ripplecast_schedule::Cost;
+use tokio::time::{Instant, timeout_at};
 
-use super::{Reservation, User, check_fits, may_overdraw, reserve_now, reserve_within};
+use super::{
+    QUESTION_WAIT, RETRY_AFTER_MS, Reservation, User, check_fits, may_overdraw, reserve_now,
+    reserve_within,
+};
 use crate::Server;
 
 /// Less than this is like a connection's own buffers, and waits for nothing.
 const SMALL_BYTES: u64 = 256 << 10;
-/// A call is refused with a time to retry if so many wait before it, or once it has waited so long.
+/// How many calls of one size may wait. A user with none may always add one.
 const MOST_WAITING: usize = 256;
-const LONGEST_WAIT: Duration = Duration::from_secs(25);
+/// A call waits this long while its line moves, and otherwise as long as a question.
+const LONGEST_WAIT: Duration = Duration::from_secs(120);
 
 /// Each waits only for those after it, on any server, so no two wait for each other.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,40 +38,50 @@ pub(crate) enum Holder {
 }
 
 struct Pool {
-    /// One permit for each KiB.
-    free: Arc<Semaphore>,
-    kib: u32,
-    /// Each who waits has a copy.
-    waiting: Arc<()>,
+    queue: FairQueue,
+    bytes: u64,
+    /// When a call that had to wait last got its turn.
+    moved: Mutex<Instant>,
 }
 
 impl Pool {
     fn new(bytes: u64) -> Self {
-        let kib = (bytes >> 10).clamp(1, u32::MAX.into()) as u32;
-        Self { free: Arc::new(Semaphore::new(kib as usize)), kib, waiting: Arc::new(()) }
+        Self { queue: FairQueue::new(bytes), bytes, moved: Instant::now().into() }
     }
 
-    async fn turn(&self, holder: Holder, bytes: u64) -> Result<OwnedSemaphorePermit, ApiError> {
-        let (waiting, kib) = (self.waiting.clone(), (bytes >> 10).min(self.kib.into()) as u32);
-        let turn = self.free.clone().acquire_many_owned(kib);
-        let permit = match holder {
-            // There is at most one for each job and each question that is under way.
-            Holder::Listener => Some(turn.await),
-            _ if Arc::strong_count(&waiting) - 1 > MOST_WAITING => None,
-            _ => tokio::time::timeout(LONGEST_WAIT, turn).await.ok(),
+    async fn turn(&self, holder: Holder, bytes: u64) -> Result<Permit, ApiError> {
+        let wait = async {
+            match holder {
+                // There is at most one for each job and each question that is under way.
+                Holder::Listener => Some(self.queue.acquire(bytes).await),
+                _ if matches!(self.queue.waiting(), (1.., MOST_WAITING..)) => None,
+                _ => self.wait_while_moving(bytes).await,
+            }
         };
-        permit.ok_or_else(|| self.busy(bytes))?.map_err(ApiError::internal)
+        claim::scope(claim::current().sized(Cost::Question, bytes), wait).await.ok_or_else(|| {
+            ApiError::full(Refusal {
+                resource: "bytes of this server's memory for replies".into(),
+                usage: self.queue.held(),
+                limit: self.bytes,
+                request: bytes,
+                retry_after_ms: Some(RETRY_AFTER_MS),
+            })
+        })
     }
 
-    fn busy(&self, request: u64) -> ApiError {
-        let limit = u64::from(self.kib) << 10;
-        ApiError::full(Refusal {
-            resource: "bytes of this server's memory for replies".into(),
-            usage: limit - ((self.free.available_permits() as u64) << 10),
-            limit,
-            request,
-            retry_after_ms: Some(super::RETRY_AFTER_MS),
-        })
+    async fn wait_while_moving(&self, bytes: u64) -> Option<Permit> {
+        let (begun, mut turn) = (Instant::now(), std::pin::pin!(self.queue.acquire(bytes)));
+        if let std::task::Poll::Ready(permit) = futures::poll!(&mut turn) {
+            return Some(permit);
+        }
+        let end = || (begun.max(*self.moved.lock()) + QUESTION_WAIT).min(begun + LONGEST_WAIT);
+        while Instant::now() < end() {
+            if let Ok(permit) = timeout_at(end(), &mut turn).await {
+                *self.moved.lock() = Instant::now();
+                return Some(permit);
+            }
+        }
+        None
     }
 }
 
@@ -75,9 +92,9 @@ fn pool(server: &Server, holder: Holder) -> Arc<Pool> {
 }
 
 /// Gives its memory back when it is dropped.
-pub(crate) struct Holding(Option<(Reservation, OwnedSemaphorePermit)>);
+pub(crate) struct Holding(Option<(Reservation, Permit)>);
 
-/// Waits for its turn. It refuses `what` if the server will never have the room.
+/// Waits for its turn, or refuses with a time to retry. It refuses `what` for good if the server will never have the room.
 pub(crate) async fn hold(
     server: &Arc<Server>,
     holder: Holder,
@@ -92,14 +109,14 @@ pub(crate) async fn hold(
     // A listener may be part of a question that has its memory, and no build may delay the news of a hang.
     let reservation = match holder == Holder::Listener || may_overdraw(server, bytes) {
         true => reserve_now(server, User::Holding, bytes),
-        false => reserve_within(server, User::Holding, bytes, super::QUESTION_WAIT).await?,
+        false => reserve_within(server, User::Holding, bytes, QUESTION_WAIT).await?,
     };
     Ok(Holding(Some((reservation, permit))))
 }
 
 /// Whether a client's call is waiting for what others hold.
 pub(crate) fn is_awaited_by_client(server: &Server) -> bool {
-    Arc::strong_count(&pool(server, Holder::Client).waiting) > 1
+    pool(server, Holder::Client).queue.has_waiting()
 }
 
 impl Holding {
@@ -107,8 +124,8 @@ impl Holding {
         self.0.is_none()
     }
 
-    /// The same bytes, which keep this holding until their last copy is dropped.
-    pub fn tie_to(self, bytes: Bytes) -> Bytes {
+    /// The same bytes, which keep as much of this holding as they need until their last copy is dropped.
+    pub fn tie_to(mut self, bytes: Bytes) -> Bytes {
         struct Tied {
             bytes: Bytes,
             _holding: Holding,
@@ -118,21 +135,45 @@ impl Holding {
                 &self.bytes
             }
         }
+        if let Some((reservation, permit)) = &mut self.0 {
+            reservation.shrink_to(bytes.len() as u64);
+            permit.shrink_to(bytes.len() as u64);
+        }
         Bytes::from_owner(Tied { bytes, _holding: self })
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn calls_wait_for_a_holding_only_so_long_and_only_so_many() {
-    let (pool, begun) = (Pool::new(1 << 20), tokio::time::Instant::now());
-    let held = pool.turn(Holder::Client, 2 << 20).await.unwrap();
-    let refused_after = async |_| {
-        assert!(pool.turn(Holder::Client, 1 << 19).await.unwrap_err().is_transient());
-        begun.elapsed()
-    };
-    let mut waits = futures::future::join_all((0..=MOST_WAITING).map(refused_after)).await;
-    waits.sort();
-    assert_eq!(waits, [&[Duration::ZERO][..], &[LONGEST_WAIT; MOST_WAITING]].concat());
-    drop(held);
-    assert!(pool.turn(Holder::Client, 1 << 20).await.is_ok());
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn calls_wait_only_so_long_and_only_so_many_and_a_small_one_passes_them() {
+        let (pool, begun) = (Pool::new(64 << 20), Instant::now());
+        let _held = pool.turn(Holder::Client, 80 << 20).await.unwrap();
+        let refused_after = async |_| {
+            assert!(pool.turn(Holder::Client, 80 << 20).await.unwrap_err().is_transient());
+            begun.elapsed()
+        };
+        let small = async {
+            tokio::time::sleep(QUESTION_WAIT / 2).await;
+            pool.turn(Holder::Client, 1 << 20).now_or_never().unwrap().unwrap();
+        };
+        let (mut waits, ()) = tokio::join!(join_all((0..=MOST_WAITING).map(refused_after)), small);
+        waits.sort();
+        assert_eq!(waits, [&[Duration::ZERO][..], &[QUESTION_WAIT; MOST_WAITING]].concat());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_call_is_refused_while_its_line_moves() {
+        let pool = Pool::new(64 << 20);
+        let call = async |_| {
+            let _held = pool.turn(Holder::Client, 64 << 20).await.unwrap();
+            tokio::time::sleep(QUESTION_WAIT / 3).await;
+        };
+        join_all((0..20).map(call)).await;
+    }
 }

@@ -49,6 +49,8 @@ const KEPT_PART: u64 = 32;
 /// However small its windows are, a question has many of them open, with the states between them.
 const WORKING_BYTES: u64 = 128 * MIB;
 const WORKING_BYTES_PER_EVENT: u64 = 64;
+/// Its lists of steps, and those of the runs that it tries out.
+const WORKING_BYTES_PER_STEP: u64 = 1024;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Work {
@@ -191,11 +193,13 @@ impl Opened {
         memory::check_fits(&self.server, "this question", bytes)?;
         let working_bytes =
             (plan.events() * WORKING_BYTES_PER_EVENT).min(WORKING_BYTES).min(room_bytes / 3);
+        let steps_bytes =
+            memory::guess_bytes(&self.server, plan.phases() as u64 * WORKING_BYTES_PER_STEP);
         let bytes = match work {
-            Work::Path { .. }
-            | Work::Detail { .. }
-            | Work::Sweep { .. }
-            | Work::Task { bytes: 1.., .. } => bytes.max(working_bytes),
+            Work::Path { .. } | Work::Detail { .. } | Work::Sweep { .. } => {
+                bytes.max(working_bytes).max(steps_bytes)
+            }
+            Work::Task { bytes: 1.., .. } => bytes.max(working_bytes),
             _ => bytes,
         };
         let events = match work {

@@ -19,6 +19,7 @@ const WAITS_BYTES_PER_LINE: usize = 160;
 /// In a reply: an entry, and its JSON in a buffer that grows by doubling.
 const REPLY_BYTES_PER_STEP: u64 = 200;
 const REPLY_BYTES_PER_LINE: u64 = 600;
+const REPLY_BYTES_PER_NUMBER: u64 = 32;
 /// In a run of so many events, a list of more ranks is put together by the server that was asked for it.
 const FORWARDED_RANKS: usize = 16_384;
 const LARGE_EVENTS: u64 = 250_000_000;
@@ -200,6 +201,10 @@ impl Question for HeatMapQuery {
     const NAME: &'static str = "query.heat-map";
     type Answer = HeatMap;
 
+    fn reply_bytes(&self, summary: &Arc<Summary>) -> u64 {
+        REPLY_BYTES_PER_NUMBER * summary.most_heat_cells(self)
+    }
+
     fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {
         windows_of(summary, (self.group, 0..0), self.steps)
     }
@@ -220,6 +225,10 @@ impl Question for HeatMapQuery {
 impl Question for TimelinesQuery {
     const NAME: &'static str = "query.timelines";
     type Answer = Timelines;
+
+    fn reply_bytes(&self, summary: &Arc<Summary>) -> u64 {
+        REPLY_BYTES_PER_LINE * summary.likely_bars(self)
+    }
 
     fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {
         Some(summary.windows_near(&(self.from_ns.0..self.to_ns.0)))

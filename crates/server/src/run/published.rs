@@ -29,6 +29,8 @@ use crate::build::{self, Graph};
 use crate::{Server, upgrade};
 
 const RUNS_KEPT_OPEN: usize = 16;
+/// Of runs with many steps, only so many as fit into this part of `--memory`, or else two.
+const OPEN_PART: u64 = 16;
 /// A checkpoint that is slow to come is not worth waiting for: an earlier one will do.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -84,12 +86,30 @@ pub(crate) async fn open_with(
                 .cure(format!("`ripplecast wait {id}` waits for it")));
         }
     }
-    let trace = catalogue.trace(run.trace)?;
-    let is_former = is_former(&catalogue, run);
-    let (recent, key) = (server.state::<Recent>(), catalogue.run_owner(id).id());
-    if let Some(run) = recent.peek(&(key, is_former)) {
+    let key = (catalogue.run_owner(id).id(), is_former(&catalogue, run));
+    let recent = server.state::<Recent>();
+    if let Some(run) = recent.peek(&key) {
         return Ok(run);
     }
+    let read = read(server, catalogue.trace(run.trace)?, run, key, with_results).boxed();
+    if !with_results {
+        return read.await;
+    }
+    let place_bytes = (server.config.memory_bytes / OPEN_PART).div_ceil(RUNS_KEPT_OPEN as u64);
+    let with_places = |run: Arc<PublishedRun>| {
+        let places = size_of_val(&run.outline.phases[..]).div_ceil(place_bytes.max(1) as usize);
+        (run, places.clamp(1, RUNS_KEPT_OPEN / 2))
+    };
+    recent.load(&key, read.map(|run| run.map(with_places))).await
+}
+
+async fn read(
+    server: &Arc<Server>,
+    trace: &Trace,
+    run: &Run,
+    (key, is_former): (u64, bool),
+    with_results: bool,
+) -> Result<Arc<PublishedRun>, ApiError> {
     let Publication { summary, manifest, .. } = record::publication(run)?;
     let graph = async {
         match is_former {
@@ -107,8 +127,8 @@ pub(crate) async fn open_with(
     }
     let (plan, outline) = (Spec::of(run)?.plan(&graph.plan), Arc::new(outline));
     let scenario = upgrade::scenario::of_published(run)?;
-    let run = Arc::new(PublishedRun {
-        id,
+    Ok(Arc::new(PublishedRun {
+        id: run.id,
         key,
         graph,
         scenario,
@@ -120,11 +140,7 @@ pub(crate) async fn open_with(
         variant_steps,
         tally,
         recorded,
-    });
-    if with_results {
-        recent.insert(&(key, is_former), run.clone(), 1);
-    }
-    Ok(run)
+    }))
 }
 
 impl PublishedRun {
@@ -256,4 +272,18 @@ impl Source for ClusterSource {
         parts.for_each(|part| whole.merge(part));
         whole.is_whole(&self.run.graph.plan).then_some(whole)
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn calls_at_one_time_open_a_run_once() {
+    use ripplecast_synth::{Pattern, Spec};
+
+    let (folder, spec) = (tempfile::tempdir().unwrap(), Spec::new(Pattern::Ocean, 4, 4, 1));
+    let (server, trace) = crate::testing::server_with(folder.path(), &spec).await;
+    server.control.until(|all| all.traces[&trace.id].summary.clone()).await;
+    server.state::<Recent>().retain(|_| false);
+    let all =
+        try_join_all((0..8).map(|_| open(&server, trace.recorded_run.unwrap()))).await.unwrap();
+    assert!(all.iter().all(|run| Arc::ptr_eq(run, &all[0])));
+    server.stop().await;
 }

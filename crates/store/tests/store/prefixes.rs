@@ -51,7 +51,8 @@ fn each_prefix_keeps_its_own_chunks_from_any_number_on_while_servers_are_replace
 
 #[test]
 fn a_prefix_does_not_wait_for_a_server_that_is_silent_or_has_been_marked_down() {
-    for down_after_ms in [300, 700, 1000, 60_000] {
+    let moments_ms = (0..1000).step_by(20).chain([60_000]);
+    for (down_after_ms, lost) in moments_ms.flat_map(|ms| [(ms, 2), (ms, 3)]) {
         simulate(async {
             let world = World::start(1, &[1, 2, 3]).await;
             world
@@ -59,11 +60,11 @@ fn a_prefix_does_not_wait_for_a_server_that_is_silent_or_has_been_marked_down() 
                 .await
                 .unwrap();
             world.repaired().await;
-            crate::cases::isolate(&world, 3, [1, 2]);
+            crate::cases::isolate(&world, lost, [1, 5 - lost]);
             let (own, begun) = (world.clone(), tokio::time::Instant::now());
             tokio::spawn(async move {
                 pause_ms(down_after_ms).await;
-                own.set_standing(3, Standing::Down);
+                own.set_standing(lost, Standing::Down);
             });
             let seal = loop {
                 match world.store(1).seal_prefix((TRACE, RANKS), Owner::Trace(2), None).await {
