@@ -11,7 +11,7 @@ use ripplecast_net::memory::Dice;
 use ripplecast_net::{Lane, Request};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Catalogue;
 use crate::catalogue::JOB_LEADERS;
@@ -88,7 +88,10 @@ pub(crate) async fn run(node: &Arc<Node>) {
             // A source with no news may be cut off from the leader.
             if node.replica.version() == request.have {
                 turn += 1;
-            } else if is_relayed {
+                continue;
+            }
+            *node.touch.advanced.lock() = Some(Instant::now());
+            if is_relayed {
                 sleep(PAUSE).await;
             }
         } else {

@@ -127,13 +127,30 @@ impl Node {
         command: Option<Command>,
         card: Option<Card>,
     ) -> Result<Outcome, ApiError> {
+        self.ask(command, card, true).await
+    }
+
+    /// Has the leader commit a command, and send nothing but its outcome.
+    pub async fn ask_leader_for_outcome(
+        self: &Arc<Self>,
+        command: Command,
+    ) -> Result<Outcome, ApiError> {
+        self.ask(Some(command), None, false).await
+    }
+
+    async fn ask(
+        self: &Arc<Self>,
+        command: Option<Command>,
+        card: Option<Card>,
+        catches_up: bool,
+    ) -> Result<Outcome, ApiError> {
         let mut ask = Ask { id: self.dice.roll(), command, card, cluster: self.cluster(), have: 0 };
         let (mut leader, asked) = (self.leader.subscribe(), Instant::now());
         let tries = async {
             let mut backoff = Backoff::from_millis(2, 250);
             loop {
                 let target = leader.borrow_and_update().as_ref().map(|lead| lead.contact.id);
-                ask.have = self.replica.version();
+                ask.have = if catches_up { self.replica.version() } else { u64::MAX };
                 let pause = backoff.next_pause();
                 let attempt = async {
                     if let Some(target) = target
@@ -163,7 +180,8 @@ impl Node {
                     && self.catch_up(leader, ask.have, delta).await
                 {
                     let mut confirmed = self.confirmed.lock();
-                    *confirmed = confirmed.max(Some(asked));
+                    *confirmed = confirmed.max(catches_up.then_some(asked));
+                    *self.touch.answered.lock() = Some(Instant::now());
                     return outcome;
                 }
             }
@@ -187,6 +205,10 @@ impl Node {
     pub fn no_majority(&self) -> ApiError {
         if let Some(mismatch) = self.net.mismatch() {
             return mismatch.into();
+        }
+        if self.touch.has_sign_of_majority() {
+            return ApiError::unavailable("the cluster's leader is too busy to answer in time, or this server cannot reach it")
+                .cure("try again later; if that lasts, start fewer jobs at once, or give the voters more cores");
         }
         ApiError::unavailable("this server cannot reach a majority of the cluster's voters")
         .cure("start the other servers; if most voters are gone for good, run `ripplecast cluster recover`")

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use ripplecast_common::ApiError;
 use ripplecast_net::Lane;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
@@ -22,6 +23,10 @@ use crate::{Catalogue, Command, Control, Outcome, raft};
 const HEARING_TIMEOUT: Duration = Duration::from_millis(1200);
 /// How many of its clients' changes one server has with the leader.
 const CHANGES_AT_ONCE: usize = 16;
+/// In a large cluster it has fewer, so that all together have about so many.
+const CLUSTER_CHANGES_AT_ONCE: usize = 1024;
+/// The replies to so many bring what has been committed meanwhile. If all did, the leader's work would grow by the square.
+const CATCHING_UP_AT_ONCE: usize = 2;
 
 pub(crate) struct Touch {
     reads_begun: AtomicU64,
@@ -33,6 +38,19 @@ pub(crate) struct Touch {
     /// Marked each time that the voters have not been heard.
     unheard: watch::Sender<()>,
     turns: Arc<Semaphore>,
+    /// When the leader last answered this server, and when another server last passed on a new change.
+    pub answered: Mutex<Option<Instant>>,
+    pub advanced: Mutex<Option<Instant>>,
+}
+
+fn is_recent(moment: &Mutex<Option<Instant>>) -> bool {
+    moment.lock().is_some_and(|it| it.elapsed() < HEARING_TIMEOUT)
+}
+
+impl Touch {
+    pub fn has_sign_of_majority(&self) -> bool {
+        is_recent(&self.answered) || is_recent(&self.advanced)
+    }
 }
 
 impl Default for Touch {
@@ -40,7 +58,17 @@ impl Default for Touch {
         let (reads_begun, read_wanted, hearing_wanted, unheard) = Default::default();
         let (last_read, turns) =
             (watch::Sender::new((0, Ok(()))), Semaphore::new(CHANGES_AT_ONCE).into());
-        Self { reads_begun, read_wanted, last_read, hearing_wanted, unheard, turns }
+        let (answered, advanced) = Default::default();
+        Self {
+            reads_begun,
+            read_wanted,
+            last_read,
+            hearing_wanted,
+            unheard,
+            turns,
+            answered,
+            advanced,
+        }
     }
 }
 
@@ -84,14 +112,27 @@ impl Control {
 
     /// Commits a client's change once this server has few others under way.
     pub(crate) async fn propose_in_turn(&self, command: Command) -> Result<Outcome, ApiError> {
-        let turn = timeout(LEADER_TIMEOUT, self.0.touch.turns.clone().acquire_owned()).await;
+        let (turns, members) = (&self.0.touch.turns, self.catalogue().members.len());
+        let weight = (members * CHANGES_AT_ONCE)
+            .div_ceil(CLUSTER_CHANGES_AT_ONCE)
+            .clamp(1, CHANGES_AT_ONCE / 4);
+        let turn = timeout(LEADER_TIMEOUT, turns.clone().acquire_many_owned(weight as u32)).await;
         let turn = turn.map_err(|_| {
             ApiError::unavailable("more changes are waiting than the cluster's voters can commit")
                 .cure("try again later")
         })?;
         let mut turn = Turn(self, turn.ok());
-        let outcome = self.0.ask_leader(Some(command)).await;
+        let is_one_of_many =
+            CHANGES_AT_ONCE - turns.available_permits() > CATCHING_UP_AT_ONCE * weight;
+        let outcome = match is_one_of_many {
+            true => self.0.ask_leader_for_outcome(command).await,
+            false => self.0.ask_leader(Some(command)).await,
+        };
         turn.1 = None;
+        // A refusal too must be seen with the catalogue that caused it.
+        if is_one_of_many && (outcome.is_ok() || is_recent(&self.0.touch.answered)) {
+            self.read().await?;
+        }
         outcome
     }
 
@@ -122,12 +163,20 @@ impl Control {
         loop {
             if unheard.is_closed() {
                 hearing_wanted.notified().await;
-            } else if self.is_in_touch().await || self.hears_voters().await {
+            } else if self.is_in_touch().await
+                || self.hears_voters().await
+                || self.was_just_answered()
+            {
                 sleep(PROMPT).await;
             } else {
                 unheard.send_replace(());
             }
         }
+    }
+
+    /// An echo may wait behind an overloaded leader's work. If that answers meanwhile, ending all calls would only add to it.
+    fn was_just_answered(&self) -> bool {
+        is_recent(&self.0.touch.answered)
     }
 
     async fn hears_voters(&self) -> bool {

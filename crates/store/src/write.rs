@@ -429,19 +429,15 @@ impl Store {
                 since = *gate.heard.lock();
             }
         };
-        // Otherwise the connection would keep, and pile up, what it could not send.
-        let drop_unsent = || self.0.net.disconnect(holder, &[Lane::Bulk]);
         tokio::select! {
             biased;
             reply = call => {
                 *gate.heard.lock() = Instant::now();
-                if reply.is_err() && !self.is_live(holder) {
-                    drop_unsent();
-                }
                 reply?
             }
             () = silence => {
-                drop_unsent();
+                // Otherwise the connection would keep, and pile up, what it could not send.
+                self.0.net.disconnect(holder, &[Lane::Bulk]);
                 Err(StoreError::Unavailable(format!("server {holder} does not answer")))
             }
         }

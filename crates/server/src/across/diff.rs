@@ -143,8 +143,11 @@ async fn a_diff_waits_for_its_memory() {
     let (folder, spec) = (tempfile::tempdir().unwrap(), Spec::new(Pattern::Ocean, 4, 400, 1));
     let (server, trace) = crate::testing::server_with(folder.path(), &spec).await;
     server.control.until(|all| all.answers(&all.traces[&trace.id]).then_some(())).await;
-    let all =
-        memory::hold(&server, Holder::Client, "", server.config.memory_bytes / 4).await.unwrap();
+    let (own_bytes, mut all) =
+        (2 * side_bytes(&server, &Caller::admin(), "t").await.unwrap(), Vec::new());
+    for bytes in [own_bytes, server.config.memory_bytes / 8, server.config.memory_bytes / 5 * 3] {
+        all.push(memory::hold(&server, Holder::Client, "", bytes).await.unwrap());
+    }
     let query = DiffQuery { old: "t".into(), new: "t".into(), ..DiffQuery::default() };
     let call = tokio::spawn(diff(State(server.clone()), Auth(Caller::admin()), Query(query)));
     while !memory::is_awaited_by_client(&server) {
