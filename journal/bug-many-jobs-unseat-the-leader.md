@@ -11,14 +11,18 @@
 
 **Tried,** between the two: no snapshot before a job's first chunk, paced reads of the catalogue, and lookups on a collector. That was not enough.
 
-**Causes** on one machine. Neither is proved to be the one on 300.
+**Causes** on one machine. None is proved to be the one on 300.
 
 - Once the leader took over 0.25 s, every open call pinged every voter. Each call also had its own read at the leader, and those that gave up came back with another. So the slower the voters were, the more they got.
 - Builds entered the queue without limit, and each commit sorted the whole queue three times, on the thread that answers heartbeats.
+- The leader's reply to each change had all changes since that was sent, so its work grew by the square of its backlog. 300 servers could have 4,800 there, and past 2,048 a reply has the whole catalogue. This one was found by reading.
+- Each look at a run sorted the whole queue again, on voters too.
 
 **Fix.**
 
-- A server has one task that reads and one that listens for the voters (`control/src/touch.rs`). Calls only wait for their outcomes. At most 16 of its clients' changes are with the leader, abandoned ones included.
+- A server has one task that reads and one that listens for the voters (`control/src/touch.rs`). Calls only wait for their outcomes. At most 16 of its clients' changes are with the leader, abandoned ones included, and down to 4 in a large cluster.
+- Only the replies to two of those bring the changes. The others bring their outcome, and then share a read. The queue is sorted once for each version that is asked about.
+- A server whose leader has just answered does not end its calls because an echo is late. One that sees changes commit says that the leader is busy. It used to say that a majority was gone, and to name `cluster recover`.
 - The catalogue keeps each user's jobs of each size in a line (`catalogue/lines.rs`), and admission looks only at the heads. So a commit's work grows with the users who wait, and not with their jobs. A submit still counts the queue once.
 - While 1,000 traces wait for their build or first run, or 800 of one user, new traces are refused with a time to retry. A seal is never refused, since the trace may be a job's only record.
 
@@ -30,6 +34,13 @@
 | The same, for 2.5 s | One election. Every waiting call got 503 once. 37 of 40 uploads opened in the next 20 s, and all 50 after that |
 | 200 clients try to upload and seal 8,000 tiny traces on three servers | No election. At most 987 jobs were seen in the queue, the other traces were refused with 429, and all 999 that were taken were built |
 
+Before the last two fixes, 66 servers ran small watched jobs, with five voters that were each stopped for 40 of every 45 ms. The leader committed 30 to 145 changes a second.
+
+| Jobs | Outcome |
+|---|---|
+| 200, or 400 that knew only the voters | No election, and no refusal for load |
+| 600 | No election. For 15 s, over 70% of the replies were "cannot reach a majority". The queue was empty 10 s after the load |
+
 **Tests.** `scenarios::load`, `catalogue::new_traces_are_refused_...` and `catalogue::admission_from_the_heads_...` in `crates/control`.
 
-**Cost.** A read that finds another under way waits for that one first, so it takes up to two round trips. Jobs of one user and size no longer pass each other where only the later one counts as small. Neither was timed.
+**Cost.** A read that finds another under way waits for that one first, so it takes up to two round trips. Jobs of one user and size no longer pass each other where only the later one counts as small. A change beside two others of its server takes a read more. None was timed.

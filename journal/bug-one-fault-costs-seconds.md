@@ -57,12 +57,22 @@ A worker's slow link cost one build **22 s**. That worker took all its peers for
 Making tiles again whenever their holder is slow was rejected, since a busy cluster would do that all the time. Now a builder's own copy counts only once some peer answers a ping promptly. Otherwise its task waits, and gets a backup.
 Nine rounds then lost 0.5 to 0.9 s. No seed was found that shows this, so only that command tests it. Clusters of over 48 servers keep the old rule, and were not tried.
 
+## Snapshots
+
+A tester of faults (a model) showed that one paused server made a snapshot take 12 to 14 s. The inventory gave it 5 s, and the seal then waited 10 s for its greeting, although it had been marked down.
+Now the inventory goes on without a server that answers no ping, if the others are proof enough. Every call of the store ends once its server is marked down.
+That still left 11 s in one of two tries, since a hedged call could begin after the marking. So a call to a server that is down also ends if that answers no ping.
+
+Five snapshots beside a paused server then took 1.5 to 1.7 s, and 0.4 to 0.6 without, in a debug build on a busy machine. The test is `a_prefix_does_not_wait_…` in `crates/store`.
+
 ## What stays open
 
 | Fault | Costs | Why | Expected failure |
 |---|---|---|---|
 | An export's server fails late | 1 s, and the time that the export had taken | The next makes it again up to the break. A Parquet file's footer describes all before it | `one-fault-costs-seconds.export` |
 | A builder or a build's leader fails | 3.1 s for a one-way cut on real processes, and up to 4.9 s in `large-delays` | Its task is done again whole, after a second of silence | `one-fault-costs-seconds.build` |
+| A zone is lost | In `zones` 0 and 3, an import with two runs and two questions lost 4.2 and 2.5 virtual seconds. The seeds that once took up to 20 s were not run again | Not traced. | None |
+| A builder has a slow link, among over 48 servers | Perhaps still 22 s | The rule above needs a prompt ping, which a large build's busy links do not give. Not tried | None |
 | A large run's leader has a slow link | 3.7 s in one round | Probably since every task's results go to it, and nothing replaces a leader that answers | None |
 
 **Expected failure.** `one-fault-costs-seconds.export`. Builds and runs have none.

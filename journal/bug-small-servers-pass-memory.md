@@ -28,11 +28,11 @@ We counted the bytes that were allocated and not freed, beside the resident size
 | No delay | 423 |
 | 30 ms, no full pages kept and none reclaimed | 485 |
 | glibc for everything, with two arenas and `mmap` from 128 KiB | 336 |
-| 30 ms, and glibc for blocks of 8 to 512 KiB (kept) | HYBRID |
+| 30 ms, and glibc for blocks of 8 to 512 KiB (kept) | 423 |
 
 **Tests.** `long_lists_take_turns_…`, `watch_names_the_memory_…` and `a_small_server_keeps_no_spare_pages_…` in `crates/cli`; `a_holding_counts_…`, `a_diff_waits_…` and `calls_at_one_time_open_a_run_once` in `crates/server`; `the_usual_times_of_rare_regions_…` in `crates/blame`.
 The reservations of `nodes`, summaries and uploads have none.
 
 **Limits.** The amounts are estimates, and those of a diff, a summary and a question's steps stop at half the room. Reports count while they are gathered, and not while they are judged.
 
-**Cost.** COST A question opens its run once more, a long reply is copied once more, and a sum over steps takes a binary search. Large replies take turns.
+**Cost.** Not timed. A server under 2.5 GiB takes fresh pages more often, and any allocation compares its size once more. A question opens its run once more, a long reply is copied once more, and a sum over steps takes a binary search. Large replies take turns.

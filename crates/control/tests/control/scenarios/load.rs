@@ -64,7 +64,6 @@ fn the_leader_does_not_send_a_backlog_with_each_of_its_changes() {
         let copies = (world.sent_bytes(leader) - before) / (96 * CHANGE_BYTES);
         // For each other server: its log, its news, a read and two replies.
         assert!(copies <= 5 * 5, "{copies}");
-        eprintln!("COPIES {copies}");
     });
 }
 
