@@ -15,8 +15,8 @@ A third model, which had written none of it, then read the changes to existing t
 
 ## Loosened by 931fd163, and restored
 
-- `noise::restarts_move_what_noise_adds_to_lockstep_by_under_a_hundredth` holds the three earlier cases to a flat 1% again. It adds seeds until 1% is three standard errors, so a bias of 5% lies twelve beyond the bound.
-  The traces have a fixed cut after each step, and the crowd has 6% noise for 4%, at which it no longer restarts.
+- `noise::restarts_move_what_noise_adds_to_lockstep_by_under_a_hundredth` holds the three earlier cases to a flat 1% again. Its seeds are fixed, and so many that 1% is over three standard errors.
+  It and the next two restart with `shared=all`, since other noise now keeps one clock.
 - `noise::steps_of_many_unequal_rounds_...` demands restarts within noise again.
 - `composition::a_mended_trace_answers_as_its_twin_does_where_noise_restarts` makes 60 comparisons, each with a restart within noise.
 - `upgrade` demands that run-3's `waits` is refused, with the command that runs it again, wherever it is not compared.
