@@ -80,9 +80,12 @@ pub fn judge(reports: &[Option<RankReport>], life: Life) -> Verdict {
     let progress = Progress::new(ranks, graph, waiters);
     let found = Culprits::find(ranks, graph, waiters);
     let mut verdict = found.map(|it| weigh(ranks, &progress, it, life)).unwrap_or_default();
-    if verdict.hang.is_none() && verdict.pause.is_none() {
-        let waits = progress.busy_without_steps();
-        verdict.pause = waits.map(|waits| Pause { waits, is_usual: false });
+    if verdict.hang.is_none()
+        && verdict.pause.is_none()
+        && let Some((waits, is_partial)) = progress.busy_without_steps()
+    {
+        verdict.pause = Some(Pause { waits, is_usual: false });
+        verdict.is_partial |= is_partial;
     }
     verdict.pause.take_if(|pause| pause.waits.for_ns < LEAST_PAUSE);
     verdict.is_partial &= verdict.hang.is_some() || verdict.pause.is_some();

@@ -7,7 +7,7 @@ use ripplecast_wire::{Hang, RankState};
 
 use crate::ranks::Ranks;
 use crate::waits::WaitGraph;
-use crate::{LEAST, words};
+use crate::{LEAST, LEAST_RUNNING, words};
 
 pub struct Progress<'a> {
     ranks: &'a Ranks<'a>,
@@ -84,15 +84,19 @@ impl<'a> Progress<'a> {
             && all().filter(|&rank| ranks.computes(rank)).count() > 1
     }
 
-    /// A job whose steps have stopped, or most of which waits, while some ranks go on making calls.
+    /// A job whose steps have stopped, or whose ranks wait far longer than they did, while some ranks go on making calls.
     /// A livelock looks like this, and so does a long phase that gathers output.
-    pub fn busy_without_steps(&self) -> Option<Hang> {
+    /// Also says whether that is known of only a part of the job.
+    pub fn busy_without_steps(&self) -> Option<(Hang, bool)> {
         let (ranks, mut all) = (self.ranks, self.witnesses.clone());
-        let waiters =
+        let mut waiters =
             Vec::from_iter(self.waiters.iter().copied().filter(|&it| ranks.is_unusual(it)));
+        let is_partial = !self.has_steps && 2 * waiters.len() < all.len();
+        // A few may be servers that have had nothing to do yet.
+        let was_in_loop = |it| ranks.has_been_here(it) && !ranks.listens(it);
+        waiters.retain(|&it| !is_partial || was_in_loop(it) && ranks.lasted(it) >= LEAST_RUNNING);
         let for_ns = match self.has_steps {
             true => self.overdue_for()?,
-            false if 2 * waiters.len() < all.len() => return None,
             false => waiters.iter().map(|&rank| ranks.lasted(rank)).min()?,
         };
         let is_busy = |&rank: &RankId| ranks.is_current(rank) && ranks.lasted(rank) < LEAST;
@@ -100,6 +104,6 @@ impl<'a> Progress<'a> {
         let wait = waiters.first().and_then(|&it| Some((it, self.graph.awaited_by(it)?)));
         let awaited = wait.map(|(_, rank)| rank);
         all.sort_by_key(|&it| (Some(it) != awaited, Reverse(ranks.lasted(it).0 / LEAST.0)));
-        words::busy_without_steps(ranks, &all, &busy, wait, for_ns)
+        Some((words::busy_without_steps(ranks, &all, &busy, wait, for_ns)?, is_partial))
     }
 }

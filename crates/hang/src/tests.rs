@@ -334,3 +334,12 @@ fn a_wait_for_any_of_several_ranks_is_a_proven_deadlock_if_all_of_them_are_in_it
     let polls = RankReport { doing: Doing::Polling, ..b };
     assert_eq!(running([stray, a, polls, outside(1)]).hang, None);
 }
+
+#[test]
+fn a_job_without_marks_pauses_in_part_if_most_ranks_keep_one_waiting() {
+    let verdict = running([outside(1), outside(1), in_barrier()]);
+    assert!(verdict.is_partial && verdict.hang.is_none());
+    assert_eq!(verdict.pause.unwrap().waits.for_ns, Nanos(10_000 * MS));
+    let idle_server = RankReport { longest_here: None, ..in_barrier() };
+    assert_eq!(running([outside(1), outside(1), idle_server]).pause, None);
+}
