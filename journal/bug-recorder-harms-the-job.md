@@ -20,9 +20,10 @@ usage alone takes long enough. Of 300 calls, in three runs on a loaded machine, 
 
 **Not taken.** A share of the patience alone would let every hiccup of a disk end a large, dense job's recording. A backlog in the rank's own memory would be lost with a rank that is killed, and hidden from the agent of one that hangs.
 
-**The health report** was once seen to count under half of the cost. A tester could not repeat that with dense calls. The waits for Python's lock were such a case.
+**The health report** was once seen to count under half of the cost. The waits for Python's lock were one such case, and [empty polls](bug-probe-cost-unreported.md) another.
 
-**Cost.** A start runs one or two more processes. A rank whose agent is held up takes up to 28 MiB more, and keeps it.
+**Cost.** Under Callgrind, in three alternating runs of a tenth of `benches/recorder/calls.c`, the library ran 493 instructions a call for 0.5.0's 487 to 488, and with two threads 590 to 593 for 582 to 587. That has this release's other fixes too.
+A start runs one or two more processes. A rank whose agent is held up takes up to 28 MiB more, and keeps it.
 A rank that makes over 500,000 calls while its agent is held up loses the rest of its recording, where it used to wait 5 s.
 
 ## Open: `record`'s library is in its spool

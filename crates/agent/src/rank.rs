@@ -145,6 +145,8 @@ pub struct Rank<'a> {
     /// How long the threads that the rank's line follows have slept.
     asleep_ns: u64,
     pub uncounted_calls: u64,
+    /// The main thread's empty polls since its last other call, beyond one for each record.
+    tight_polls: u64,
     pub whereabouts: Whereabouts,
     /// The threads, starts and requests of the calls that are under way, and whose posts have been written.
     pub posted_early: Vec<(u32, Nanos, u64)>,
@@ -168,6 +170,7 @@ impl<'a> Rank<'a> {
             main_thread: hello.main_thread,
             asleep_ns: 0,
             uncounted_calls: 0,
+            tight_polls: 0,
             whereabouts: Whereabouts::new(hello),
             posted_early: Vec::new(),
             ahead: FxHashMap::default(),
@@ -206,6 +209,21 @@ impl<'a> Rank<'a> {
         self.timeline.writer().count(RECORDED_CALLS, std::mem::take(&mut self.uncounted_calls));
     }
 
+    fn count_polls(&mut self, thread: u32, call: &Call) {
+        match call.verb {
+            _ if thread != self.main_thread => {}
+            _ if call.is_empty_poll() => self.tight_polls += u64::from(call.handle as u32),
+            verb::FLUSH => {}
+            verb => self.end_polls(matches!(verb, verb::TEST | verb::PROBE)),
+        }
+    }
+
+    /// Recording tight polls only takes the place of waiting, if they end with one that `has_found` something.
+    #[inline(always)]
+    pub fn end_polls(&mut self, has_found: bool) {
+        self.uncounted_calls += std::mem::take(&mut self.tight_polls) * u64::from(!has_found);
+    }
+
     fn stack(&self, number: u16) -> Option<u32> {
         self.stacks.get(usize::from(number).checked_sub(1)?).copied()
     }
@@ -225,8 +243,10 @@ impl<'a> Rank<'a> {
         let (verb, mode, parts) = (how as u8, (how >> 8) as u8, parts.as_chunks().0);
         let (thread, start, end) = ((how >> 32) as u32, time(start), time(end));
         let call = Call { verb, mode, start, end, handle, parts };
-        // Recording a poll only takes the place of waiting.
-        self.uncounted_calls += u64::from(!call.is_empty_poll());
+        self.uncounted_calls += 1;
+        if call.is_empty_poll() || self.tight_polls > 0 {
+            self.count_polls(thread, &{ call });
+        }
         let site = (number, (how >> 16) as u16);
         match verb {
             verb::FLUSH => {

@@ -165,7 +165,7 @@ impl Session {
             Some(polls)
                 if polls[1] >> 32 == how >> 32 && start.wrapping_sub(polls[3]) < POLL_GAP_NS =>
             {
-                polls[3] = end;
+                (polls[3], polls[4]) = (end, polls[4] + 1);
                 true
             }
             _ => self.polls.replace(head).is_none_or(|polls| self.link.write(&polls)),

@@ -109,7 +109,7 @@ pub mod record {
     /// stacks, a file of code is its path, a tab and its [`super::fingerprint`].
     pub const SITE: u8 = 2;
     /// `aux` is the site. Verb, mode and stack under the thread, start, end, a request or message handle,
-    /// then parts.
+    /// then parts. A run of empty polls has the number of those after the first for its handle.
     pub const CALL: u8 = 3;
     /// `aux` is the local group's size, or 0 for a copy of the parent. Handle, parent, the tag of
     /// the call or 0, then the world ranks of the local group and of any remote one.

@@ -166,6 +166,7 @@ impl Template {
             let (regions, times) = (rank.site(*site, (how >> 16) as u16)?, time(start)..time(end));
             rank.timeline.line.write_alone(*op, regions, parts, times.clone())?;
             rank.whereabouts.note_call(*site, times);
+            rank.end_polls(matches!(op, Op::Test | Op::Probe));
         }
         let line = &rank.timeline.line;
         if is_bare && line.output.writer.chunks() == chunk {
@@ -183,6 +184,7 @@ impl Template {
         self.untallied += 1;
         self.turn = rank.whereabouts.posts.take_turns(self.tallied.len());
         rank.uncounted_calls += self.calls.len() as u64;
+        rank.end_polls(matches!(self.calls[0].op, Op::Test | Op::Probe));
     }
 
     pub fn tally(&mut self, rank: &mut Rank) {

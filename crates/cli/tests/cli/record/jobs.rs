@@ -2,10 +2,11 @@
 
 use std::process::Command;
 
+use ripplecast_trace::setup::RECORDED_CALLS;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use super::{MPIS, build, launcher};
+use super::{MPIS, Recorded, build, launcher};
 use crate::support::{Site, eventually, int, succeeded};
 
 fn steps(site: &Site) -> Vec<i64> {
@@ -165,5 +166,14 @@ fn a_spool_of_each_release_opens_whole() {
         assert_eq!(int(&trace["events"]), events);
         let origin = &site.json("why t --step 8")["origin"];
         assert_eq!((int(&origin["rank"]), origin["region"].as_str()), (1, Some("before pass_on")));
+    }
+}
+
+#[test]
+fn polls_that_wait_for_nothing_count_for_the_cost_of_recording() {
+    let site = Site::embedded();
+    if build(&site, "mpich", "probing") {
+        site.text("record --name t --offline --spool s -- mpirun.mpich -n 1 ./probing");
+        assert!(Recorded::new(&site, "s", 0).counters[RECORDED_CALLS] > 100_000);
     }
 }
