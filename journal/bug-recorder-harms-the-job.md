@@ -10,8 +10,8 @@
 | Stuck agents cost 5 s a rank | Each rank's patience began when its own ring was full | A rank does not wait for an agent that has stood still for 4 s | `a_rank_does_not_wait_anew_for_an_agent_that_has_long_stood_still` |
 | By reading, a slow spool slowed a dense job without limit | Each write renewed the patience | Every wait for an agent that is not runnable uses it up | `a_spool_that_stays_too_slow_ends_the_recording` |
 | Three agents that stopped in turn cost 13.4 s | Each rank had the whole patience | A rank has its share of 0.6 s. Before it waits at all, its ring grows from 4 to 32 MiB | `agents_that_stop_in_turn_share_one_patience_and_a_short_stop_loses_nothing` |
-| By reading, spools that hung after the prolog held every new process of a job | Each loaded the library from there | The prolog copies it to the host's `/tmp`, under a secret name that is the same on all hosts | `a_job_script_goes_on_if_its_spools_give_no_file_after_the_prolog` |
-| By reading, hung spools cost 4 s for the script and 4 s for each step | Each prolog waited anew | The process that is stuck holds a lock in `/tmp`, by which later prologs give up at once | `a_prolog_does_not_wait_for_spools_in_which_an_earlier_one_still_hangs` |
+| By reading, spools that hung after the prolog held every new process of a job | Each loaded the library from there | The prolog copies it to the host's `/var/tmp`, under a secret name that is the same on all hosts | `a_job_script_goes_on_if_its_spools_give_no_file_after_the_prolog` |
+| By reading, hung spools cost 4 s for the script and 4 s for each step | Each prolog waited anew | The process that is stuck holds a lock in `/var/tmp`, by which later prologs give up at once | `a_prolog_does_not_wait_for_spools_in_which_an_earlier_one_still_hangs` |
 | By reading, a home that hung held `record` before the job and after it | It listed the job and checked its name with no limit | Both share the start's 3.5 s, in other processes. After the job, the spool and the home have 10 s to answer | `a_home_that_hangs_holds_neither_the_job_nor_its_script` |
 | mpi4py with a busy thread was up to 58% slower | The recorder worked for tens of microseconds while mpi4py had given the interpreter's lock up. That let the thread take it for 5 ms | mpi4py's call to give the lock up is redirected, and the frames and the usage are read before it | `a_busy_python_thread_is_given_no_time_to_take_the_interpreters_lock` |
 
@@ -29,6 +29,6 @@ A rank that makes over 500,000 calls while its agent is held up loses the rest o
 ## Open: `record`'s library is in its spool
 
 `record` runs nothing on the job's other hosts, so they can load the library only from a shared folder. If that stops answering reads, each process that the job starts from then on hangs in the linker, before any code of Ripplecast runs.
-Ranks that are running go on. The same holds under the prolog for a launcher that goes by ssh, and where `/tmp` runs no programs. A search path with a local folder first does not help, since the linker then looks in the shared one for every other library.
+Ranks that are running go on. The same holds under the prolog for a launcher that goes by ssh, and where `/var/tmp` runs no programs. A search path with a local folder first does not help, since the linker then looks in the shared one for every other library.
 
 **Expected failure.** `tests/known_issues/cluster/recorder-harms-the-job.library.py`.

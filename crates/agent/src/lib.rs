@@ -88,6 +88,8 @@ pub mod variable {
     pub const STEP_COUNT: &str = "RIPPLECAST_STEP_COUNT";
     /// How long a slow cluster or file system has held the job's start up, in milliseconds.
     pub const HELD_MS: &str = "RIPPLECAST_HELD_MS";
+    /// The Slurm job of which that is said.
+    pub const HELD_JOB: &str = "RIPPLECAST_HELD_JOB";
     /// The name or address at which other hosts reach this one, if not its host name.
     pub const CLOCK_HOST: &str = "RIPPLECAST_CLOCK_HOST";
 }

@@ -14,12 +14,17 @@ use crate::files;
 /// Beside the shared library, a link whose target is the name of the folder of each host's copy.
 const COPY_NAME: &str = "name-of-copies";
 
-/// Not in `TMPDIR`, which may be shared, and may differ between a job's hosts.
+/// Not in `TMPDIR`, which may be shared, and may differ between a job's hosts. Scripts clear `/tmp`,
+/// and containers put their scratch there.
 fn own_folder() -> anyhow::Result<PathBuf> {
-    let folder = PathBuf::from(format!("/tmp/ripplecast-{}", rustix::process::geteuid().as_raw()));
-    files::create_private_dir(&folder)?;
-    ensure!(is_private(&folder)?, "others can write in {}", folder.display());
-    Ok(folder)
+    let within = |all: &str| {
+        let folder =
+            Path::new(all).join(format!("ripplecast-{}", rustix::process::geteuid().as_raw()));
+        files::create_private_dir(&folder)?;
+        ensure!(is_private(&folder)?, "others can write in {}", folder.display());
+        Ok(folder)
+    };
+    within("/var/tmp").or_else(|_| within("/tmp"))
 }
 
 /// Gives the folder of this host's copy of the library in `shared`.

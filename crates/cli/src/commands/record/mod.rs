@@ -103,7 +103,7 @@ impl Record {
         let task = Task::Spool { name: name.clone(), provenance, is_lasting: self.env };
         let delay = Delay::new();
         let (prepared, ()) = match Prepared::new(&spool, &task, delay.patience()) {
-            Err(Failure::Unusable(cause)) if !self.env => {
+            Err(Failure::Silent(cause) | Failure::Unusable(cause)) if !self.env => {
                 return self.run_unrecorded(&cause, output);
             }
             prepared => prepared?,
@@ -181,13 +181,19 @@ impl Record {
 
     /// Fails if a file system that the import needs hangs, which would hold the job's script for ever.
     fn probe(&self, spool: &Path, is_listed: bool) -> anyhow::Result<()> {
-        Prepared::new::<()>(spool, &Task::Probe { is_for_writing: false }, END_PATIENCE)?;
+        let ask = |folder: &Path, is_for_writing, patience| {
+            match Prepared::new::<()>(folder, &Task::Probe { is_for_writing }, patience) {
+                Err(silent @ Failure::Silent(_)) => Err(silent),
+                // This program may have been replaced during the job.
+                _ => Ok(()),
+            }
+        };
+        ask(spool, false, END_PATIENCE)?;
         if !self.offline && ClientConfig::from_env().is_none() {
-            let patience = if is_listed { END_PATIENCE } else { 2 * prepare::USUAL };
-            Prepared::new::<()>(
+            ask(
                 &embedded::home()?,
-                &Task::Probe { is_for_writing: true },
-                patience,
+                true,
+                if is_listed { END_PATIENCE } else { 2 * prepare::USUAL },
             )?;
         }
         Ok(())

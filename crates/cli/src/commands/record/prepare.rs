@@ -55,9 +55,13 @@ impl Delay {
         Self { earlier: Duration::ZERO, began: Instant::now() }
     }
 
-    /// The same with what the job's script has waited.
-    pub fn of_job() -> Self {
-        let held_ms = std::env::var(variable::HELD_MS).ok().and_then(|text| text.parse().ok());
+    /// The same with what the job's script has waited. A job inherits the variables of the one that submits it.
+    pub fn of_job(job: &OsStr) -> Self {
+        let is_own = std::env::var_os(variable::HELD_JOB).is_some_and(|held| held == job);
+        let held_ms = std::env::var(variable::HELD_MS)
+            .ok()
+            .filter(|_| is_own)
+            .and_then(|text| text.parse().ok());
         Self { earlier: Duration::from_millis(held_ms.unwrap_or(0)).min(PATIENCE), ..Self::new() }
     }
 
@@ -78,12 +82,14 @@ impl Delay {
 pub enum Failure {
     /// The folder is another job's.
     InUse(String),
+    /// It does not answer.
+    Silent(String),
     Unusable(String),
 }
 
 impl std::fmt::Display for Failure {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        let (Self::InUse(cause) | Self::Unusable(cause)) = self;
+        let (Self::InUse(cause) | Self::Silent(cause) | Self::Unusable(cause)) = self;
         formatter.write_str(cause)
     }
 }
@@ -117,7 +123,7 @@ impl Prepared {
         task: &Task,
         patience: Duration,
     ) -> anyhow::Result<(Self, R)> {
-        let silent = || anyhow::anyhow!("{} does not answer", folder.display());
+        let silent = || Failure::Silent(format!("{} does not answer", folder.display())).into();
         // A job has a prolog for its script and one for each step, and must not wait in all of them.
         let marker = matches!(task, Task::Root).then(|| local::hang_marker(folder).ok()).flatten();
         if let Some(marker) = &marker {

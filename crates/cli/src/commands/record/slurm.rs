@@ -16,7 +16,7 @@ use super::{launch, local};
 use crate::output::{self, Output};
 use crate::{embedded, files};
 
-/// Set to `off`, it keeps a job from being recorded.
+/// Set to `off`, it keeps a job from being recorded. With `shared`, tasks load no host's own copy of the library.
 const SWITCH: &str = "RIPPLECAST_RECORD";
 
 /// Record every job under Slurm
@@ -91,11 +91,13 @@ impl Slurm {
         } else if is_off {
             return Ok(unloading().unwrap_or_default());
         }
-        let (root, delay) = (self.root()?, Delay::of_job());
+        let job = std::env::var_os("SLURM_JOB_ID").unwrap_or_default();
+        let (root, delay) = (self.root()?, Delay::of_job(&job));
         let shared = library_folder(&root).join(launch::LIBRARY_FILE);
         let (_, folder): (_, OsString) = Prepared::new(&root, &Task::Root, delay.patience())?;
         let mut variables = launch::loading_from(folder.as_ref())?;
         variables.extend(delay.variable());
+        variables.push((variable::HELD_JOB, job));
         variables.push((variable::SHARED_LIBRARY, shared.into()));
         variables.push((variable::SPOOL_ROOT, root.into()));
         variables.push((variable::SPOOL_LIMIT, limit_bytes.to_string().into()));
@@ -144,5 +146,8 @@ pub(super) fn prepare_root(root: &Path) -> anyhow::Result<PathBuf> {
     );
     let folder = library_folder(root);
     launch::provide_library(&folder)?;
+    if std::env::var(SWITCH).is_ok_and(|value| value == "shared") {
+        return Ok(folder);
+    }
     Ok(local::copy_library(&folder).unwrap_or(folder))
 }

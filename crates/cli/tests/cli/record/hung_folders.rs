@@ -4,10 +4,11 @@ use std::fs;
 use std::process::Command;
 
 use ripplecast_agent::spool::Spool;
+use ripplecast_agent::variable::{HELD_JOB, HELD_MS};
 
 use super::only_copy::{finish, site, start, wait_for_agents, with_fault};
 use super::{build, script};
-use crate::support::{eventually, succeeded};
+use crate::support::{Site, eventually, succeeded};
 
 #[test]
 fn a_job_starts_though_its_spool_hangs_or_cannot_be_written() {
@@ -69,4 +70,44 @@ fn a_home_that_hangs_holds_neither_the_job_nor_its_script() {
     assert_eq!(record.wait().unwrap().code(), Some(1));
     wait_for_agents(&site);
     assert_eq!(site.json("import s --name t")["steps"], 3);
+}
+
+#[test]
+fn a_job_does_not_inherit_the_delay_of_the_one_that_submitted_it() {
+    let site = Site::embedded();
+    for (job, is_held) in [("7", true), ("8", false)] {
+        let mut prolog = site.command("slurm prolog --spools spools");
+        prolog.envs([("SLURM_JOB_ID", job), (HELD_JOB, "7"), (HELD_MS, "3500")]);
+        // The job that was held has little patience left, which a slow machine may use up.
+        let lines = succeeded("the prolog", prolog.output().unwrap());
+        let held = lines.lines().find_map(|line| line.strip_prefix("export RIPPLECAST_HELD_MS="));
+        assert_eq!(held.is_none_or(|ms| ms.parse().unwrap_or(0) >= 3500), is_held, "{lines}");
+    }
+}
+
+#[test]
+fn the_prolog_keeps_its_library_out_of_tmp_and_can_leave_it_in_the_spools() {
+    let site = Site::embedded();
+    let library = |switch| {
+        let mut prolog = site.command("slurm prolog --spools spools");
+        let lines = succeeded(switch, prolog.env("RIPPLECAST_RECORD", switch).output().unwrap());
+        lines.lines().find_map(|it| it.strip_prefix("export LD_PRELOAD=")).unwrap().to_owned()
+    };
+    assert!(library("shared").contains("/spools/"));
+    assert!(
+        !library("").starts_with("/tmp/ripplecast-") || tempfile::tempdir_in("/var/tmp").is_err()
+    );
+}
+
+#[test]
+fn a_program_that_is_replaced_during_the_job_is_no_hung_folder() {
+    let Some(site) = site(0) else { return };
+    let tool = env!("CARGO_BIN_EXE_ripplecast");
+    script(&site, "job", "mpirun.mpich -n 2 ./steps 3 && rm tool");
+    let mut shell = Command::new("sh");
+    shell.args([
+        "-ec",
+        &format!("cp {tool} tool; ./tool record --name t --offline --spool s -- ./job"),
+    ]);
+    succeeded("record", shell.current_dir(site.path("")).output().unwrap());
 }

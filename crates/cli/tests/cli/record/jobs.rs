@@ -38,7 +38,11 @@ fn a_real_stall_is_traced_to_its_rank_and_the_spool_is_removed() {
         assert_eq!(std::fs::read_dir(site.path("home/spool")).unwrap().count(), 0);
         // A home that is slow to answer does not hold the job up, and the import then refuses the name.
         let said = site.error(&record);
-        assert!(said.contains("already named") || said.contains("HOME does not answer"), "{said}");
+        assert!(
+            said.contains("already named")
+                || said.contains("HOME does not answer") && said.contains("another trace is named"),
+            "{said}"
+        );
     }
 }
 
