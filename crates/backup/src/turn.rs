@@ -90,7 +90,10 @@ impl<'a> Turn<'a> {
         since.listing.retain(|key, _| key.name != own && !self.register.has(key.name));
         for (number, id) in since.finished() {
             match since.manifest(number, id)? {
-                Ok(other) if other.cluster() != self.plan.cluster => return Err(another_cluster()),
+                // One of release 0.5.0 names no cluster.
+                Ok(other) if ![&*self.plan.cluster, ""].contains(&other.cluster()) => {
+                    return Err(another_cluster());
+                }
                 Ok(other) => _ = plan(client, &other.history, [])?,
                 // A later one's `--keep` has removed it.
                 Err(_) if !self.read_register()?.has(Name::Manifest(number, id)) => {

@@ -31,6 +31,8 @@ const EPOCH_TIMEOUT: Duration = Duration::from_secs(2);
 const CLAIM_ATTEMPTS: u64 = 4;
 const VOTES_AT_ONCE: usize = 16;
 pub(crate) const RETRACTION: u64 = 0;
+/// The term of what a backup held. It is below that of any later upload.
+pub(crate) const RESTORED: u64 = 1;
 pub(crate) const FINAL: u64 = u64::MAX;
 
 pub(crate) fn groups(ids: impl IntoIterator<Item = Id>) -> BTreeSet<u32> {

@@ -238,10 +238,37 @@ fn adopted_servers_replace_no_chunk_that_the_cluster_has_acknowledged() {
     site.up(2);
     // A copy is recovered, and so has the higher terms.
     other.up(2);
-    for (side, ranks, byte) in [(&site, 0..32, 1), (&other, 0..64, 2)] {
+    assert_adoption_only_fills_gaps(&site, &other, trace);
+}
+
+#[test]
+fn adopted_servers_replace_no_chunk_across_a_restore_in_either_direction_or_between_two() {
+    for (kept, adopted) in [(0, 1), (1, 0), (1, 2)] {
+        let mut sites = [Site::cluster(2), Site::embedded(), Site::embedded()];
+        let trace = open(&sites[0].client(), "job", 64);
+        sites[0].json("backup backups");
+        let [backups, secret] = ["backups", "cluster/access"].map(|it| sites[0].path(it));
+        for site in &mut sites[1..=kept.max(adopted)] {
+            std::fs::create_dir(site.path("cluster")).unwrap();
+            copy(&secret, &site.path("cluster/access"));
+            site.up(2);
+            site.json(&format!("cluster init --from {}", backups.display()));
+        }
+        // A restart after further changes gives it the higher term.
+        (0..20).for_each(|number| _ = open(&sites[adopted].client(), &format!("t{number}"), 1));
+        sites[adopted].json("cluster down --dir cluster");
+        sites[adopted].up(2);
+        assert_adoption_only_fills_gaps(&sites[kept], &sites[adopted], trace);
+    }
+}
+
+fn assert_adoption_only_fills_gaps(site: &Site, other: &Site, trace: u64) {
+    for (side, ranks, byte) in [(site, 0..32, 1), (other, 0..64, 2)] {
         upload(&side.client(), trace, ranks.map(|rank| (rank, 0, vec![byte]))).unwrap();
     }
-    site.json(&format!("cluster adopt --force {}", urls(&other, &[0, 1])));
+    // Its version then passes the other's term, unless that is a recovery's.
+    (0..60).for_each(|number| _ = open(&site.client(), &format!("t{number}"), 1));
+    site.json(&format!("cluster adopt --force {}", urls(other, &[0, 1])));
     let client = site.client();
     eventually("all four have their copies", || {
         let status = client.status().unwrap();

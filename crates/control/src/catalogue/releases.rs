@@ -47,8 +47,10 @@ impl Catalogue {
         self.protocol =
             releases.clone().map(|it| it.protocol).min().unwrap_or(0).max(self.protocol);
         let (working, Some(newest)) = (self.working_release, releases.max()) else { return };
-        // One that only restarts still counts, so a single new server is never left with all the work.
-        let staying = self.members.values().filter(|it| !it.draining && !it.covered);
+        // One that is down still counts, since there is no way back. Release 0.5.0 left it out once it was covered.
+        let is_leaving =
+            |it: &Member| it.draining || it.covered && (it.replaced || self.rules < Rules::V6);
+        let staying = self.members.values().filter(|it| !is_leaving(it));
         let count = |release| staying.clone().filter(|it| it.release == release).count();
         let is_gone = self.workers().next().is_none() || !newest.can_meet(working, 0);
         // The work goes back only as a last resort, since an older release may not read what a newer made.
@@ -72,6 +74,17 @@ mod tests {
         let (id, address, machine) = (ServerId(id), name(), name());
         let profile = Profile { id, boot, address, machine, ..Profile::default() };
         apply(catalogue, Command::Enter(Entrant { profile, release, ..Entrant::default() }))
+    }
+
+    #[test]
+    fn half_of_the_servers_do_not_take_the_work_while_another_is_down() {
+        let (mut catalogue, old) = (Catalogue::default(), Release::this());
+        (1..=4).for_each(|id| start(&mut catalogue, id, old).unwrap());
+        (1..=2).for_each(|id| start(&mut catalogue, id, old.later(1)).unwrap());
+        let down = Arc::make_mut(catalogue.members.get_mut(&ServerId(4)).unwrap());
+        (down.alive, down.covered) = (false, true);
+        catalogue.follow_releases();
+        assert_eq!(catalogue.working_release, old);
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Moving servers into a cluster that runs, so that their packs replace none of its data.
 
 use std::collections::BTreeSet;
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use futures::future::join_all;
@@ -14,9 +14,16 @@ use super::survey::{self, Found};
 use crate::node::Node;
 use crate::{Catalogue, ClusterId, Control, records};
 
+/// Whether an adopted server's cluster has had versions in common with its new one. A restore has none.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Past {
+    Shared,
+    Apart,
+}
+
 /// An empty file, which says that the packs may have votes that are not yet retracted.
-fn note_name(cluster: ClusterId) -> String {
-    format!("adopted-by-{cluster}")
+fn note_name(cluster: ClusterId, past: Past) -> String {
+    format!("adopted-by-{cluster}{}", if past == Past::Apart { "-apart" } else { "" })
 }
 
 /// The first protocol whose servers note their adoption.
@@ -48,6 +55,9 @@ impl Control {
         if let Err(error) = node.check_are_kin(&catalogue, &strays, ticket).await {
             return Err(node.release(&strays, ticket, error).await);
         }
+        if let Err(error) = node.disown_other_pasts(&catalogue, cluster, &strays, ticket).await {
+            return Err(node.release(&strays, ticket, error).await);
+        }
         let adopt = |stray: &Found| {
             let card = &stray.report.card;
             // One that has been in this cluster may have voted, so it must not return without its log.
@@ -68,25 +78,76 @@ impl Control {
         let Some(cluster) = node.cluster() else { return Ok(()) };
         let disk = node.disk.clone();
         let names = ripplecast_store::disk::offload(&node.disk, move || disk.list()).await?;
-        if !names.contains(&note_name(cluster)) {
+        let [shared, apart] = [Past::Shared, Past::Apart].map(|past| note_name(cluster, past));
+        if !names.contains(&shared) {
             return Ok(());
         }
+        let is_apart = names.contains(&apart);
         for trace in catalogue.traces.uploading() {
-            store
-                .retract_votes(Owner::Trace(trace.id.0), |term| catalogue.has_had_version(term))
-                .await?;
+            let is_own = |term| !is_apart && catalogue.has_had_version(term);
+            store.retract_votes(Owner::Trace(trace.id.0), is_own).await?;
         }
-        Ok(node.write(move |disk| disk.remove(&note_name(cluster)).and(disk.sync_names())).await?)
+        let mut notes = [shared].into_iter().chain(is_apart.then_some(apart));
+        Ok(node
+            .write(move |disk| notes.try_for_each(|it| disk.remove(&it)).and(disk.sync_names()))
+            .await?)
     }
 }
 
 impl Node {
-    pub(super) async fn note_adoption(&self, cluster: ClusterId) -> io::Result<()> {
-        let note = self.write(move |disk| match disk.create(&note_name(cluster)) {
+    pub(super) async fn note_adoption(
+        &self,
+        cluster: ClusterId,
+        past: Past,
+    ) -> Result<(), ApiError> {
+        let note = self.write(move |disk| match disk.create(&note_name(cluster, past)) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
             _ => disk.sync_names(),
         });
-        note.await
+        Ok(note.await.map_err(StoreError::from)?)
+    }
+
+    async fn catalogue_of(&self, stray: &Found, ticket: u64) -> Result<Catalogue, ApiError> {
+        let Done::Read(bytes) = self.order(stray, ticket, Act::Read).await? else {
+            unreachable!("a read is answered as one")
+        };
+        records::decode(&bytes.0).map_err(ApiError::internal)
+    }
+
+    /// This cluster, and those with a server that it lists or whose catalogue `is_related`.
+    async fn kin(
+        &self,
+        catalogue: &Catalogue,
+        (strays, ticket): (&[Found], u64),
+        is_related: fn(&Catalogue, &Catalogue) -> bool,
+    ) -> Result<BTreeSet<ClusterId>, ApiError> {
+        let mut kin = BTreeSet::from_iter(self.cluster());
+        for stray in strays {
+            let card = &stray.report.card;
+            let Some(cluster) = card.cluster.filter(|it| !kin.contains(it)) else { continue };
+            if catalogue.members.contains_key(&card.contact.id)
+                || is_related(catalogue, &self.catalogue_of(stray, ticket).await?)
+            {
+                kin.insert(cluster);
+            }
+        }
+        Ok(kin)
+    }
+
+    async fn disown_other_pasts(
+        &self,
+        catalogue: &Catalogue,
+        cluster: ClusterId,
+        strays: &[Found],
+        ticket: u64,
+    ) -> Result<(), ApiError> {
+        let kin = self.kin(catalogue, (strays, ticket), Catalogue::may_share_versions_with).await?;
+        for stray in
+            strays.iter().filter(|it| it.report.card.cluster.is_some_and(|it| !kin.contains(&it)))
+        {
+            self.order(stray, ticket, Act::Disown { cluster }).await?;
+        }
+        Ok(())
     }
 
     /// Ids without a tag stand for other traces in a cluster that has no past in common with this one.
@@ -99,18 +160,7 @@ impl Node {
         if !catalogue.has_issued(Owner::Trace(1)) {
             return Ok(());
         }
-        let mut kin = BTreeSet::from_iter(self.cluster());
-        for stray in strays {
-            let card = &stray.report.card;
-            let is_kin = catalogue.members.contains_key(&card.contact.id) || {
-                let Done::Read(bytes) = self.order(stray, ticket, Act::Read).await? else {
-                    unreachable!("a read is answered as one")
-                };
-                catalogue
-                    .shares_a_past_with(&records::decode(&bytes.0).map_err(ApiError::internal)?)
-            };
-            kin.extend(card.cluster.filter(|_| is_kin));
-        }
+        let kin = self.kin(catalogue, (strays, ticket), Catalogue::shares_a_past_with).await?;
         let is_stranger = |Found { report, .. }: &&Found| {
             !report.is_blank && report.card.cluster.is_none_or(|it| !kin.contains(&it))
         };

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::adoption::Past;
 use crate::identity::{ClusterId, Contact, Identity};
 use crate::node::Node;
 use crate::raft::{self, Log, LogId};
@@ -51,6 +52,10 @@ pub(super) enum Act {
         keeps_id: bool,
     },
     Release,
+    /// Comes before the move into a cluster that has had none of this one's versions.
+    Disown {
+        cluster: ClusterId,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -176,6 +181,11 @@ impl Orders {
                     reply.send(Done::read(node.catalogue_before_founding().await)).ok();
                     continue;
                 }
+                Act::Disown { cluster } => {
+                    let noted = node.note_adoption(cluster, Past::Apart).await;
+                    reply.send(noted.map(|()| Done::Obeyed)).ok();
+                    continue;
+                }
                 Act::Release => Ok(Sequel::Resume),
                 Act::Found(Charter { cluster, voters, first }) => {
                     let first = first.map(|bytes| records::decode(&bytes.0)).transpose();
@@ -186,9 +196,9 @@ impl Orders {
                     let new = Identity::empty(&node.settings.profile.home, node.dice.roll());
                     let id = if keeps_id { node.contact.id } else { new.id };
                     let identity = Identity { id, cluster: Some(cluster), voters, ..new };
-                    match node.note_adoption(cluster).await {
+                    match node.note_adoption(cluster, Past::Shared).await {
                         Ok(()) => node.enter(identity, "adoption").await.map(|()| Sequel::Restart),
-                        Err(error) => Err(ripplecast_store::StoreError::from(error).into()),
+                        Err(error) => Err(error),
                     }
                 }
             };

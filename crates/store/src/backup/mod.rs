@@ -22,6 +22,7 @@ pub use crate::blob::pieces;
 use crate::inventory::{Selection, Sightings, Sources, changing};
 use crate::read::Wanted;
 use crate::record::{BLOB_GROUPS, Entry, GROUP_RANKS, Group, Id, Key, Record, batches};
+use crate::vote::{RESTORED, vote};
 use crate::{BlobRef, Owner, SealedTrace, Store, StoreError, manifest};
 
 const PAGE_GROUPS: u32 = BLOB_GROUPS as u32;
@@ -213,9 +214,14 @@ impl Store {
     /// Saves records from a backup. No upload to their owner may be possible yet.
     pub async fn restore_bundle(&self, owner: Owner, bundle: Bundle) -> Result<(), StoreError> {
         let admission = self.admit(bundle.bytes.len() as u64).await?;
-        let records = self.offload(move || bundle.records()).await.ok_or_else(|| {
+        let mut records = self.offload(move || bundle.records()).await.ok_or_else(|| {
             StoreError::Invalid("the bytes sent do not have the hashes that name them".into())
         })?;
+        // They must outrank what failed uploads left on the original's servers, which may be adopted.
+        let ids = records.iter().map(|it| it.id).filter(|id| id.key.conflict().is_some());
+        let ids = Vec::from_iter(ids);
+        let groups = ids.chunk_by(|one, other| one.group() == other.group());
+        records.extend(groups.map(|ids| vote(ids[0].group(), RESTORED, ids)));
         self.replicate(owner, records, Some(admission)).await
     }
 }
