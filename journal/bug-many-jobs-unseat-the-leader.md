@@ -34,12 +34,15 @@
 | The same, for 2.5 s | One election. Every waiting call got 503 once. 37 of 40 uploads opened in the next 20 s, and all 50 after that |
 | 200 clients try to upload and seal 8,000 tiny traces on three servers | No election. At most 987 jobs were seen in the queue, the other traces were refused with 429, and all 999 that were taken were built |
 
-Before the last two fixes, 66 servers ran small watched jobs, with five voters that were each stopped for 40 of every 45 ms. The leader committed 30 to 145 changes a second.
+66 servers also ran small watched jobs, with five voters that were each stopped for 40 of every 45 ms. The leader committed 30 to 145 changes a second.
 
 | Jobs | Outcome |
 |---|---|
-| 200, or 400 that knew only the voters | No election, and no refusal for load |
-| 600 | No election. For 15 s, over 70% of the replies were "cannot reach a majority". The queue was empty 10 s after the load |
+| 200, or 400 that knew only the voters, before the replies were cut down | No election, and no refusal for load |
+| 600, before that | No election. For 15 s, over 70% of the replies were "cannot reach a majority". The queue was empty 10 s after the load |
+| 600, after it | No election. For 10 s, over 80% of the replies said that the leader is too busy. The queue was empty 5 s after the load, and 554 runs were published, for 347 |
+
+In the simulated backlog of 96 changes on six servers, the leader sends each 13 times, and did 74 times.
 
 **Tests.** `scenarios::load`, `catalogue::new_traces_are_refused_...` and `catalogue::admission_from_the_heads_...` in `crates/control`.
 

@@ -8,7 +8,7 @@
 | 32 calls of `steps` or `compare` took a server of 512 MiB to 0.8 or 1.1 GiB | Each call's list and JSON were in no reservation | A call first takes a *holding*, and keeps it until its reply has gone |
 | 24 calls of `diff` killed a server | Each decoded both summaries before it reserved | The holding comes first |
 | `watch` of 2,097,152 ranks killed one server after another | The ranks' reports were in no reservation | They have a holding, or the status names the memory that they need |
-| 256 calls of `heat-map` or `timelines` took a server of 512 MiB to 1.1 or 1.5 GiB | Each call copied the answer and made its JSON | A holding, as the step chart and `nodes` have too. Now about 100 MiB |
+| 256 calls of `heat-map` or `timelines` took a server of 512 MiB to 1.1 or 1.5 GiB | Each call copied the answer and made its JSON | A holding, as the step chart, `names` and `nodes` have too. Now about 100 MiB |
 | So many of `why` on 200,000 steps took 830 MiB, and 64 of `diagnose` 912 | Each call decoded the run's manifest, and admission ignored the steps | Calls share one, fewer long runs stay open, and a question reserves for its steps. Now 278 and 227 MiB |
 | By reading | Storing a summary reserved nothing, and uploads could take 384 MiB on any server | Both count in the ledger, and uploads follow `--memory` |
 | A mix of small requests took 550 to 740 MiB of 512 | The allocator, as below | |
@@ -31,7 +31,7 @@ We counted the bytes that were allocated and not freed, beside the resident size
 | 30 ms, and glibc for blocks of 8 to 512 KiB (kept) | 423 |
 
 **Tests.** `long_lists_take_turns_…`, `watch_names_the_memory_…` and `a_small_server_keeps_no_spare_pages_…` in `crates/cli`; `a_holding_counts_…`, `a_diff_waits_…` and `calls_at_one_time_open_a_run_once` in `crates/server`; `the_usual_times_of_rare_regions_…` in `crates/blame`.
-The reservations of `nodes`, summaries and uploads have none.
+The reservations of `names`, `nodes`, summaries and uploads have none.
 
 **Limits.** The amounts are estimates, and those of a diff, a summary and a question's steps stop at half the room. Reports count while they are gathered, and not while they are judged.
 

@@ -199,6 +199,20 @@ fn a_balance_of_many_regions_stays_within_memory() {
 }
 
 #[test]
+fn a_question_reserves_memory_for_each_region() {
+    let mut site = Site::embedded();
+    let _servers = serve(&mut site, "32MiB", &[]);
+    let mut table = "rank,node,step,op,region,start_ns,end_ns\n".to_owned();
+    for at in 0..4000 {
+        table += &format!("0,0,{},compute,f{at},{},{}\n", at / 1000, at * 10, at * 10 + 10);
+    }
+    std::fs::write(site.path("t.csv"), table).unwrap();
+    site.json("import t.csv --name t");
+    let error = failure(&site, "diagnose t");
+    assert!(error["refusal"]["request"].as_u64() > Some(16 << 20), "{error}");
+}
+
+#[test]
 fn a_small_server_has_a_larger_one_do_what_it_has_no_room_for() {
     let mut site = Site::embedded();
     let servers = serve(&mut site, "1GiB", &[]);

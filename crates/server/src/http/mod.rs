@@ -16,7 +16,7 @@ mod founding;
 mod lists;
 mod metrics;
 mod questions;
-mod reply;
+pub(crate) mod reply;
 mod retention;
 mod runs;
 mod tokens;

@@ -18,7 +18,7 @@ use crate::query::{CLIENT_PATIENCE, CROWDED_PATIENCE, PIECE_BYTES};
 /// How long a client may read nothing while others wait. Unlike an export, a reply cannot be resumed.
 const AWAITED_PATIENCE: std::time::Duration = std::time::Duration::from_secs(8);
 
-pub(super) fn json(server: &Arc<Server>, json: Bytes, holding: Holding) -> Response {
+pub(crate) fn json(server: &Arc<Server>, json: Bytes, holding: Holding) -> Response {
     let (about, length) = ([(CONTENT_TYPE, "application/json")], json.len());
     if holding.is_empty() || length <= PIECE_BYTES {
         return (about, json).into_response();

@@ -51,6 +51,10 @@ const WORKING_BYTES: u64 = 128 * MIB;
 const WORKING_BYTES_PER_EVENT: u64 = 64;
 /// Its lists of steps, and those of the runs that it tries out.
 const WORKING_BYTES_PER_STEP: u64 = 1024;
+/// While the loss table is made: a region's totals and levels, and its cells in each of a few steps.
+const TABLE_BYTES_PER_REGION: u64 = 4 << 10;
+const TABLE_BYTES_PER_ROW: u64 = 768;
+const TABLE_ROWS_AT_ONCE: u64 = 32;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Work {
@@ -188,6 +192,15 @@ impl Opened {
             Work::Sweep { .. } => (wide, 2 * window_bytes, all),
             Work::Task { bytes, .. } => (tasks, bytes, all),
             Work::Stream { bytes } => (exports, window_bytes + window_bytes.max(bytes), half),
+        };
+        let bytes = match work {
+            Work::Path { .. } | Work::Sweep { .. } => {
+                let regions = plan.regions.len() as u64;
+                let rows = (plan.events() / u64::from(plan.ranks().max(1)))
+                    .min(regions * TABLE_ROWS_AT_ONCE.min(plan.phases() as u64));
+                bytes.max(regions * TABLE_BYTES_PER_REGION + rows * TABLE_BYTES_PER_ROW)
+            }
+            _ => bytes,
         };
         let room_bytes = memory::room_bytes(self.server.config.memory_bytes);
         memory::check_fits(&self.server, "this question", bytes)?;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use axum::response::Response;
 use ripplecast_api::queries::{Reply, StepsQuery, Waits, WaitsQuery};
 use ripplecast_api::{ApiError, RunId, RunSummary, Spread, StepTimes};
 use ripplecast_blame::Summary;
@@ -17,12 +18,15 @@ use utoipa_axum::routes;
 
 use super::step_chart::{self, DEFAULT_COLUMNS, MAX_COLUMNS, StepChart, StepChartQuery};
 use crate::auth::Auth;
-use crate::http::{Answer, Routes, describe, named_run};
+use crate::http::{Answer, Failure, Routes, describe, named_run, reply};
+use crate::memory::{self, Holder};
 use crate::query::{Opened, Question};
 use crate::{Server, build, query, run};
 
 /// How many ranks, nodes and regions the top of a list has.
 const TOP: usize = 12;
+/// What a name takes in a list and its JSON, beside its text.
+const NAME_BYTES: u64 = 64;
 /// The durations of so many variants take as much memory as a list of the steps.
 const VARIANTS_PER_LIST: u64 = 12;
 
@@ -181,12 +185,15 @@ async fn names(
     State(server): State<Arc<Server>>,
     Auth(caller): Auth,
     Path(name): Path<String>,
-) -> Answer<Reply<Names>> {
+) -> Result<Response, Failure> {
     let id = named_run(&server, &caller, &name).await?;
     run::open(&server, id).await?;
     let catalogue = server.control.catalogue();
     let trace = catalogue.trace(catalogue.run(id)?.trace)?;
     let plan = build::graph(&server, trace.id).await?.plan.clone();
+    let texts = plan.regions.iter().map(|it| &it.path).chain(plan.nodes.iter().map(|it| &it.host));
+    let bytes = texts.map(|text| NAME_BYTES + 3 * text.len() as u64).sum();
+    let holding = memory::hold(&server, Holder::Client, "this list of names", bytes).await?;
     let mut nodes: Vec<_> = (plan.nodes.iter().cloned())
         .map(|it| NamedNode { node: it.id, host: it.host, first_rank: u32::MAX, last_rank: 0 })
         .collect();
@@ -197,7 +204,8 @@ async fn names(
     let paths = plan.regions.iter().map(|region| region.path.clone());
     let body = Names { nodes, regions: paths.filter(|path| !path.is_empty()).collect() };
     let partial = build::summary(trace).and_then(|summary| summary.partial);
-    Ok(Json(Reply { run: id, trace: trace.name.clone(), partial, body }))
+    let json = serde_json::to_vec(&Reply { run: id, trace: trace.name.clone(), partial, body });
+    Ok(reply::json(&server, json.map_err(ApiError::internal)?.into(), holding))
 }
 
 #[derive(Serialize, ToSchema)]

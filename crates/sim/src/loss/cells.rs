@@ -16,6 +16,8 @@ use crate::vector::prefetch;
 use crate::work::{Piece, Pieces, Work, WorkSource, lanes_where};
 
 const FEW_ROWS: u32 = 16;
+/// Among more columns than this, most are rare, so none gets room ahead of its rows.
+pub(super) const MANY_COLUMNS: usize = 2048;
 
 /// One rank's time in one column and phase.
 #[derive(Clone, Copy, Debug)]
@@ -110,7 +112,11 @@ impl Block {
         // Among many rows, a region that has run only once may not run again.
         let goes_on = !self.rows.is_empty() || end - rows.start <= FEW_ROWS;
         if goes_on && self.rows.len() + rows.len() > self.rows.capacity() {
-            self.rows.reserve(end.saturating_sub(rows.start).min(256) as usize);
+            let ahead = end.saturating_sub(rows.start).min(256) as usize;
+            match self.rows.is_empty() {
+                true => self.rows.reserve_exact(ahead),
+                false => self.rows.reserve(ahead),
+            }
         }
         if rows.start < self.first {
             self.rows.splice(..0, vec![Row::default(); (self.first - rows.start) as usize]);
@@ -219,6 +225,7 @@ struct Summing<'a> {
     /// By bundle: the lanes that are wanted, and the first phase of each one's group.
     lanes: &'a [(Mask, [u32; LANES])],
     blocks: ByColumn<Block>,
+    has_many_columns: bool,
     wants_transfers: bool,
     /// The first window, and the closing phase of each from that on.
     closing: (u32, Vec<Option<Phase>>),
@@ -250,7 +257,10 @@ impl Sink for Summing<'_> {
                 if !self.rows.contains(&row) {
                     continue;
                 }
-                block.cover(&(row..row + 1), self.rows.end);
+                block.cover(
+                    &(row..row + 1),
+                    if self.has_many_columns { row + 1 } else { self.rows.end },
+                );
             }
             block.is_closing |=
                 self.closing.1[(window.0 - self.closing.0) as usize] == Some(phases[first]);
@@ -294,6 +304,7 @@ pub(super) fn read<'a>(
             rows: rows.clone(),
             lanes: &lanes,
             blocks,
+            has_many_columns: plan.regions.len() > MANY_COLUMNS,
             wants_transfers,
             closing: (windows.start, windows.clone().map(|at| closing_phase(plan, at)).collect()),
             has_polls: false,

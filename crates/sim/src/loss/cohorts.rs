@@ -356,11 +356,11 @@ impl CohortReader<'_> {
         }
     }
 
-    /// Takes each lane's lowest and highest level.
+    /// Takes the scatters' widest bar, and each lane's lowest and highest level.
     fn screen(
         &self,
         (key, block, lanes): (SeriesKey, &Block, Mask),
-        (scatters, levels): (&Scatters, [[f64; 2]; LANES]),
+        (scatters, bound, levels): (&Scatters, f64, [[f64; 2]; LANES]),
     ) -> (Screen<'_>, Suspects) {
         let peers = &self.pass.peers[key.0 as usize];
         let screen = Screen {
@@ -371,7 +371,7 @@ impl CohortReader<'_> {
             scatter: scatters.of(key),
             levels: levels.map(|[lowest, _]| lowest),
             ceilings: levels.map(|[_, highest]| highest),
-            bound: scatters.widest_bar(),
+            bound,
         };
         let suspects = in_lanes(
             #[inline(always)]
@@ -383,8 +383,9 @@ impl CohortReader<'_> {
     /// Whether an epoch adds nothing to the table, for as long as some terms hold.
     fn stays_calm(&self, bundle: &Bundle, Screened { levels, scatters, .. }: &Screened) -> bool {
         let mut lost_ns = FxHashMap::<(usize, u32), i64>::default();
+        let bar = scatters.widest_bar();
         iproduct!(&bundle.peers, &bundle.blocks).all(|(&(index, lanes), (column, block))| {
-            let terms = (scatters, std::array::from_fn(|lane| levels.leeway(*column, lane)));
+            let terms = (scatters, bar, std::array::from_fn(|lane| levels.leeway(*column, lane)));
             let (screen, suspects) = self.screen(((index, *column), block, lanes), terms);
             let may_move_bound = column.kind == TimeKind::Compute
                 && lanes_of(lanes).any(|lane| suspects.over_ns[lane] >= screen.least_ns);
@@ -402,7 +403,7 @@ impl CohortReader<'_> {
     /// Those of some peers' lanes that may have a delay or a lull in a column.
     fn suspects(
         &self,
-        (bundle, levels): (&Bundle, &BundleLevels),
+        (bundle, levels, bar): (&Bundle, &BundleLevels, f64),
         ((index, lanes), (column, block)): ((u32, Mask), &(Column, Block)),
         found: &mut Found,
     ) -> Mask {
@@ -411,7 +412,7 @@ impl CohortReader<'_> {
         }
         let (peers, level) =
             (&self.pass.peers[index as usize], |lane| levels.of_lane(*column, lane));
-        let terms = (&self.pass.scatters, std::array::from_fn(|lane| [level(lane); 2]));
+        let terms = (&self.pass.scatters, bar, std::array::from_fn(|lane| [level(lane); 2]));
         let Suspects { high, low, over_ns, .. } =
             self.screen(((index, *column), block, lanes), terms).1;
         let suspects = high | low;
@@ -429,7 +430,8 @@ impl CohortReader<'_> {
         let (plan, bar) = (self.source.plan(), self.pass.scatters.widest_bar());
         for &(index, lanes) in &bundle.peers {
             let peers = &self.pass.peers[index as usize];
-            let suspects = |block| self.suspects((bundle, levels), ((index, lanes), block), found);
+            let suspects =
+                |block| self.suspects((bundle, levels, bar), ((index, lanes), block), found);
             let suspects = Vec::from_iter(bundle.blocks.iter().map(suspects));
             for lane in lanes_of(suspects.iter().fold(0, |all, lanes| all | lanes)) {
                 let blocks = bundle.blocks.iter().zip(&suspects);

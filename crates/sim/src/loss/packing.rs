@@ -162,8 +162,10 @@ impl Vectorised for Unpacking<'_, '_> {
             if !wanted.is_empty() && columns.is_none_or(|it| it.binary_search(&column).is_ok()) {
                 let place = blocks.binary_search_by_key(&column, |own| own.0);
                 let place = place.inspect_err(|&at| blocks.insert(at, (column, Block::default())));
+                let end =
+                    if blocks.len() > super::cells::MANY_COLUMNS { wanted.end } else { rows.end };
                 let own = &mut blocks[place.unwrap_or_else(|at| at)].1;
-                own.cover(&wanted, rows.end);
+                own.cover(&wanted, end);
                 own.factor = factor;
                 block = Some(own);
             }
