@@ -192,6 +192,10 @@ impl Findings {
             survey.counts.channels.iter().filter(|(_, c)| c.sends != c.receives || c.probed);
         let mut limits: FxHashMap<_, _> =
             uneven.clone().map(|(&key, c)| (key, c.sends.min(c.receives))).collect();
+        // A running job's requests that are still open may yet get their partners.
+        let uneven = uneven.filter(|(_, c)| {
+            !c.is_open || c.awaited.iter().any(|&it| it > c.sends.min(c.receives))
+        });
         let sends: u64 =
             uneven.clone().map(|(_, c)| u64::from(c.sends.saturating_sub(c.receives))).sum();
         let receives: u64 =

@@ -100,6 +100,7 @@ fn snapshots_go_on_while_threads_are_blocked_and_the_whole_trace_has_their_calls
     let site = Site::cluster(2);
     let Some(job) = record_program(&site, "blocked", 2) else { return };
     watched(&site, "it has all steps", |look| look["step"] == 300);
+    assert_eq!(site.json("snapshot t")["health"]["unmatched"], 0);
     fs::remove_file(site.path("run")).unwrap();
     let health = &finish(job)["health"];
     assert_eq!(json!([health["messages"], health["unmatched"]]), json!([5, 0]), "{health}");
