@@ -9,7 +9,7 @@
 | On a full one, `record` did not start the job | The error came before the launch | The job runs unrecorded, and `record` then exits with 1 | The same |
 | Stuck agents cost 5 s a rank | Each rank's patience began when its own ring was full | A rank does not wait for an agent that has stood still for 4 s | `a_rank_does_not_wait_anew_for_an_agent_that_has_long_stood_still` |
 | By reading, a slow spool slowed a dense job without limit | Each write renewed the patience | Every wait for an agent that is not runnable uses it up | `a_spool_that_stays_too_slow_ends_the_recording` |
-| Three agents that stopped in turn cost 13.4 s | Each rank had the whole patience | A rank has its share of 0.6 s. Before it waits at all, its ring grows from 4 to 32 MiB | `agents_that_stop_in_turn_share_one_patience_and_a_short_stop_loses_nothing` |
+| Three agents that stopped in turn cost 13.4 s | Each rank had the whole patience | A rank has its share of 0.6 s. Before it waits at all, its ring grows from 4 to 64 MiB | `agents_that_stop_in_turn_share_one_patience_and_a_short_stop_loses_nothing` |
 | By reading, spools that hung after the prolog held every new process of a job | Each loaded the library from there | The prolog copies it to the host's `/var/tmp`, under a secret name that is the same on all hosts | `a_job_script_goes_on_if_its_spools_give_no_file_after_the_prolog` |
 | By reading, hung spools cost 4 s for the script and 4 s for each step | Each prolog waited anew | The process that is stuck holds a lock in `/var/tmp`, by which later prologs give up at once | `a_prolog_does_not_wait_for_spools_in_which_an_earlier_one_still_hangs` |
 | By reading, a home that hung held `record` before the job and after it | It listed the job and checked its name with no limit | Both share the start's 3.5 s, in other processes. After the job, the spool and the home have 10 s to answer | `a_home_that_hangs_holds_neither_the_job_nor_its_script` |
@@ -23,8 +23,8 @@ usage alone takes long enough. Of 300 calls, in three runs on a loaded machine, 
 **The health report** was once seen to count under half of the cost. The waits for Python's lock were one such case, and [empty polls](bug-probe-cost-unreported.md) another.
 
 **Cost.** Under Callgrind, in three alternating runs of a tenth of `benches/recorder/calls.c`, the library ran 493 instructions a call for 0.5.0's 487 to 488, and with two threads 590 to 593 for 582 to 587. That has this release's other fixes too.
-A start runs one or two more processes. A rank whose agent is held up takes up to 28 MiB more, and keeps it.
-A rank that makes over 500,000 calls while its agent is held up loses the rest of its recording, where it used to wait 5 s.
+A start runs one or two more processes. A rank whose agent is held up takes up to 60 MiB more, and keeps it.
+A rank that makes over about a million calls while its agent is held up loses the rest of its recording, where it used to wait 5 s. With a ring of 32 MiB, a tester lost one to a stop of 2.5 s at 170,000 calls a second.
 
 ## Open: `record`'s library is in its spool
 

@@ -10,7 +10,7 @@ pub const PIECE_WORDS: usize = 1 << 15;
 /// 4 MiB, or about 65,000 calls.
 pub const USUAL_PIECES: usize = 16;
 /// The others take memory only once an agent has been held up for longer than the usual ones last.
-pub const PIECES: usize = 128;
+pub const PIECES: usize = 256;
 /// What a [`Ring`] takes without those.
 pub const LEAST_RING_BYTES: usize = size_of::<Ring>() - 8 * PIECE_WORDS * (PIECES - USUAL_PIECES);
 /// About 500 calls. An agent gets through fewer than this too quickly for a rank to notice.

@@ -65,6 +65,8 @@ pub(super) struct Scan {
     pub unopened: u64,
     /// Whether the rank is known to have finished its run.
     pub is_whole: bool,
+    /// If it is known of a rank that was killed, how many collectives it had finished in its whole run.
+    pub finished_collectives: FxHashMap<CommId, u64>,
     /// Of its first row.
     start_ns: i64,
 }
@@ -237,6 +239,23 @@ fn lead(members: &[&Posts]) -> Vec<usize> {
     }
 }
 
+/// The same, counted back from where each ended. For killed ranks that is less sure than times which bind.
+fn lead_from_end(
+    comm: CommId,
+    members: &[(RankId, &Posts)],
+    scans: &BTreeMap<RankId, Scan>,
+) -> Option<Vec<usize>> {
+    let are_whole = members.iter().all(|(rank, _)| scans[rank].is_whole);
+    let have_met = members.iter().all(|it| it.1.first.iter().any(|own| own.end_ns.is_some()));
+    let before = |(rank, posts): &(RankId, &Posts)| {
+        let finished = scans[rank].finished_collectives.get(&comm).filter(|_| !have_met);
+        Some(i128::from(*are_whole.then_some(&0).or(finished)?) - posts.count as i128)
+    };
+    let before = members.iter().map(before).collect::<Option<Vec<_>>>()?;
+    let most = *before.iter().max()?;
+    Some(before.iter().map(|own| (most - own) as usize).collect())
+}
+
 /// Whether some of these pairs of ranks lead round in a circle, as wrong clocks cannot.
 fn has_circle(mut pairs: BTreeSet<(RankId, RankId)>) -> bool {
     loop {
@@ -327,7 +346,8 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> Plan {
         both.is_some_and(|(&early, &back)| is_belied(early, back))
     });
     for (comm, members) in comms {
-        let leads = lead(&Vec::from_iter(members.iter().map(|member| member.1)));
+        let by_time = || lead(&Vec::from_iter(members.iter().map(|member| member.1)));
+        let leads = lead_from_end(comm, &members, &scans).unwrap_or_else(by_time);
         lacks_causes |= members.iter().any(|member| member.1.count != members[0].1.count);
         fits_an_excerpt &= leads.iter().all(|&lead| lead == 0);
         never_meet |= members.iter().zip(&leads).all(|((_, posts), &lead)| {

@@ -85,7 +85,7 @@ impl Rest<'_> {
         if is_done || self.import(&spool, holder, &later)?.is_some() {
             note(format!(
                 "warning: the cluster has lost chunks that this spool had dropped to keep its limit. \
-                 {name} ends before that gap, and {later} goes on after it."
+                 {name} has nothing of a rank after its gap, and {later} goes on after it."
             ));
         }
         Ok(())

@@ -449,6 +449,9 @@ pub fn import_spool(
                  --partial gives the steps before and after them",
             )
         }
+        Some(refusal) if has_dropped && refusal.kind == ErrorKind::Invalid => error.context(
+            "the spool has dropped its start, and what the cluster has of that is refused",
+        ),
         _ => error,
     })
 }

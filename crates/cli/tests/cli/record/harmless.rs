@@ -239,7 +239,7 @@ fn agents_that_stop_in_turn_share_one_patience_and_a_short_stop_loses_nothing() 
     let tool = env!("CARGO_BIN_EXE_ripplecast");
     script(&site, "agent", &format!("echo $$ > agent-$PMI_RANK; exec {tool} \"$@\""));
     let job = "mpirun.mpich -n 3 env RIPPLECAST_AGENT=./agent ./a.out";
-    site.text(&format!("record --name t --offline --spool long -- {job} 1000000"));
+    site.text(&format!("record --name t --offline --spool long -- {job} 2000000"));
     site.text(&format!("record --name t --offline --spool short -- {job} 300000"));
     for rank in 0..3 {
         let calls = Recorded::new(&site, "short", rank).calls;

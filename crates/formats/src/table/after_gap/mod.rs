@@ -5,13 +5,16 @@
 
 mod copy;
 mod start;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rayon::prelude::*;
 use ripplecast_trace::{
-    ChunkBody, ChunkSink, ClockSample, Event, Nanos, Notes, Op, Part, RankId, Step,
+    ChunkBody, ChunkSink, ClockSample, CommId, Counter, Event, Nanos, Notes, Op, Part, RankId,
+    RankReport, Step,
 };
 use rustc_hash::FxHashSet;
 
@@ -142,6 +145,9 @@ impl<S: RankSource, F: Fn(RankId) -> Result<S, ImportError> + Sync> Recording<F>
         let scans = self.each(remainder, |rank, mut part| {
             let (mut scan, mut events) = (Scan::default(), Events::new(starts[&rank]));
             while let Some(body) = part.next_chunk()? {
+                if let Some(last) = body.notes.report.as_ref().filter(|it| it.next_by.is_none()) {
+                    scan.finished_collectives = finished_collectives(last).collect();
+                }
                 for event in body.events() {
                     let [start_ns, end_ns] =
                         [event.start, event.end].map(|it| part.outline.job_ns(it));
@@ -176,6 +182,14 @@ impl<S: RankSource, F: Fn(RankId) -> Result<S, ImportError> + Sync> Recording<F>
         };
         self.ranks.par_iter().map(one).collect()
     }
+}
+
+fn finished_collectives(report: &RankReport) -> impl Iterator<Item = (CommId, u64)> {
+    report.counts.iter().filter_map(|&(counter, entered)| {
+        let Counter::Collectives(comm) = counter else { return None };
+        let is_in_one = report.entered.is_some_and(|it| it.comm == comm);
+        Some((comm, entered.saturating_sub(is_in_one.into())))
+    })
 }
 
 /// One rank's chunks for a [`Remainder`].

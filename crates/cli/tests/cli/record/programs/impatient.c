@@ -22,7 +22,7 @@ int main(int argc, char **argv) {
     call(20000);
     sleep(5);
     naps = 0;
-    call(1000000);
+    call(2000000);
     int has_waited = naps > 0;
     MPI_Finalize();
     return has_waited;
