@@ -6,7 +6,7 @@
 
 **Cause.** Long last steps of any sizes counted as [happening once](bug-diff-has-wrong-sign.md).
 
-**Fix.** Lengths that are within 10% of the ratio of the steps are not spread, so the mean steps are as measured. A restart file that got slower by just that ratio gives the same traces.
+**Fix.** If the lengths go more with the numbers of steps than not, [only their fixed part](bug-diff-calls-slower-restart-quicker.md) is spread.
 
 **Test.** `like_work::a_long_step_is_spread_by_what_it_took_however_its_work_lies`.
 

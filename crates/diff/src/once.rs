@@ -47,10 +47,16 @@ fn are_alike([old_ns, new_ns]: [i64; 2]) -> bool {
     old_ns.max(new_ns) < ALIKE * old_ns.min(new_ns)
 }
 
-/// Whether two lengths go with the runs' numbers of steps, as a history that is written at the end does.
-fn grow_with_steps(ns: [i64; 2], positions: [Position; 2]) -> bool {
-    let steps = factor(positions.map(|it| it.1 as f64));
-    (factor(ns.map(|it| it as f64)) - steps).abs() < GROWTH_SHARE.min(steps.abs() / 2.)
+/// The share of something long that comes once in each run. In a last step it may also grow with the
+/// run, as a history does. If its lengths are more like that, only their fixed part counts.
+fn fixed_shares(ns: [i64; 2], positions: [Position; 2]) -> [f64; 2] {
+    let (ns, steps) = (ns.map(|it| it as f64), positions.map(|it| it.1 as f64));
+    let (growth, all) = (factor(ns) * factor(steps).signum(), factor(steps).abs());
+    if !positions.into_iter().all(is_last) || growth < all / 2. || growth > all + GROWTH_SHARE {
+        return [1.; 2];
+    }
+    let fixed_ns = (ns[OLD] * steps[NEW] - ns[NEW] * steps[OLD]) / (steps[NEW] - steps[OLD]);
+    ns.map(|own_ns| (fixed_ns / own_ns).max(0.))
 }
 
 /// A step in which a series' median rank has far more than usual.
@@ -77,8 +83,8 @@ fn peaks(numberings: &[Vec<u32>], steps: &[StepTime], least_ns: i64) -> Vec<Peak
     all.collect()
 }
 
-/// The peaks that both runs have in the same step, and that neither has more of.
-fn single(all: &[Vec<Peak>; 2]) -> [Vec<Peak>; 2] {
+/// The peaks that both runs have in the same step.
+fn twins(all: &[Vec<Peak>; 2]) -> Vec<[Peak; 2]> {
     let twin = |own: &Peak| {
         let last = all[NEW].last().filter(|it| is_last(it.position) && is_last(own.position));
         let same = all[NEW].binary_search_by_key(&own.position.0, |it| it.position.0).ok();
@@ -89,21 +95,28 @@ fn single(all: &[Vec<Peak>; 2]) -> [Vec<Peak>; 2] {
     let pairs =
         all[OLD].iter().rev().filter_map(twin).unique_by(|pair| pair[NEW].position).collect_vec();
     let steps = pairs.iter().flatten().map(|it| it.position.1).min().unwrap_or(0);
-    if pairs.len() > (steps / STEP_PARTS).max(1) {
-        return Default::default();
-    }
+    if pairs.len() > (steps / STEP_PARTS).max(1) { Vec::new() } else { pairs }
+}
+
+/// Those of them that neither run has more of.
+fn single(all: &[Vec<Peak>; 2]) -> Vec<[Peak; 2]> {
+    let pairs = twins(all);
     let recurs = |pair: &[Peak; 2]| {
         SIDES.into_iter().any(|side| {
             let mut alike = all[side].iter().filter(|it| are_alike([it.ns, pair[side].ns]));
             alike.any(|it| pairs.iter().all(|pair| pair[side] != *it))
         })
     };
-    // Of a peak that grows with the run, only the pieces come once.
-    let once = |pair: [Peak; 2]| {
-        let grows = grow_with_steps(pair.map(|it| it.ns), pair.map(|it| it.position));
-        pair.map(|it| Peak { ns: if grows { 0 } else { it.ns }, ..it })
-    };
-    pairs.iter().copied().filter(|pair| !recurs(pair)).map(once).map(<(_, _)>::from).unzip().into()
+    pairs.iter().copied().filter(|pair| !recurs(pair)).collect()
+}
+
+fn by_run(pairs: impl IntoIterator<Item = [Peak; 2]>) -> [Vec<Peak>; 2] {
+    pairs.into_iter().map(<(_, _)>::from).unzip().into()
+}
+
+/// So many equal delays would have the same sum and variance.
+fn delay_count(time: &RankTime) -> f64 {
+    (time.delay_ns as f64 / time.delay_error_ns as f64).powi(2)
 }
 
 /// Takes a share of some peaks out of each rank's sums. Gives the most that a rank loses of each.
@@ -127,9 +140,7 @@ fn part(ns: i64, share: f64) -> i64 {
 
 /// The steps that hold a rank's delays in a series: that of its only one, or else the run's `long` ones.
 fn steps_of_delays(largest: Position, time: &RankTime, long: &[Peak]) -> Option<Vec<Position>> {
-    // So many equal delays would have the same sum and variance.
-    let count = (time.delay_ns as f64 / time.delay_error_ns as f64).powi(2);
-    let fit = |steps: usize| count < steps as f64 + 0.2;
+    let fit = |steps: usize| delay_count(time) < steps as f64 + 0.2;
     if fit(1) {
         return Some(vec![largest]);
     }
@@ -184,7 +195,16 @@ pub fn set_aside(runs: &mut [TraceSummary; 2]) {
     let most_steps = runs[OLD].step_count().max(runs[NEW].step_count());
     let shares = runs.each_ref().map(|run| 1. - run.step_count() / most_steps);
     let numberings = runs.each_ref().map(numberings);
-    let long = single(&runs.each_ref().map(|run| long_steps(run, least_ns)));
+    let long = by_run(twins(&runs.each_ref().map(|run| long_steps(run, least_ns))));
+    let mut grown = BTreeMap::new();
+    let mut fixed = |region: &str, ns: [i64; 2], positions| {
+        let shares = fixed_shares(ns, positions);
+        grown.extend(
+            (shares != [1.; 2] && (ns[NEW] - ns[OLD]).abs() > least_ns)
+                .then(|| (region.to_owned(), ns)),
+        );
+        shares
+    };
     let mut taken_ns = [Taken::new(), Taken::new()];
     let [old, new] = runs.each_mut().map(|run| run.series.iter_mut());
     let both = old.merge_join_by(new, |a, b| (&a.region, a.kind).cmp(&(&b.region, b.kind)));
@@ -208,8 +228,10 @@ pub fn set_aside(runs: &mut [TraceSummary; 2]) {
                 && is_same_step([old[0], new[0]])
                 && lengths_ns[OLD] > least_ns
                 && are_alike(lengths_ns)
-                && !grow_with_steps(lengths_ns, [old[0], new[0]])
+                && (delay_count(&times[OLD]) - delay_count(&times[NEW])).abs() < 0.5
             {
+                let fixed = fixed(&both[NEW].region, lengths_ns, [old[0], new[0]]);
+                let shares = SIDES.map(|side| shares[side] * fixed[side]);
                 for (side, at, steps) in [(OLD, at, old), (NEW, other, new)] {
                     let Series { ranks, once, .. } = &mut *both[side];
                     let RankTime { delay_ns, delay_error_ns, stretch_ns, steady_ns, .. } =
@@ -227,6 +249,10 @@ pub fn set_aside(runs: &mut [TraceSummary; 2]) {
             }
         }
         let single = single(&SIDES.map(|it| peaks(&numberings[it], &both[it].steps, least_ns)));
+        let single = by_run(single.into_iter().map(|pair| {
+            let fixed = fixed(&both[NEW].region, pair.map(|it| it.ns), pair.map(|it| it.position));
+            SIDES.map(|side| Peak { ns: part(pair[side].ns, fixed[side]), ..pair[side] })
+        }));
         for (side, delays_ns) in SIDES.into_iter().zip(delays_ns) {
             let peaks_ns = match &single[side][..] {
                 [] => Vec::new(),
@@ -240,6 +266,13 @@ pub fn set_aside(runs: &mut [TraceSummary; 2]) {
     }
     let out_ns =
         SIDES.map(|it| shorten(&mut runs[it], &taken_ns[it], shares[it])).into_iter().sum();
+    for (region, ns) in grown {
+        let [old, new] = ns.map(|it| time(Nanos(it)));
+        runs[NEW].notes.push(format!(
+            "In the last step, {region} took {new} against {old}. Either it grows with the number of steps, \
+             as it is taken to here, or its pace has changed."
+        ));
+    }
     if out_ns > 0 {
         runs[NEW].notes.push(format!(
             "What both runs do equally often, such as a long first or last step, is spread over as many \

@@ -17,6 +17,8 @@ use crate::thresholds::{MOST_PRICED, MOST_REORDERED, PRICED_SHARE, PRICED_TRANSF
 use crate::uncovered::Uncovered;
 use crate::{NEW, OLD, SIDES, cut};
 
+const HIDING_PARTS: f64 = 4.;
+
 /// Scenarios whose gains are wanted: how much shorter each makes one recording.
 #[derive(Debug)]
 pub struct Replays {
@@ -102,11 +104,24 @@ impl Pricing {
     ) -> Self {
         let other = 1 - side;
         let nothing = TraceSummary::default();
+        let own_cuts = changes.iter().flat_map(|change| &change.cuts[other]);
+        // Its slow spells stay in the replay, and may hide a change that is not far larger.
+        let spells =
+            changes.iter().filter(|it| it.label.cause == DiffCause::Nodes && !it.label.is_brief);
+        let delays = Vec::from_iter(
+            spells
+                .flat_map(|it| &it.cuts[other])
+                .filter(|it| it.taken == cut::Taken::Delays)
+                .cloned(),
+        );
+        let hidden_ns = HIDING_PARTS * cut::most_ns(&runs[other], &delays);
         let (clauses, measured_ns): (Vec<_>, Vec<_>) = changes
             .iter()
             .map(|change| match (has_events[side], has_events[other]) {
                 (true, _) => (cut::mends(&runs[side], &change.cuts[side]), 0.),
-                (_, true) => cut::lengthenings([&runs[side], &runs[other]], &change.cuts[side]),
+                (_, true) if change.size_ns() > hidden_ns => {
+                    cut::lengthenings([&runs[side], &runs[other]], &change.cuts[side])
+                }
                 _ => cut::lengthenings([&runs[side], &nothing], &change.cuts[side]),
             })
             .unzip();
@@ -125,7 +140,6 @@ impl Pricing {
         let orders = [forward, reverse];
         let mut sets = Vec::from_iter(orders.iter().flat_map(|order| beginnings(order)));
         sets.extend(Some(all_delays(&orders[0], ends)).filter(|set| !set.is_empty()));
-        let own_cuts = changes.iter().flat_map(|change| &change.cuts[other]);
         let base = cut::shortenings(
             &runs[other],
             own_cuts.filter(|_| !has_events[side] && !sets.is_empty()),

@@ -149,6 +149,10 @@ impl<'a> Fleet<'a> {
             let (own, onsets) = (spots[*spot].len(), spots[*spot].iter().flatten());
             let [jobs, sick] = self.elsewhere(host, spot, own);
             match jobs {
+                // Only hosts that are sick anyway had them, which clears no other.
+                0 if !self.proven.0.contains(&host.name) && self.proven.1.contains_key(*spot) => {
+                    true
+                }
                 // No other host had these ranks, so it goes by how this one did with them at first, or with others.
                 0 if 2 * onsets.clone().count() > own => false,
                 0 => spots.len() == 1 && 2 * own <= (host.judged_jobs - host.clean_jobs) as usize,

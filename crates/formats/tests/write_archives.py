@@ -316,8 +316,14 @@ def files(job: Job) -> None:
     call("File_iwrite")
     call("Test")
     call("Test", lambda now: raw.EvtWriter_IoOperationComplete(rank.handle, None, now, 0, 8, 1))
-    call("Test")
     call("Wait", receive)
+
+    call("Irecv", post)
+    for name in ("File_iwrite", "Irecv", "Test", "Iprobe"):
+        call(name)
+    call("Test", receive)
+    call("Wait")
+    call("Wait")
 
 
 def main() -> None:

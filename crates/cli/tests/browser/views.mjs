@@ -122,6 +122,8 @@ test('a stall can be taken out', async () => {
   await open('/runs/run-1/why?step=12');
   await page.getByRole('button', { name: 'Run without this stall' }).click();
   assert.match(await text(region('Result')), /would take 3.0\d\d ms instead of 3.4\d\d ms/);
+  await page.getByRole('link', { name: 'Change the scenario' }).click();
+  assert.match(await page.getByLabel('The same as a command').innerText(), /of=stall/);
 });
 
 test('names from a trace stay text', async () => {

@@ -197,3 +197,37 @@ fn a_transfer_that_slower_compute_uncovers_is_a_cause_only_if_it_is_seen_to_be_s
         assert!(diff["unexplained_ns"].as_i64().unwrap().abs() < 10_000_000, "{diff}");
     }
 }
+
+#[test]
+fn a_slow_spell_of_polled_transfers_is_not_taken_for_oversleeping() {
+    let site = Site::embedded();
+    for (name, work_ms, late_ms) in [("old", 20, 2), ("new", 24, 12)] {
+        let (mut table, mut now) =
+            ("rank,node,step,op,region,start_ns,end_ns,peer,bytes,request\n".to_owned(), 0);
+        for step in 1..=50 {
+            let mut add = |op: &str, region: &str, ns: i64, rest: &str| {
+                for rank in 0..2 {
+                    let rest = rest.replace('#', &(1 - rank).to_string());
+                    table +=
+                        &format!("{rank},{rank},{step},{op},{region},{now},{},{rest}\n", now + ns);
+                }
+                now += ns;
+            };
+            add("compute", "work", work_ms * 1_000_000, ",,");
+            add("irecv", "halo", 500, "#,20000000,1");
+            add("isend", "halo", 500, "#,20000000,2");
+            (0..50 * if step > 30 { late_ms } else { 2 })
+                .for_each(|_| add("test", "halo", 20_000, ",,"));
+            add("test", "halo", 500, ",,1");
+            add("wait", "halo", 500, ",,2");
+            add("allreduce", "sum", 20_000, ",8,");
+        }
+        std::fs::write(site.path("job.csv"), table).unwrap();
+        site.json(&format!("import job.csv --name {name}"));
+    }
+    let diff = site.json("diff old new");
+    assert!(
+        diff["findings"].as_array().unwrap().iter().any(|it| it["cause"] == "transfers"),
+        "{diff}"
+    );
+}

@@ -186,7 +186,12 @@ fn a_long_step_is_spread_by_what_it_took_however_its_work_lies() {
     let site = Site::embedded();
     // Each takes a rank, a step and the last step, and gives a region and its milliseconds.
     type Once = fn(u32, u32, u32) -> Option<(&'static str, f64)>;
-    let cases: [Once; 4] = [
+    let cases: [Once; 6] = [
+        |_, step, last| (step == last).then_some(("history", 200. + 10. * f64::from(last))),
+        |rank, step, last| match step % 20 {
+            10 => Some(("checkpoint", 2_000.)),
+            _ => (rank == 0 && [1, last].contains(&step)).then_some(("io", 3_000.)),
+        },
         |rank, step, _| (step == 1).then_some((if rank < 8 { "sea" } else { "ice" }, 3_000.)),
         |_, step, _| (step == 1).then_some(("run/dyn", 3_000.)),
         |rank, step, last| {
@@ -237,15 +242,33 @@ fn whole_runs_are_not_compared_for_the_sake_of_a_lesser_loop() {
 #[test]
 fn the_causes_of_an_expired_run_are_not_hidden_by_those_of_the_other() {
     let site = Site::cluster(2);
-    for (name, node, slow) in [("old", 5, 1.6), ("new", 2, 1.8)] {
+    for (name, node, slow, from) in [("old", 5, 1.6, 0), ("new", 2, 1.8, 0), ("late", 2, 2.5, 14)] {
         import(&site, name, [32, 24], host, |rank, step| {
-            model(step, if rank / 4 == node { slow } else { 1. })
+            model(step, if rank / 4 == node && step >= from { slow } else { 1. })
         });
     }
     site.text("pin new");
+    site.text("pin late");
     site.text("retention --events 1s");
     crate::support::eventually("it has expired", || site.json("traces old")["state"] == "expired");
     let diff = site.json("diff old new");
     assert!(diff["findings"].to_string().contains("cn5"), "{diff}");
-    assert!(10 * int(&diff["unexplained_ns"]).abs() < int(&diff["extra_ns"]), "{diff}");
+    for diff in [diff, site.json("diff old late")] {
+        assert!(10 * int(&diff["unexplained_ns"]).abs() < int(&diff["extra_ns"]), "{diff}");
+    }
+}
+
+/// Its file is slower, or else holds 30 ms for each step.
+#[test]
+fn a_last_write_that_may_grow_with_the_run_gets_both_readings() {
+    let site = Site::embedded();
+    for (name, steps, ms) in [("old", 100, 5_000.), ("new", 120, 5_600.)] {
+        import(&site, name, [8, steps], host, |_, step| {
+            let write = (step == steps).then_some((Some(step), "MPI_File_write", "restart", ms));
+            model(step, 1.).into_iter().chain(write).collect()
+        });
+    }
+    let diff = site.json("diff old new");
+    assert_eq!(diff["findings"], json!([]), "{diff}");
+    assert!(diff["notes"].to_string().contains("restart took 5.6"), "{diff}");
 }

@@ -29,9 +29,19 @@ fn had_a_race(site: &Site, run: &Value) -> bool {
 
 /// Makes a run that `is_as_planned`. Any other must have a race in the log, and the same result.
 pub fn run_as_planned(site: &Site, line: &str, is_as_planned: impl Fn(&Value) -> bool) -> Value {
+    make_as_planned(site, line, |line| site.json(line), is_as_planned)
+}
+
+/// The same, where `make` gives the command, so that each try can meet a fault.
+pub fn make_as_planned(
+    site: &Site,
+    line: &str,
+    make: impl Fn(&str) -> Value,
+    is_as_planned: impl Fn(&Value) -> bool,
+) -> Value {
     let mut last = Value::Null;
     eventually(&format!("`{line}` goes as planned"), || {
-        let run = site.json(&format!("{line} --fresh"));
+        let run = make(&format!("{line} --fresh"));
         assert!(last.is_null() || last["variants"] == run["variants"], "{last}\n{run}");
         assert!(is_as_planned(&run) || had_a_race(site, &run), "`{line}` had another plan: {run}");
         last = run;

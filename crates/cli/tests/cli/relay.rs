@@ -3,8 +3,8 @@
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::plans::{self, run_as_planned};
-use crate::support::int;
+use crate::plans::{self, make_as_planned, run_as_planned};
+use crate::support::{eventually, int};
 
 const ONE_CLOCK: &str = "--jitter share=2%,pattern=periodic --noise-clock exact";
 
@@ -43,11 +43,16 @@ fn a_relay_goes_on_without_servers_that_are_paused_or_killed() {
     let alone = site.json(&format!("run t {ONE_CLOCK} --partitions 1"));
     let submit = || site.json(&format!("run t {ONE_CLOCK} --fresh --detach"));
     let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));
-    site.signal(2, Signal::STOP);
-    let without = run_as_planned(&site, &format!("run t {ONE_CLOCK}"), |run| {
+    let beside_pause = |line: &str| {
+        eventually("all servers are up", || site.json("cluster status")["healthy"] == true);
+        site.signal(2, Signal::STOP);
+        let run = site.json(line);
+        site.signal(2, Signal::CONT);
+        run
+    };
+    let without = make_as_planned(&site, &format!("run t {ONE_CLOCK}"), beside_pause, |run| {
         was_relayed(run) && int(&run["servers"]) > 1
     });
-    site.signal(2, Signal::CONT);
     assert_eq!(without["digest"], alone["digest"]);
     for (server, signal) in [(3, Signal::STOP), (4, Signal::KILL)] {
         let run = submit();

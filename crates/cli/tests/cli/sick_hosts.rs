@@ -180,3 +180,15 @@ fn a_partial_job_is_said_to_be_so() {
     site.text("import job.csv --name cut --partial");
     assert!(site.text("nodes").contains("partial"));
 }
+
+#[test]
+fn a_sick_host_that_had_the_heavy_ranks_does_not_condemn_its_neighbour() {
+    let site = Site::embedded();
+    for job in 0..4 {
+        let node = |rank| rank / 4 + job % 2;
+        let faults = |rank| i32::from((16..28).contains(&rank)) + i32::from(node(rank) == 7);
+        let work = |rank, step| model(step, 1.5f64.powi(faults(rank)));
+        import(&site, &format!("j{job}"), [64, 24], |rank| format!("cn{}", node(rank)), work);
+    }
+    assert_eq!(excluded(&site, "nodes"), json!(["cn7"]));
+}

@@ -19,6 +19,8 @@ pub(super) enum Others {
 pub(super) struct FileRequests {
     /// At most so many are open.
     open: u32,
+    /// The same for those with `MPI_PROC_NULL`, whose waits are brief.
+    nulls: u32,
     /// If the call in hand has records of file operations, how many end in it.
     recorded: Option<u32>,
     /// Whether the tests in hand poll a file request, and whether they are more than one.
@@ -33,13 +35,13 @@ impl FileRequests {
     }
 
     /// Takes a call that has ended, and says whether it waited for a file request or polled one.
-    /// `leads_to_message` looks ahead to the end of a loop of tests.
+    /// `polls_file` says that of a loop of tests that begins with it.
     #[inline(always)]
     pub fn claim(
         &mut self,
-        call: MpiCall,
+        (call, is_brief): (MpiCall, bool),
         others: Others,
-        leads_to_message: impl FnOnce() -> bool,
+        polls_file: impl FnOnce() -> bool,
     ) -> bool {
         let recorded = self.recorded.take();
         if others == Others::Recorded || !matches!(call.op, Op::Test | Op::Other) {
@@ -51,13 +53,21 @@ impl FileRequests {
                 (self.open, self.polling) = (self.open.saturating_sub(ended), None);
                 others != Others::Recorded
             }
+            Op::Irecv | Op::Isend | Op::Issend | Op::Ibsend if others != Others::Recorded => {
+                self.nulls = self.nulls.saturating_add(1);
+                false
+            }
+            Op::Wait if others != Others::Recorded && is_brief && self.nulls > 0 => {
+                self.nulls -= 1;
+                false
+            }
             Op::Wait if may_be => {
                 self.open -= 1;
                 true
             }
             Op::Test if may_be && !self.was_polled => {
                 let again = self.polling.map(|(is_of_file, _)| (is_of_file, true));
-                self.polling.insert(again.unwrap_or_else(|| (!leads_to_message(), false))).0
+                self.polling.insert(again.unwrap_or_else(|| (polls_file(), false))).0
             }
             _ if starts_file_request(call) => {
                 (self.open, self.was_polled) = (self.open.saturating_add(1), false);

@@ -293,9 +293,10 @@ impl<'a> Thread<'a> {
         // Some tracers record a non-blocking receive only where it completes.
         self.requests = self.requests.saturating_add(u32::from(op == Op::Irecv && !call.recorded));
         let Self { records, regions, damage_ahead, requests, file_requests, call, .. } = self;
-        let is_of_file = file_requests.claim(call.function, others, || {
-            *requests > 0
-                && leads_to_message(records.clone(), regions)
+        let is_brief = call.end.0.saturating_sub(call.start.0) < NULL_CALL_NS;
+        let is_of_file = file_requests.claim((call.function, is_brief), others, || {
+            *requests == 0
+                || ends_with_file(records.clone(), regions)
                     .unwrap_or_else(|damage| damage_ahead.set(damage).is_ok())
         });
         if is_of_file {
@@ -364,16 +365,21 @@ impl<'a> Thread<'a> {
     }
 }
 
-/// Whether the tests from here on, or a wait after them, first complete a message or a collective.
-fn leads_to_message(mut records: Records<'_>, regions: &[Region]) -> Result<bool, Damage> {
-    let is_apart = |call: MpiCall| !matches!(call.op, Op::Test | Op::Wait | Op::Other);
-    loop {
-        match records.next()? {
-            Some(Record::Mpi(_)) => return Ok(true),
-            Some(Record::Enter(at)) if regions[at as usize].function.is_some_and(is_apart) => break,
-            Some(Record::FileProgress { is_done: true }) | None => break,
+/// Whether the loop of tests from here on ends with the record of a file operation.
+fn ends_with_file(mut records: Records<'_>, regions: &[Region]) -> Result<bool, Damage> {
+    let mut has_ended = false;
+    while let Some(record) = records.next()? {
+        match record {
+            Record::Mpi(_) => return Ok(false),
+            Record::FileProgress { is_done } => has_ended = is_done,
+            Record::Enter(at) => match regions[at as usize].function.map(|call| call.op) {
+                None | Some(Op::Other) => {}
+                Some(Op::Test) => has_ended = false,
+                Some(Op::Wait) if !has_ended => {}
+                Some(_) => break,
+            },
             _ => {}
         }
     }
-    Ok(false)
+    Ok(has_ended)
 }

@@ -9,7 +9,7 @@ const BRIEF_NS: i64 = 100_000;
 #[derive(Default)]
 pub(super) struct FileRequests {
     files: u32,
-    /// Sends that end at once.
+    /// Those that end at once: small sends, and any with `MPI_PROC_NULL`.
     small: u32,
     /// Other sends, and collectives.
     large: u32,

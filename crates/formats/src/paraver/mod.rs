@@ -123,8 +123,8 @@ pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError
     let mut table = Table::new(path, "Paraver trace", bytes);
     (table.cut_off, table.has_regions) = (cut_off, true);
     let signs = rank::add_rows(&records, (&labels, &hosts), &mut table)?;
-    if job.options.size_unit_bytes.is_none() && signs.check()? {
-        table.counters.extend([(size_unit::IN_DOUBT.to_owned(), 1)]);
+    if job.options.size_unit_bytes.is_none() {
+        table.counters.extend(signs.check()?.map(|doubt| (doubt.to_owned(), 1)));
     }
     table.send(job)
 }

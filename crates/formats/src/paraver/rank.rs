@@ -316,6 +316,10 @@ impl Rank {
         }
         self.compute_until(call.start_ns, &before, context)?;
         let mut parts = self.message_parts(function.op, times);
+        // One clock times this, so it clears a receiver whose clock is ahead.
+        if let (Op::Send | Op::Ssend, [message]) = (function.op, &parts[..]) {
+            context.signs.note_transfer(message.bytes, end_ns - call.start_ns);
+        }
         entry.inspect(|entry| context.signs.note_collective(entry));
         parts.extend(entry.and_then(|entry| self.collective_part(&entry, context)));
         let (op, counter) = match awaited {
@@ -345,6 +349,9 @@ impl Rank {
             self.file_requests.start_other(is_unawaited(send));
         }
         match op {
+            Op::Irecv | Op::Isend | Op::Issend | Op::Ibsend if parts.is_empty() => {
+                self.file_requests.start_other(false)
+            }
             Op::Icollective(_) => self.file_requests.start_other(true),
             _ if calls::starts_file_request(call.function) => self.file_requests.start_file(),
             _ => {}

@@ -9,7 +9,8 @@ use super::collectives::Entry;
 use crate::ImportError;
 use crate::import::refuse;
 
-pub(super) const IN_DOUBT: &str =
+const UNPROVEN: &str = "sizes taken for bytes; if EXTRAE_MPI_SIZE_UNIT was set, give --size-unit";
+const IN_DOUBT: &str =
     "defect: reductions of no size, as if sizes were in kB or MB; give --size-unit";
 /// Fewer transfers may all have been held up.
 const FEWEST: u32 = 8;
@@ -24,8 +25,8 @@ const FEW_NUMBERS: [u64; 4] = [4, 8, 16, 24];
 pub(super) struct Signs {
     /// By the logarithm of the size: how many calls received that much, and the shortest with its size.
     transfers: BTreeMap<u32, (u32, (i64, u64))>,
-    has_empty_reduction: bool,
-    reduces_few_numbers: bool,
+    empty_reductions: u64,
+    small_reductions: u64,
 }
 
 impl Signs {
@@ -40,26 +41,30 @@ impl Signs {
         if let (Collective::Allreduce, false, Some(size)) =
             (entry.kind, entry.varies, entry.sent.max(entry.received))
         {
-            self.has_empty_reduction |= size == 0;
-            self.reduces_few_numbers |= FEW_NUMBERS.contains(&size);
+            self.empty_reductions += u64::from(size == 0);
+            self.small_reductions += u64::from(FEW_NUMBERS.contains(&size));
         }
     }
 
-    /// Refuses sizes that are hardly bytes. Otherwise it says whether they are in doubt.
-    pub fn check(&self) -> Result<bool, ImportError> {
+    /// Refuses sizes that are hardly bytes. Unless they clearly are, it gives an entry for the health report.
+    pub fn check(&self) -> Result<Option<&'static str>, ImportError> {
+        if self.small_reductions > self.empty_reductions {
+            return Ok(None);
+        }
+        let has_empty = self.empty_reductions > 0;
         let largest = self.transfers.values().rfind(|(calls, _)| *calls >= FEWEST);
-        if let Some(&(_, (ns @ LONG_NS.., size))) = largest.filter(|_| !self.reduces_few_numbers) {
+        if let Some(&(_, (ns @ LONG_NS.., size))) = largest {
             let pace = size as f64 / ns as f64;
-            if SCALED_PACES.contains(&pace) || pace < SCALED_PACES.end && self.has_empty_reduction {
+            if SCALED_PACES.contains(&pace) || pace < SCALED_PACES.end && has_empty {
                 refuse!(
-                    "messages of size {} take {} at best, so either the network is that slow, or \
-                     EXTRAE_MPI_SIZE_UNIT was set. Add --size-unit B for the first, or else \
+                    "messages of size {} take {} at best. If the network is that slow, or the clocks \
+                     differ by that, add --size-unit B. If EXTRAE_MPI_SIZE_UNIT was set, add \
                      --size-unit KB or MB",
                     count(size),
                     time(Nanos(ns))
                 );
             }
         }
-        Ok(self.has_empty_reduction && !self.reduces_few_numbers)
+        Ok(Some(if has_empty { IN_DOUBT } else { UNPROVEN }))
     }
 }

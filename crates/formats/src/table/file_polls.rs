@@ -14,20 +14,28 @@ pub(super) struct FilePolls {
     /// The first failed test of the loop that the rank is in.
     since: Option<u64>,
     loops: Vec<Range<u64>>,
+    has_just_ended: bool,
 }
 
 impl FilePolls {
     /// Takes the next row, which was `written` as one op and is `taken` for another if it ends a file request.
     pub fn push(&mut self, written: Op, taken: Op, parts: &[Part]) {
         self.rows += 1;
+        if matches!(written, Op::Compute | Op::Other | Op::Flush | Op::OffCpu(_)) {
+            return;
+        }
+        // A loop that goes on was not waiting for that request alone.
+        if std::mem::take(&mut self.has_just_ended) && written == Op::Test {
+            self.since = self.loops.pop().map(|rows| rows.start);
+        }
         match written {
             Op::Test if !parts.iter().any(|part| part.kind.ends_request()) => {
                 self.since.get_or_insert(self.rows);
             }
             Op::Test | Op::Wait if taken == FILE_CALL => {
+                self.has_just_ended = self.since.is_some();
                 self.loops.extend(self.since.take().map(|first| first..self.rows));
             }
-            Op::Compute | Op::Other | Op::Flush | Op::OffCpu(_) => {}
             _ => self.since = None,
         }
     }

@@ -281,5 +281,7 @@ fn waits_and_tests_for_file_requests_are_file_calls() {
     let ops = Vec::from_iter(rows.iter().map(|row| row.split(',').next().unwrap()));
     let file = ripplecast_trace::Op::Unmodelled(ripplecast_trace::Unmodelled::FileIo).word();
     assert_eq!(ops[..8], [file, file, file, file, file, "irecv", "test", "test"]);
-    assert_eq!(ops[8..], ["irecv", file, file, file, "test", "wait"]);
+    assert_eq!(ops[8..13], ["irecv", file, file, file, "wait"]);
+    // A loop with probes polls a message, and the first wait is for `MPI_PROC_NULL`.
+    assert_eq!(Vec::from_iter((13..ops.len()).filter(|&at| ops[at] == file)), [14, 20]);
 }

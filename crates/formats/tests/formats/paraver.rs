@@ -83,8 +83,8 @@ fn a_trace_that_is_cut_off_anywhere_needs_partial() {
 
 /// Rank 0 makes these calls, of 1 ms each. Rank 1 receives the size that follows a name, if any does.
 fn made_up(calls: &[(&str, u64)], options: &ImportOptions) -> Result<Trace, String> {
-    const NAMES: [&str; 8] =
-        ["Recv", "Send", "Isend", "Wait", "Waitall", "Test", "File_iwrite", "Allreduce"];
+    const NAMES: [&str; 9] =
+        ["Recv", "Send", "Isend", "Wait", "Waitall", "Test", "File_iwrite", "Allreduce", "Ssend"];
     let mut text =
         format!("#Paraver (1/1/2027 at 1:00):{}000000_ns:1(2):1:2(1:1,1:1),1\n", calls.len());
     text += "c:1:1:2:1:2\n";
@@ -99,11 +99,18 @@ fn made_up(calls: &[(&str, u64)], options: &ImportOptions) -> Result<Trace, Stri
         let sizes = format!("{value}:50100001:{size}:50100002:{size}:50100004:1");
         match name {
             "Allreduce" => [1, 2].into_iter().for_each(|task| call(task, start, sizes.clone())),
+            // As if the receiver's clock were ahead.
+            "Ssend" => {
+                text += &format!(
+                    "2:1:1:1:1:{start}:50000001:{value}\n2:1:1:1:1:{}:50000001:0\n",
+                    start + 1000
+                )
+            }
             "Test" => call(1, end - 1000, format!("{value}:50000304:900:50000305:990000")),
             _ => call(1, start, value.to_string()),
         }
         if name.ends_with("end") {
-            call(2, start, "1".into());
+            text += &format!("2:1:1:2:1:{start}:50000001:1\n2:1:1:2:1:{end}:50000001:0\n");
             text += &format!("3:1:1:1:1:{start}:{end}:1:1:2:1:{start}:{end}:{size}:7\n");
         }
     }
@@ -147,7 +154,11 @@ fn sizes_that_may_be_scaled_are_refused_until_their_unit_is_given() {
     }
     calls.push(("Allreduce", 8));
     made_up(&calls, &plain).unwrap();
-    made_up(&[("Send", 4_000_000); 10], &plain).unwrap();
+    calls.extend([("Allreduce", 0); 2]);
+    assert_refused(made_up(&calls, &plain), &["KB"]);
+    let unproven = made_up(&[("Send", 4_000_000); 10], &plain).unwrap();
+    assert!(unproven.counters().keys().any(|it| it.starts_with("sizes taken for bytes")));
+    made_up(&[("Ssend", 4000); 10], &plain).unwrap();
 
     // Extrae rounds down, so the sum of a few numbers has no size in either unit.
     let in_mb = [&[("Allreduce", 0)][..], &[("Send", 4); 10]].concat();

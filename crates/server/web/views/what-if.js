@@ -64,7 +64,7 @@ function suggestions({ nodes, regions }) {
 function field(kind, { name, required, choices }, given) {
   const value = given === '' ? EMPTY : given;
   if (name === 'detours') return h('textarea', { name }, value);
-  if (choices.length) return h('select', { name }, ['', ...choices].map((choice) => h('option', { value: choice, selected: choice === value }, choice || 'default')));
+  if (choices.length) return h('select', { name }, [...new Set(['', ...choices, value ?? ''])].map((choice) => h('option', { value: choice, selected: choice === value }, choice || 'default')));
   const path = ['region', 'only'].includes(name);
   return h('input', { name, value, 'data-required': required, list: (path || name === 'node') && `${name}-names`, size: path ? 20 : 9,
     placeholder: name === 'event' ? 'for a time' : name in SELECTORS && !required && 'all', autocomplete: 'off', ...forSetting(CHECKS, kind, name) });
