@@ -9,5 +9,7 @@ end, and nothing bounded it. It now ends at the run's length, at no cost. `denia
 ranks. Five of those are in the LAMMPS recording whose own pace wanders by 40%, and the one that was read shares its findings with that wandering: entries are joined
 by the size of their loss, and the two sizes mingle. Each stated gain is still exact for its flags.
 
-No fix was tried. Parting slowdowns by time would separate the stretches of `tests/known_issues/explanations/gains-mispriced.py`, but not a fault that lies on top of the job's own spells.
+Three ways of parting slowdowns by time were tried and taken out again: spells joined by their size, the same only where spells outweigh scattered steps, and that with a spell's heavy steps joined by their share.
+They mend `tests/known_issues/explanations/gains-mispriced.py`, and keep two findings from sharing steps. But on those 120 faults the first missed 9 and the third 10, for 8. On 180 more, from seeds 67000..67059, the second and third missed 10, for 9.
+A fault that lies on top of the job's own spells also lifts those above the table's bar, so its finding rightly measures both. Others only just pass the bar, and lose their steps that do not.
 The two faults of seeds 65000..65099 that left a step "healthy" were not run again; none of the 120 did.

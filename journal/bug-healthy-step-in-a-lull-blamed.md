@@ -5,10 +5,11 @@
 **Cause.** Only the lulls at either end of the run were taken out of a level's steps.
 
 **Fix.** So are three or more lulls in a row anywhere, and `why` gives the stretch around its step as `slow_steps`. `why` also goes by the step itself: by the table's lull, or
-by the rank's cell if the level is too slight to have lulls. `diagnose` still gives so slight a level all its steps, as a mean.
+by the rank's cells if the level is too slight to have lulls. `diagnose` still gives so slight a level all its steps, as a mean.
 
 **Failed attempts.** The first left the step an `imbalance` of the same rank. The second needed eight lulls, and [took a milder spell for one](bug-milder-spell-called-healthy.md).
+A tester of the third (a model) showed that it cleared a far slower rank along with its neighbour, and a rank by the scatter of one region of twenty.
 
-**Tests.** `denials::a_slow_rank_is_not_blamed_for_a_spell_in_which_it_kept_up`, and the next.
+**Tests.** `denials::a_slow_rank_is_not_blamed_for_a_spell_in_which_it_kept_up`, and the next three.
 
 **Cost.** Not measured. One more pass over the steps of each level that has lulls. A `why` without an origin reads that step of each slightly slow rank.

@@ -11,9 +11,9 @@
 | A stall of eight steps among 10,000 | An undocumented floor of a thousandth of the run or 50 ms, and a higher one for three such stalls or from the sixth finding on | Those floors are gone |
 | `--steps` with a server, a second group or an earlier stall's wave | Entries were chosen by step number, and priced by the end of the run | `lost_ns` is measured on those steps' own length, with all of the run mended. If their own findings leave 1% of that, the run's other suspects are priced the same way |
 | A slower network was charged to a rank that was slow anyway (seed 52004071) | A rank's calls were its own if it also lost a third as much outside them | They are not if other ranks' calls lose alike, and the two losses have mostly other steps |
-| It passed for waits or late polls behind another rank's stalls (52001030, 52004797, 52004973, 100000168, 100000229) | Any stall in those steps could be its source | Stalls that also come without it are not. Among late polls, a stretch in which most ranks lose is taken out |
+| It passed for waits or late polls behind another rank's stalls (52001030, 52004797, 52004973, 100000168, 100000229, 122000027) | Any stall in those steps could be its source | Stalls that also come without it are not. Among late polls, a stretch in which most ranks lose is taken out |
 | Calls that fill half of a step turned 15% slower | Calls counted only from 20% | The median rank's count from 5% |
-| A few ranks' calls turned slower early or slightly (120000329) | That became their level, or the fit took the new latency for the network's own | Spells of long steps without entries are read along the critical path, and slow transfers there are a finding |
+| A few ranks' calls turned slower early or slightly (120000329, 121000431) | That became their level, or the fit took the new latency for the network's own | Spells of long steps without entries are read along the critical path, and slow transfers there are a finding |
 | `stalls` listed nothing for 5 us more latency among late polls (52003481) | No step passed four deviations | A loss in calls counts if length and replay agree on twice the median step's. The fault costs that run 0.73%, so "under 1%" was true |
 
 `diagnose` also no longer says "under 1%" where the steps that `stalls` lists are longer by 1% of the run.
@@ -21,7 +21,7 @@
 **Not chosen.** Holding a rank's level in calls to its opening steps was tried, and did not find 120000329. Pricing every finding of `--steps` by those steps would have broken the promise that its flags shorten the run by `gain_ns`. Such a
 finding has `judged_cost_ns` besides. Mending only the server's pieces that lie in those steps would need a clause that selects by time.
 
-**Twins.** A job that is slow from before its eighth step has the rows of one with a few light opening steps, and is still taken for that.
+**Twins.** A job that is slow from before its eighth step has the rows of one with a few light opening steps, and `diagnose` gives both readings in place of "no fault", with the two lengths in `notes`. `denials::a_light_opening_...` builds both.
 
 **Tests.** `denials::` in `crates/blame`, and the judge's marks `Denied` and `Counted`. `judged::` has the seeds.
 

@@ -25,6 +25,13 @@ A third model, which had written none of it, then read the changes to existing t
 
 The judge counts `always_slow` as right only if the sentence names a culprit (`a_list_of_slow_ranks_does_not_excuse_the_sentence`). It checks "throughout" over all ranks where a finding names none.
 
+A model that had not written them checked three more against 0.5.0:
+
+- **Predictions.** A range excused a wrong figure outside plain jobs. That was looser for jobs that poll, and is restored. Farms and estimated clocks were not scored in 0.5.0, so nothing was lost there.
+- **The judge's `shapes.rs`** let two models step apart only if the faster was the larger. 0.5.0 had no such programs, but that left a kind of job out. Both kinds are now drawn.
+- **`thread_io`** is rightly closed by two truths: a thread that spins and one that works leave the same record, and the sentence is true of both. But no test built the one that works, and the checker took any record of I/O for it.
+  `a_rank_whose_worker_waits_for_a_disk_...` now records both, and the checker demands another thread's record. It still cannot reject `io` for such a record, since an export does not say that it is a recording's.
+
 ## Loosened later, and restored
 
 - The newer cases of `restarts_move_the_time_that_noise_adds_by_under_a_hundredth` allowed up to 10%, and failed a flat 1%. That was [the product's fault](bug-restarts-lose-noise.md).
@@ -35,7 +42,7 @@ The judge counts `always_slow` as right only if the sentence names a culprit (`a
 
 ## Still looser
 
-- `sums` allows a rank's `caused_ns` 1,000 ns of slack, where it was exact. A wait is now divided among its roots in whole nanoseconds, with all that later waits owe to it, so ranges of steps round otherwise than the whole.
+- `sums` allows a rank's `caused_ns` 20 ns of rounding, where it was exact. A wait is now divided among its roots in whole nanoseconds, with all that later waits owe to it, so ranges of steps round otherwise than the whole.
   Exact shares would take a list of all roots for each wait.
 - The tests of [plans](bug-tests-fail-under-load.md) make a run again if its log has a race. A task that fails counts as one.
 - `laws` compares no layouts of windows if a case has both a `--mend` and a change of single blocks, and with any `--mend` only step times. A mend levels each window's part of a piece.

@@ -7,8 +7,9 @@
 **Fix.** The account compares what the cause and the waiter each have to do in that step, by the medians of the regions that each runs. So it does not matter how many
 ranks have the work, or how often. Ranks that share no steps, such as a server and its clients, go by their totals.
 
-**Failed attempt.** A record for each rank and step had to be limited to a few ranks and half of the steps.
+**Failed attempts.** A record for each rank and step had to be limited to a few ranks and half of the steps. A tester of the next fix (a model) showed that it charged `land`
+where the waiters had as much `sea`, and took 21 s for 600 regions. The waiter's own work is now set off, and each two roles are compared once a step.
 
-**Tests.** The last four in `sums::`.
+**Tests.** The last five in `sums::`.
 
-**Cost.** Not measured. Where ranks differ in their work, each wait looks up two steps' regions, and a task of `waits` carries those medians and a number for each rank.
+**Cost.** Not measured. Where ranks differ in their work, each wait looks at up to 64 regions of two steps, and a task of `waits` carries those medians and a number for each rank.

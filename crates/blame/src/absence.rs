@@ -25,6 +25,8 @@ pub trait Chunks: Send + Sync {
     fn holding(&self, rank: RankId, event: u64) -> Result<ChunkBody>;
     /// Whether a long block with no absence is known to have run.
     fn has_cpu_times(&self) -> bool;
+    /// Whether the job was killed, or still runs.
+    fn is_cut_off(&self) -> bool;
 }
 
 /// Some compute, and its time off the processor by cause.

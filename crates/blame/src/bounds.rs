@@ -34,6 +34,8 @@ pub(crate) struct Bounds {
     pub notable_ns: i64,
     /// Nearly every step has a rank that is so far above its peers.
     pub routine_ns: i64,
+    /// The same where the slow ranks keep up.
+    pub moving_ns: i64,
     /// That of a step outside any stretch of long steps.
     pub single_ns: i64,
     /// What replaces `notable_ns` in a stretch of long steps. A loss that lasts is no hiccup.
@@ -77,12 +79,13 @@ impl Bounds {
             by_rank(delays.map(Entry::Delay)).into_values().max().unwrap_or(0)
         };
         let single_ns = (HICCUPS * hiccup_ns).clamp(least_ns(usual_ns), notable_ns(usual_ns));
+        let moving_ns = routine_ns((0..group.steps.len()).map(largest_ns).collect());
         Self {
             notable_ns: single_ns,
             single_ns,
             lasting_ns: least_ns(usual_ns),
-            routine_ns: routine_ns((0..group.steps.len()).map(largest_ns).collect())
-                .max(slowest_ns),
+            routine_ns: moving_ns.max(slowest_ns),
+            moving_ns,
         }
     }
 

@@ -389,9 +389,18 @@ impl<'a> Listing<'a> {
             // It cost no step anything, so it must be more than any machine's hiccup.
             let is_absorbed = stall_ns >= least_wait_ns
                 && bounds.is_beyond(bounds.routine_ns, stall_ns)
-                && (stall_ns / 2..2 * stall_ns).contains(&waited_ns)
+                && waited_ns >= stall_ns / 2
                 && 2 * self.lost_in(step + 1) < stall_ns;
             let Some(stall) = stall.filter(|_| is_absorbed) else { return self.add_doubted(phase) };
+            if waited_ns >= 2 * stall_ns {
+                // The step's longest wait is for something else, and may hide the one for this stall.
+                return match stall_ns >= summary.lengths.usual_ns / 2 && !stall.may_be_waiting() {
+                    true => self
+                        .items
+                        .push(Item { what: What::Work(stall.clone()), excess_ns: stall_ns }),
+                    false => self.add_doubted(phase),
+                };
+            }
             let excess_ns = stall_ns.min(waited_ns);
             return self
                 .items

@@ -10,6 +10,7 @@ mod overruns;
 use std::borrow::Cow;
 use std::ops::{Range, RangeInclusive};
 
+use ripplecast_sim::loss::Comparer;
 use ripplecast_sim::{Model, Wait, WaitBatch};
 use ripplecast_tile::{Phase, WindowId};
 use ripplecast_trace::RankId;
@@ -85,6 +86,7 @@ pub(crate) struct Accountant<'a> {
     /// Only the waits in these are charged.
     phases: RangeInclusive<Phase>,
     delays: &'a Delays,
+    comparer: Comparer,
     /// The first window after the last cut. No delay is passed on across a cut.
     since: Option<WindowId>,
     /// The waits since then in the order in which they came, which keeps neighbours' recent ones together.
@@ -121,6 +123,7 @@ impl<'a> Accountant<'a> {
             model,
             phases,
             delays,
+            comparer: Comparer::default(),
             since: None,
             log: vec![NO_WAIT],
             lasts: vec![0; ranks],
@@ -272,7 +275,12 @@ impl<'a> Accountant<'a> {
         };
         match latest {
             Some(overrun) => add_own(overrun.region, left_ns),
-            None => self.delays.divide(self.model.plan(), (wait, free_ns), left_ns, add_own),
+            None => self.delays.divide(
+                (self.model.plan(), &mut self.comparer),
+                (wait, free_ns),
+                left_ns,
+                add_own,
+            ),
         }
         if let Some(sum_ns) =
             account.region_direct_ns.get_mut(wait.cause_region.index()).filter(|_| counts)

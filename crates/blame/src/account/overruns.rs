@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use itertools::Itertools;
 use ripplecast_sim::Wait;
-use ripplecast_sim::loss::{Duties, LossTable, TimeKind};
+use ripplecast_sim::loss::{Comparer, Duties, LossTable, TimeKind};
 use ripplecast_tile::{GraphPlan, Phase, RegionId, WindowId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
@@ -102,13 +102,13 @@ impl Delays {
         Self { single: ByRank::new(single), lasting: ByRank::new(lasting), duties }
     }
 
-    /// Divides what a wait's cause added to it among the regions in which that rank is steadily slow, or has
-    /// more to do than the waiter within `free_ns`. The region that it came from has what it is slow by first,
-    /// and whatever the others cannot hold.
+    /// Divides what a wait's cause added to it among the regions in which that rank is steadily slow, and then
+    /// among those in which it has more to do than the waiter within `free_ns`. The region that it came from
+    /// has what it is slow by first, and whatever the others cannot hold.
     #[inline(always)]
     pub fn divide(
         &self,
-        plan: &GraphPlan,
+        (plan, comparer): (&GraphPlan, &mut Comparer),
         (wait, free_ns): (&Wait, i64),
         mut left_ns: i64,
         mut take: impl FnMut(RegionId, i64),
@@ -116,15 +116,15 @@ impl Delays {
         let slow =
             self.lasting.of(wait.cause).iter().filter(|it| it.phases().contains(&wait.phase));
         let slow = slow.map(|it| (it.region, it.excess_ns));
-        let duties = self.duties.beyond(plan, wait, [left_ns, free_ns]);
-        let others =
-            slow.clone().filter(|it| it.0 != wait.cause_region).chain(duties.iter().copied());
-        let others_ns = others.clone().map(|it| it.1).sum::<i64>();
-        if others_ns > 0 {
-            let own_ns = slow.filter(|it| it.0 == wait.cause_region).map(|it| it.1).sum::<i64>();
-            // A step's excess scatters around the mean.
-            let share = ((left_ns - own_ns) as f64 / others_ns as f64).clamp(0., 1.5);
-            for (region, excess_ns) in others {
+        let own_ns =
+            slow.clone().filter(|it| it.0 == wait.cause_region).map(|it| it.1).sum::<i64>();
+        let slow = Vec::from_iter(slow.filter(|it| it.0 != wait.cause_region));
+        let duties = comparer.beyond((plan, &self.duties), wait, [left_ns, free_ns]);
+        // A step's excess scatters around the mean.
+        for (others, most) in [(&slow, if duties.is_empty() { 1.5 } else { 1. }), (&duties, 1.5)] {
+            let others_ns = others.iter().map(|it| it.1).sum::<i64>().max(1);
+            let share = ((left_ns - own_ns) as f64 / others_ns as f64).clamp(0., most);
+            for &(region, excess_ns) in others {
                 let ns = ((excess_ns as f64 * share) as i64).min(left_ns);
                 take(region, ns);
                 left_ns -= ns;

@@ -196,7 +196,8 @@ impl Calls {
         near.or(passed_on.map(|echo| echo.source)).filter(|_| 3 * transfers_ns < ns)
     }
 
-    /// Whether a line fills a stretch, and losses like those that it may echo also come without it.
+    /// Whether a line fills a stretch, and losses like those that it may echo also come without it, or most
+    /// ranks have it without those.
     fn is_independent(&self, line: &Line, echoes: &[Echo], phases: RangeInclusive<u32>) -> bool {
         let sources = BTreeSet::from_iter(echoes.iter().map(|echo| echo.source));
         let source_ns = median_ns(sources.iter().map(|&at| self.worst[at as usize].outside_ns));
@@ -205,8 +206,15 @@ impl Calls {
                 && !sources.contains(&at)
                 && (at..=*self.near(at).end()).all(|it| 2 * self.unowned_ns(it) < line.step_ns())
         };
+        let is_alone = |&&Span { ref phases, step_ns }: &&Span| {
+            4 * self.worst[*phases.start() as usize].slowdown_ns >= step_ns
+                && self
+                    .near(*phases.start())
+                    .all(|at| 2 * self.worst[at as usize].outside_ns < step_ns)
+        };
         line.phases().into_iter().any(|it| it.count() >= FEWEST)
-            && phases.filter(has_none).count() >= FEWEST.min(sources.len() + 1)
+            && (phases.filter(has_none).count() >= FEWEST.min(sources.len() + 1)
+                || line.spans.iter().filter(is_alone).count() >= FEWEST)
     }
 
     fn unowned_ns(&self, phase: u32) -> i64 {

@@ -91,8 +91,7 @@ impl Case<'_> {
             return mend.steps(self.plan, ranges.iter().map(phases));
         }
         let mend = mend.losing(Some(round(*sizes_ns.start(), false)), just_above(*sizes_ns.end()));
-        let is_left = |at: &u32| !suspect.skipped.iter().any(|it| it.contains(at));
-        mend.steps(self.plan, runs(suspect.line.extent().filter(is_left)).iter().map(phases))
+        mend.steps(self.plan, [phases(&suspect.line.extent())])
     }
 
     /// A clause for some ranks' delays in some phases, less those that are spared. Ranks that have any such get

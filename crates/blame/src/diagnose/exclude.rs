@@ -9,7 +9,7 @@ use ripplecast_trace::{RankId, host};
 
 use super::candidate::Candidate;
 use super::case::Case;
-use super::thresholds::{DENSE_SHARE, SICK_NODE};
+use super::thresholds::{DENSE_SHARE, FEWEST, SICK_NODE};
 use crate::Result;
 use crate::answer::{FindingKind, OffCpuCause};
 
@@ -54,18 +54,18 @@ impl Case<'_> {
         let selected = self.table.selected(self.plan, mend).map_err(SimError::from)?;
         let levels =
             selected.levels.iter().map(|(it, _)| (it.rank, it.column, it.excess_ns, it.spent.ns));
-        let delays = selected
-            .delays
-            .iter()
-            .filter(|(it, _)| it.is_even() && finding.kind == FindingKind::Slow);
+        // A host that throttles does so in spells, where stalls come singly.
+        let lasts = finding.kind == FindingKind::Slow
+            || line.as_ref().is_some_and(|it| it.steps as usize >= FEWEST * it.phases().len());
+        let delays = selected.delays.iter().filter(|(it, _)| it.is_even() && lasts);
         // A region that is long in only a few of the finding's steps has stalled, and is not slower.
         let pieces = delays.clone().map(|(it, _)| ((it.rank, it.column), it.spent.pieces));
         let pieces = pieces.into_grouping_map().sum();
         let delays = delays.filter(|(it, _)| {
-            let all = self.table.totals_of(it.rank).iter().find(|total| total.0 == it.column);
+            let all = self.table.total_in(it.rank, it.column);
             let steps = self.plan.group_of(it.rank).steps.len() as u64;
             !selected.levels.is_empty()
-                || line.as_ref().zip(all).is_some_and(|(line, (_, all))| {
+                || line.as_ref().zip(all).is_some_and(|(line, [all, _])| {
                     2 * pieces[&(it.rank, it.column)] * steps > u64::from(line.steps) * all.pieces
                 })
         });

@@ -57,6 +57,24 @@ impl Case<'_> {
         Ok(StepsLoss { each_ns: self.run.gains_to_phases(Arc::new(cuts), &asked)?, mend })
     }
 
+    /// Whether it is a step group's own ordinary work, which shortens mostly that group's steps. Nobody
+    /// waited for it in those.
+    pub fn is_own_work(&self, Candidate { finding, mend, .. }: &Candidate) -> Result<bool> {
+        let group = finding.group as usize;
+        if finding.kind != FindingKind::Bottleneck
+            || self.plan.group_ranks(group).count() != finding.ranks.len()
+        {
+            return Ok(false);
+        }
+        let asked = self.run.summary.phases_in_all_groups(self.steps)?;
+        let Some(own) = asked.iter().position(|it| self.plan.group_at(*it.start()) == group) else {
+            return Ok(false);
+        };
+        let mut each_ns = self.taken_by(mend.clone())?.each_ns;
+        let own_ns = each_ns.remove(own);
+        Ok(each_ns.iter().all(|ns| 2 * ns < own_ns))
+    }
+
     /// Takes the mend of their own entries, which it keeps if the others add nothing.
     pub fn loss_of_steps(&self, own: &Scenario, bottlenecks: &[Candidate]) -> Result<StepsLoss> {
         let ideal = Mend::scenario(&Case::new(self.run, self.table, None)?.ideal());

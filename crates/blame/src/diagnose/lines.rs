@@ -7,11 +7,8 @@ use std::ops::RangeInclusive;
 
 use itertools::Itertools;
 
-use super::thresholds::{
-    ALIKE, DENSE_SHARE, FEWEST, OTHER_KIND, SAME_SPELL, SPELL_STEPS, WIDEST_LINE,
-};
+use super::thresholds::{ALIKE, DENSE_SHARE, FEWEST, OTHER_KIND, SPELL_STEPS, WIDEST_LINE};
 use crate::ranges::joined;
-use crate::stats::median_ns;
 
 /// So much was lost in each of some phases in a row.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -178,22 +175,19 @@ fn fill_a_stretch(larger: &Line, smaller: &Line) -> bool {
         && smaller.steps * 8 + larger.steps * 8 >= 7 * length
 }
 
-/// Parts ascending spans into sets of spells that each lost at least some time, and the rest. The spells of
-/// a set lost alike in a step.
-pub(super) fn by_spells(spans: &[Span], least_ns: i64) -> (Vec<Vec<Line>>, Vec<Span>) {
+/// The spells among ascending spans that each lost at least some time.
+pub(super) fn spells(spans: &[Span], least_ns: i64) -> Vec<Line> {
     let is_near = |one: &Span, next: &Span| next.phases.start() - one.phases.end() <= SPELL_STEPS;
     let is_spell = |it: &Line| {
         it.steps >= SPELL_STEPS
             && 2 * it.steps as usize > it.extent().count()
             && it.lost_ns >= least_ns
     };
-    let (mut spells, rest): (Vec<_>, Vec<_>) =
+    let (spells, rest): (Vec<_>, Vec<_>) =
         spans.chunk_by(is_near).map(|it| Line::new(it.to_vec())).partition(is_spell);
-    let size_ns = |it: &Line| median_ns(it.spans.iter().map(|span| span.step_ns));
-    spells.sort_by_cached_key(size_ns);
-    let sets =
-        spells.chunk_by(|one, next| size_ns(next) as f64 <= SAME_SPELL * size_ns(one) as f64);
-    (sets.map(<[_]>::to_vec).collect(), rest.into_iter().flat_map(|it| it.spans).collect())
+    // Among far more scattered steps, some lie close by chance.
+    let steps = |all: &[Line]| all.iter().map(|it| it.steps).sum::<u32>();
+    if 2 * steps(&spells) < steps(&rest) { Vec::new() } else { spells }
 }
 
 /// Divides what was lost in the steps of a group that has so many, largest losses first.

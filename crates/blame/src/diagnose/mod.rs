@@ -144,7 +144,11 @@ impl Case<'_> {
         let accounted = self.phases.iter().flatten().next().filter(|_| self.steps.is_some());
         let accounted = accounted.cloned().map_or_else(|| self.run.summary.phases(None), Ok)?;
         let replay = self.run.mended(&ideal, (!awaitable.is_empty()).then_some(accounted))?;
-        let mut bottlenecks = self.bottlenecks(awaitable, &replay.account);
+        let mut bottlenecks = Vec::new();
+        for found in self.bottlenecks(awaitable, &replay.account) {
+            bottlenecks
+                .extend((self.steps.is_none() || !self.is_own_work(&found)?).then_some(found));
+        }
         let ideal = Mend::scenario(&ideal);
         pricer.remember(ideal.clone(), replay.gain_ns);
         let with =
@@ -293,7 +297,10 @@ impl Case<'_> {
             hang: None,
         };
         let has_long_steps = lead.is_none() && self.has_long_steps()?;
-        diagnosis.answer = words::answer(&diagnosis, (mended, lead), has_long_steps);
+        let opening = self.quick_opening();
+        diagnosis.answer =
+            words::answer(&diagnosis, (mended, lead), [has_long_steps, opening.is_some()]);
+        diagnosis.notes.extend(opening);
         Ok(diagnosis)
     }
 }

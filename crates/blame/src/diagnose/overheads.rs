@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use ripplecast_sim::loss::{Column, Stage, TimeKind};
+use ripplecast_sim::loss::{Stage, TimeKind};
 use ripplecast_sim::{Clause, MAX_BALANCED, Scenario};
 use ripplecast_tile::RegionId;
 use ripplecast_trace::{Nanos, RankId};
@@ -60,10 +60,11 @@ impl Case<'_> {
 
     /// Each region's compute apart from delays, with the ranks that have a share of it.
     fn regions(&self) -> impl Iterator<Item = Work> {
+        let delays = self.table.delays.iter().filter(|it| it.column.kind == TimeKind::Compute);
+        let delays_ns =
+            delays.map(|it| ((it.rank, it.column.region), it.excess_ns)).into_grouping_map().sum();
         let ordinary = self.totals(TimeKind::Compute).map(|(rank, region, ns)| {
-            let column = Column { region, kind: TimeKind::Compute };
-            let delays = self.table.delays_of(rank).iter().filter(|delay| delay.column == column);
-            (rank, region, ns - delays.map(|delay| delay.excess_ns).sum::<i64>())
+            (rank, region, ns - delays_ns.get(&(rank, region)).unwrap_or(&0))
         });
         let by_region = ordinary.into_group_map_by(|total| total.1);
         by_region.into_iter().sorted_by_key(|it| it.0).map(|(region, mut totals)| {

@@ -95,9 +95,7 @@ impl<'a> Paces<'a> {
         let (table, mut rises_ns) = (self.case.table, Vec::new());
         for (column, delays) in delays.into_group_map_by(|delay| delay.column) {
             let rank = delays[0].rank;
-            let mut totals = table.totals_of(rank).iter().zip(table.in_steps_of(rank));
-            let all =
-                totals.find(|total| total.0.0 == column).expect("it has a delay there").1.amount;
+            let [_, all] = table.total_in(rank, column).expect("it has a delay there");
             let others = all - delays.iter().map(|delay| delay.spent).sum();
             let during = |sums: &Sums, delay: &Delay| {
                 sums.over(self.steps_of(rank, [delay.phases.start().0, delay.phases.end().0]))

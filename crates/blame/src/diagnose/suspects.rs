@@ -14,12 +14,12 @@ use ripplecast_trace::RankId;
 
 use super::calls::Calls;
 use super::case::Case;
-use super::lines::{Line, Span, by_spells, divide, sum};
+use super::lines::{Line, Span, divide, sum};
 use super::paces::Paces;
 use super::stretches;
 use super::thresholds::{
-    ALIKE, DENSE_SHARE, FEW_RANKS, FEWEST, LEAST_PARTS, MOVING_STEPS, ONE_MOVER, OTHER_KIND,
-    SLIGHT_PARTS, WIDEST_LINE,
+    ALIKE, DENSE_SHARE, FEW_RANKS, FEWEST, MOVING_STEPS, ONE_MOVER, OTHER_KIND, SLIGHT_PARTS,
+    WIDEST_LINE,
 };
 use crate::ranges::joined;
 use crate::slow::in_any;
@@ -80,8 +80,6 @@ pub(super) struct Suspect {
     pub is_stretch: bool,
     /// The distinct stretches of its ranks that other suspects have. Its clauses leave those out.
     pub spared: Spared,
-    /// For slowdowns: the spells that other suspects have. Its clauses leave those out too.
-    pub skipped: Vec<RangeInclusive<u32>>,
     /// For calls: what other step groups lost in theirs at the same time.
     pub elsewhere: Vec<Suspect>,
 }
@@ -100,7 +98,6 @@ impl Suspect {
             is_of_nodes: false,
             is_stretch: false,
             spared: Spared::new(),
-            skipped: Vec::new(),
             elsewhere: Vec::new(),
         }
     }
@@ -124,7 +121,6 @@ impl Suspect {
             is_of_nodes: all.iter().all(|it| it.is_of_nodes),
             is_stretch: all.iter().all(|it| it.is_stretch),
             spared: all.iter().flat_map(|it| it.spared.clone()).collect(),
-            skipped: all[0].skipped.clone(),
             elsewhere: all.into_iter().flat_map(|it| it.elsewhere).collect(),
         }
     }
@@ -483,21 +479,11 @@ impl Case<'_> {
             };
             let ranks = peers.ranks.iter().copied().filter(runs_it).collect_vec();
             let steps = self.plan.groups[peers.group].steps.len() as u32;
-            if ranks.is_empty() {
-                continue;
-            }
-            let (sets, rest) = by_spells(
-                &self.slowdown_spans(slowdowns.into_iter()),
-                self.judged_ns / LEAST_PARTS,
-            );
-            let each = sets.iter().map(|set| set.iter().flat_map(|it| it.spans.clone()).collect());
-            for (at, spans) in each.chain([rest]).enumerate() {
-                let others = sets.iter().enumerate().filter(|it| it.0 != at).flat_map(|it| it.1);
-                found.extend(divide(spans, steps).into_iter().map(|line| Suspect {
-                    skipped: others.clone().map(Line::extent).collect(),
-                    ..Suspect::new(Entries::Slowdowns { kind, region }, ranks.clone(), line)
-                }));
-            }
+            let lines = divide(self.slowdown_spans(slowdowns.into_iter()), steps).into_iter();
+            let lines = lines.filter(|_| !ranks.is_empty());
+            found.extend(lines.map(|line| {
+                Suspect::new(Entries::Slowdowns { kind, region }, ranks.clone(), line)
+            }));
         }
         found
     }

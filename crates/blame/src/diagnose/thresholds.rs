@@ -11,8 +11,6 @@ pub const ALIKE: f64 = 1.5;
 pub const WIDEST_LINE: f64 = 16.;
 /// Fewer slow steps in a row come by chance.
 pub const SPELL_STEPS: u32 = 8;
-/// Two spells of most ranks are of one kind within this factor. Their medians hardly scatter.
-pub const SAME_SPELL: f64 = 1.15;
 /// Nearly all: of a stretch's steps, or of the steps of two ranks that lose together.
 pub const DENSE_SHARE: f64 = 0.8;
 /// Up to so many ranks of a node may be alike by chance.

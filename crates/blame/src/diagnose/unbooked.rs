@@ -1,6 +1,6 @@
-//! A slower network that the table has no entries for.
+//! Losses that the table has no entries for, and that the steps' lengths show.
 //!
-//! A few ranks' calls may be only slightly longer. And the fit may take a lasting latency for the network's
+//! On a slower network, a few ranks' calls may be only slightly longer. And the fit may take a lasting latency for the network's
 //! own, so that every transfer that nobody waited for seems to have it too. The critical path still shows both.
 
 use std::cmp::Reverse;
@@ -8,11 +8,13 @@ use std::cmp::Reverse;
 use itertools::Itertools;
 use ripplecast_sim::loss::TimeKind;
 use ripplecast_tile::{Phase, RegionId};
+use ripplecast_trace::words::time;
+use ripplecast_trace::{Nanos, RankId};
 
 use super::candidate::Candidate;
 use super::case::Case;
-use super::lines::{Line, Span, by_spells};
-use super::thresholds::{FEWEST, LEAST_PARTS};
+use super::lines::{Line, Span, spells};
+use super::thresholds::{FEWEST, LATE_PARTS, LEAST_PARTS};
 use super::words;
 use crate::answer::{Cause, CauseKind, FindingKind};
 use crate::incident::{Entry, by_rank};
@@ -52,24 +54,35 @@ impl Case<'_> {
             why.causes.iter().any(|own| own.region_path == run.summary.region_path(it))
         });
         let phases = [Phase(*line.extent().start())..=Phase(*line.extent().end())];
-        let share = excess_ns as f64 / sum_ns(|it| it.spent_ns.0).max(excess_ns) as f64;
-        let mend = Mend::by((1_000. * share).ceil() / 1_000.)
-            .kinds(&[TimeKind::Calls, TimeKind::Transfers])
-            .regions(self.plan, &regions.collect_vec())
-            .ranks(self.plan, &self.plan.group_ranks(run.summary.group_index).collect_vec())
-            .steps(self.plan, phases.clone());
+        let (regions, spent_ns) =
+            (regions.collect_vec(), sum_ns(|it| it.spent_ns.0).max(excess_ns));
+        let mend = |all_ns: i64, ranks: Vec<RankId>| {
+            Mend::by((1_000. * excess_ns as f64 / all_ns as f64).ceil() / 1_000.)
+                .kinds(&[TimeKind::Calls, TimeKind::Transfers])
+                .regions(self.plan, &regions)
+                .ranks(self.plan, &ranks)
+        };
+        let own = self.plan.group_ranks(run.summary.group_index).collect();
+        let mut mends = vec![mend(spent_ns, own).steps(self.plan, phases.clone())];
+        // A server has no steps to select, so as much time comes off its calls in the whole run.
+        let is_server = |rank: &RankId| self.plan.group_of(*rank).steps.is_empty();
+        if why.causes.iter().any(|it| is_server(&it.rank)) {
+            let (all, steps) = (run.summary.group().steps.len() as i64, i64::from(line.steps));
+            let servers = (0..self.plan.ranks()).map(RankId).filter(is_server).collect();
+            mends.push(mend(excess_ns + (spent_ns - excess_ns) * all / steps, servers));
+        }
         let mut finding = self.blank(FindingKind::Communication, Vec::new());
         finding.group = run.summary.group_index as u32;
         finding.set_steps(evidence::steps_of(self.plan, phases));
         finding.set_region(why.causes.into_iter().map(|it| it.region_path).exactly_one().ok());
         finding.text = words::slow_transfers(self, &finding);
-        Ok(Some(Candidate { line: Some(line), ..self.overhead(finding, Mend::scenario(&[mend])) }))
+        Ok(Some(Candidate { line: Some(line), ..self.overhead(finding, Mend::scenario(&mends)) }))
     }
 
     pub fn unbooked_transfers(&self) -> Result<Vec<Candidate>> {
         let (least_ns, mut found) = (self.judged_ns / LEAST_PARTS, Vec::new());
         for run in self.judged_groups() {
-            let spells = by_spells(&self.unbooked_steps(&run), least_ns).0.into_iter().flatten();
+            let spells = spells(&self.unbooked_steps(&run), least_ns).into_iter();
             let judged = spells.filter_map(|Line { mut spans, .. }| {
                 spans.retain(|span| self.judges(*span.phases.start()));
                 (!spans.is_empty()).then(|| Line::new(spans)).filter(|it| it.lost_ns >= least_ns)
@@ -86,6 +99,33 @@ impl Case<'_> {
         let least_ns = (self.judged_ns / LEAST_PARTS).max(1);
         let each_ns = self.judged_groups().map(|run| run.stalled_ns(self.steps, least_ns));
         each_ns.process_results(|mut all| all.any(|ns| ns >= least_ns))
+    }
+
+    /// On first steps that are too few to be the usual ones, and far shorter than those. A job that turned slow
+    /// so early has the rows of one that begins with less work.
+    pub fn quick_opening(&self) -> Option<String> {
+        self.judged_groups().find_map(|Run { summary, .. }| {
+            let (lengths, group) = (&summary.lengths, summary.group());
+            let busy_ns = |step: usize| {
+                let all = self.table.references_in(self.plan, group.phase_at(step));
+                all.map(|it| (it.peers, it.median.ns)).into_grouping_map().sum().into_values().max()
+            };
+            let (usual_busy_ns, least_ns) =
+                (busy_ns(lengths.usual_step?)?, lengths.scatter_ns.max(lengths.usual_ns / LATE_PARTS));
+            let is_quick = |&step: &usize| {
+                -lengths.excess_ns(step) > least_ns
+                    && busy_ns(step).is_some_and(|ns| 2 * (usual_busy_ns - ns) > least_ns)
+            };
+            let last = (1..group.steps.len() - 1).take_while(is_quick).last()?;
+            self.judged(&(group.phase_at(last + 1)..=group.shut_down()))?;
+            Some(format!(
+                "Step {} took {}, and the usual step after it {}. Either the steps up to it have less work, or \
+                 the job turned slow then.",
+                group.steps[last],
+                time(Nanos(lengths.value_ns(last))),
+                time(Nanos(lengths.usual_ns))
+            ))
+        })
     }
 
     /// The run, as each step group that has a usual step sees it.

@@ -67,6 +67,11 @@ impl Case<'_> {
         sums
     }
 
+    /// Whether most ranks share a loss in calls.
+    fn is_common(&self, span: &Span) -> bool {
+        !self.in_calls(std::slice::from_ref(span)).is_of_few()
+    }
+
     /// What the worst call of each of a line's steps lost, which may have been a wait for its ranks.
     pub fn worst_in_calls_ns(&self, line: &Line) -> i64 {
         self.in_calls(&line.spans).worst_ns
@@ -89,8 +94,7 @@ impl Case<'_> {
     /// still shows as a stretch in which most ranks lose.
     pub fn unusual_part(&self, line: Line, suspects: &[Suspect]) -> Option<Line> {
         let is_unusual = |it: &Line| !self.is_ordinary(it) && !self.is_overslept(it, suspects);
-        let is_common = |span: &Span| !self.in_calls(std::slice::from_ref(span)).is_of_few();
-        let common = Vec::from_iter(line.spans.iter().filter(|it| is_common(it)).cloned());
+        let common = Vec::from_iter(line.spans.iter().filter(|it| self.is_common(it)).cloned());
         let stretches =
             common.chunk_by(|one, next| one.phases.end() + NEAR_STEPS >= *next.phases.start());
         let longest = stretches.max_by_key(|it| it.len());
@@ -161,8 +165,14 @@ impl Case<'_> {
         let extent = Line::new(vec![Span { phases: near(&line.extent()), step_ns: 1 }]);
         let share = if sums.is_of_few() { 0.5 } else { DENSE_SHARE };
         awaited.retain(|it| f64::from(it.shared_steps(&extent)) > share * f64::from(it.steps));
-        let following = line.spans.iter().filter(|span| follows(span, &awaited));
-        following.map(|span| span.step_ns).sum::<i64>() as f64 >= DENSE_SHARE * line.lost_ns as f64
+        let (following, mut alone): (Vec<_>, Vec<_>) =
+            line.spans.iter().partition(|span| follows(span, &awaited));
+        alone.retain(|span| {
+            ALIKE * span.step_ns as f64 >= line.step_ns() as f64 && self.is_common(span)
+        });
+        following.iter().map(|span| span.step_ns).sum::<i64>() as f64
+            >= DENSE_SHARE * line.lost_ns as f64
+            && alone.len() < FEWEST
     }
 
     /// Whether a few ranks lose time in calls in nearly every step, from the first to the last. Whichever

@@ -285,7 +285,7 @@ fn capitalised(text: &str) -> String {
 pub(super) fn answer(
     diagnosis: &Diagnosis,
     (mended, lead): (usize, Option<usize>),
-    has_long_steps: bool,
+    [has_long_steps, opens_quicker]: [bool; 2],
 ) -> String {
     let Diagnosis { total_ns, judged_ns, lost_ns, gain_ns, unexplained_ns, findings, .. } =
         diagnosis;
@@ -336,6 +336,10 @@ pub(super) fn answer(
             false if has_long_steps => format!(
                 "{took}, and lost time in steps that were longer than usual. No finding explains that, and \
                  `stalls` lists them.{more}{largest}"
+            ),
+            false if opens_quicker => format!(
+                "{took}.{more}{largest} The job's first few steps were shorter than its usual one: they have \
+                 less work, or it turned slow after them. Beyond that, under 1% was lost{scatter}."
             ),
             false => format!(
                 "{took}.{more}{largest} No {other}fault was found, and under 1% of it was lost to ranks that \

@@ -17,7 +17,7 @@ use super::ledger::{Heading, Ledger, Share, on_path};
 use super::search::Search;
 use super::target::Target;
 use crate::Result;
-use crate::answer::{Cause, CauseKind, GainTo};
+use crate::answer::{Cause, CauseKind, Evidence, GainTo};
 use crate::incident::Entry;
 use crate::path::Piece;
 
@@ -163,14 +163,17 @@ impl<'a> Search<'a> {
         let repeats =
             more.iter().map(|(it, ns)| it.median.ns as f64 / (it.median.ns - ns).max(1) as f64);
         let repeats = repeats.fold(1., f64::max);
+        // Ranks that have turned slow are causes of their own.
+        let slow =
+            if origin.is_none() && target.wait.is_none() { self.slow_now()? } else { Vec::new() };
+        let turned = slow.iter().filter(|it| self.has_turned_slow(it));
+        let turned = BTreeSet::from_iter(turned.map(|it| Heading::Level(it.rank)));
         let mut causes = Vec::new();
         for (&column, spent) in &all {
             let (usual, rank) = (usual.get(&column).unwrap_or(&nothing), spent.busiest());
-            let of_origin = self
-                .ledger
-                .shares
-                .iter()
-                .filter(|(key, _)| key.1 == column && is_origins(key.0, origin));
+            let of_origin = self.ledger.shares.iter().filter(|(key, _)| {
+                key.1 == column && (is_origins(key.0, origin) || turned.contains(&key.0))
+            });
             let spent_ns = spent.ns - of_origin.map(|(_, share)| share.excess_ns).sum::<i64>();
             let excess_ns = spent_ns - usual.ns;
             if SLIGHT_PARTS * excess_ns < wanted_ns {
@@ -220,8 +223,10 @@ impl<'a> Search<'a> {
                     .map_or((CauseKind::OneAfterAnother, rank), |rank| (kind, rank)),
                 _ => (kind, rank),
             };
-            // What the table has is a cause of its own beside the program's own work.
-            let lost = booked.iter().find(|it| it.0 == column && !is_loss(kind)).map(|it| &it.1);
+            // What the table has is a cause of its own beside the program's own work, or a loss of another kind.
+            let is_other = |own: CauseKind| !is_loss(kind) || in_table.is_some() && own != kind;
+            let lost =
+                booked.iter().find(|it| it.0 == column && is_other(it.1.kind)).map(|it| &it.1);
             let lost = lost.filter(|cause| SLIGHT_PARTS * cause.excess_ns.0 >= wanted_ns);
             causes.extend(lost.cloned());
             let rest_ns = [spent_ns, excess_ns].map(|ns| ns - lost.map_or(0, |it| it.excess_ns.0));
@@ -380,7 +385,7 @@ impl<'a> Search<'a> {
     }
 
     /// The slow ranks, but for those that kept up in this step. The table shows that only of a level far
-    /// beyond the ranks' scatter, so the others' cells are read. A node's ranks go together, as they scatter less.
+    /// beyond the ranks' scatter, so the others' cells are read. A node's slight ones go together, as they scatter less.
     pub fn slow_now(&self) -> Result<Vec<Cause>> {
         let (summary, table, phase) = (&self.run.summary, self.table, self.target.phase);
         let mut slow = summary.always_slow(table, Some(summary.group().steps[self.target.step]));
@@ -388,25 +393,48 @@ impl<'a> Search<'a> {
             let all = table.references_in(&summary.plan, phase);
             BTreeMap::from_iter(all.map(|it| ((it.peers, it.column), it.median.ns)))
         });
-        let mut nodes_ns = BTreeMap::<_, [i64; 2]>::new();
-        for &Cause { rank, node, ref region_path, .. } in &slow {
-            let slight = table.levels_of(rank).iter().find(|it| {
-                it.column.kind == TimeKind::Compute
-                    && summary.region_path(it.column.region) == region_path
-                    && (it.excess_ns as f64) < 3. * table.bound.share * it.reference.ns as f64
-            });
-            let Some(level) = slight else { continue };
-            if let Some(median_ns) = medians_ns.get(&(table.peers_index(rank), level.column)) {
+        let (mut nodes_ns, mut read) = (BTreeMap::<_, [i64; 2]>::new(), BTreeSet::new());
+        for &Cause { rank, node, excess_ns, ref evidence, .. } in &slow {
+            let is_slight = |it: &Evidence| {
+                (it.excess_ns.0 as f64) < 3. * table.bound.share * it.reference_ns.0 as f64
+            };
+            if !evidence.iter().all(is_slight) {
+                continue;
+            }
+            let (mut regions, mut median_ns, mut due_ns) = (BTreeSet::new(), 0, 0.);
+            for level in
+                table.levels_of(rank).iter().filter(|it| it.column.kind == TimeKind::Compute)
+            {
+                if let Some(&ns) = medians_ns.get(&(table.peers_index(rank), level.column)) {
+                    regions.insert(level.column.region);
+                    median_ns += ns;
+                    due_ns += ns as f64 * level.excess_ns as f64 / level.reference.ns.max(1) as f64;
+                }
+            }
+            if !regions.is_empty() {
+                read.insert(rank);
                 let sums_ns = nodes_ns.entry(node).or_default();
-                sums_ns[0] += self.run.cell_ns((rank, level.column, phase))? - median_ns;
-                sums_ns[1] +=
-                    (*median_ns as f64 * level.excess_ns as f64 / level.reference.ns as f64) as i64;
+                sums_ns[0] += self.run.compute_ns((rank, phase), &regions)? - median_ns;
+                sums_ns[1] += excess_ns.0.min(due_ns as i64);
             }
         }
-        slow.retain(|it| nodes_ns.get(&it.node).is_none_or(|[now_ns, ns]| 4 * now_ns >= *ns));
+        slow.retain(|it| {
+            !read.contains(&it.rank) || 4 * nodes_ns[&it.node][0] >= nodes_ns[&it.node][1]
+        });
+        slow.sort_by_cached_key(|it| !self.has_turned_slow(it));
         let ranks = slow.len() as u32;
         slow.iter_mut().for_each(|cause| cause.ranks = ranks);
         Ok(slow)
+    }
+
+    /// Whether a slow rank was not so in the usual step. Its level then makes a step long, though the table has
+    /// no delay for it.
+    pub fn has_turned_slow(&self, slow: &Cause) -> bool {
+        let summary = &self.run.summary;
+        slow.slow_steps.and(summary.lengths.usual_step).is_some_and(|usual| {
+            let then = summary.level(self.table, slow.rank, Some(summary.group().steps[usual]));
+            then.is_none_or(|it| it.region_path != slow.region_path)
+        })
     }
 
     /// Whether the path runs through the extra time of a rank that is always slow.

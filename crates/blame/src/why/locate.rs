@@ -4,10 +4,11 @@
 //! slack. So a rank's events are compared, in their order, with those of its nearest clean step.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use ripplecast_sim::loss::{Column, LossTable, TimeKind};
-use ripplecast_tile::{Phase, WindowId, WorkKind};
+use ripplecast_tile::{Phase, RegionId, WindowId, WorkKind};
 use ripplecast_trace::{Nanos, Op, RankId};
 
 use super::ledger::on_path;
@@ -65,11 +66,21 @@ impl Run {
         (rank, column, phase): (RankId, Column, Phase),
         windows: Range<u32>,
     ) -> Result<Vec<Block>> {
+        self.blocks_in((rank, column.kind, phase), |region| region == column.region, windows)
+    }
+
+    /// The same for one kind of time in several regions.
+    fn blocks_in(
+        &self,
+        (rank, wanted, phase): (RankId, TimeKind, Phase),
+        has: impl Fn(RegionId) -> bool,
+        windows: Range<u32>,
+    ) -> Result<Vec<Block>> {
         let ((shard, track), mut all) = (self.summary.place_of(rank), Vec::new());
         for window in windows.map(WindowId) {
             let sheet = self.sheet(window, shard)?;
             for row in track_rows(&sheet.tile, track) {
-                if (row.phase, row.action.region) == (phase, column.region) {
+                if row.phase == phase && has(row.action.region) {
                     let (place, event) = (Place { window, rank, entry: row.entry }, row.event);
                     let parts = [
                         (TimeKind::Compute, true, sheet.priced.gap_ns[row.entry]),
@@ -79,8 +90,7 @@ impl Run {
                             sheet.priced.body_ns[row.entry],
                         ),
                     ];
-                    let parts =
-                        parts.into_iter().filter(|&(kind, _, ns)| kind == column.kind && ns > 0);
+                    let parts = parts.into_iter().filter(|&(kind, _, ns)| kind == wanted && ns > 0);
                     all.extend(parts.map(|(_, gap, ns)| Block {
                         place,
                         event,
@@ -92,6 +102,18 @@ impl Run {
             }
         }
         Ok(all)
+    }
+
+    /// A rank's compute in some regions and one step.
+    pub(super) fn compute_ns(
+        &self,
+        (rank, phase): (RankId, Phase),
+        regions: &BTreeSet<RegionId>,
+    ) -> Result<i64> {
+        let windows = self.summary.windows_of(&(phase..=phase));
+        let blocks =
+            self.blocks_in((rank, TimeKind::Compute, phase), |it| regions.contains(&it), windows)?;
+        Ok(blocks.iter().map(|block| block.ns).sum())
     }
 
     /// A rank's time in one column and step.

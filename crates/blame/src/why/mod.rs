@@ -158,7 +158,13 @@ impl<'a> Search<'a> {
     fn take_origin(&mut self) -> Option<Finding<'a>> {
         let best = self.priced.first()?;
         let is_most = self.target.wait.is_some() && 2 * best.gain_ns >= self.target.duration_ns();
-        let routine_ns = if self.is_long() || is_most { 0 } else { self.bounds.routine_ns };
+        let step = Some(self.run.summary.group().steps[self.target.step]);
+        let is_slow = |rank| self.run.summary.level(self.table, rank, step).is_some();
+        let routine_ns = match self.is_long() || is_most {
+            true => 0,
+            false if self.table.slow_ranks().into_iter().any(is_slow) => self.bounds.routine_ns,
+            false => self.bounds.moving_ns,
+        };
         let single_ns = self.bounds.single_ns;
         let lasts = |it: &Entry| matches!(it, Entry::Delay(it) if it.excess_ns >= 2 * single_ns && it.steps() > 1);
         let least_ns = match best.entries.iter().any(lasts) {
@@ -366,19 +372,8 @@ impl<'a> Search<'a> {
             causes = [delays, shared].concat();
             causes.sort_by_key(|cause| Reverse(cause.excess_ns));
         }
-        let summary = &self.run.summary;
-        let step_at = |step: usize| Some(summary.group().steps[step]);
-        // A level that the usual step lacks is what made this one long, though the table has no delay for it.
-        let is_new = |cause: &Cause| {
-            cause.slow_steps.and(summary.lengths.usual_step).is_some_and(|usual| {
-                let then = summary.level(self.table, cause.rank, step_at(usual));
-                then.is_none_or(|it| it.region_path != cause.region_path)
-            })
-        };
-        if slow
-            .iter()
-            .any(|cause| is_new(cause) && 2 * cause.excess_ns.0 >= self.target.excess_ns())
-        {
+        let is_new = slow.first().is_some_and(|it| self.has_turned_slow(it));
+        if is_new && 2 * slow[0].excess_ns.0 >= self.target.excess_ns() {
             causes.retain(|cause| !causes::is_unbooked(cause));
         }
         if self.target.wait.is_some() && !self.meets_any(&slow) {
@@ -391,7 +386,7 @@ impl<'a> Search<'a> {
         let has_loss = causes.iter().any(|cause| causes::is_loss(cause.kind) && !is_scatter(cause));
         if slow_ns > 0
             && (!is_long && lost_ns < self.bounds.notable_ns.max(2 * slow_ns)
-                || !has_loss && lost_ns < slow_ns)
+                || (is_new || !has_loss) && lost_ns < slow_ns)
         {
             slow.extend(causes.into_iter().filter(|_| is_long));
             (Verdict::AlwaysSlow, slow)
@@ -412,6 +407,9 @@ impl<'a> Search<'a> {
             (Verdict::Imbalance, causes)
         } else {
             causes.extend(slow.into_iter().take(1));
+            if is_new {
+                causes.sort_by_key(|cause| Reverse(cause.excess_ns));
+            }
             (Verdict::NoSingleOrigin, causes)
         }
     }

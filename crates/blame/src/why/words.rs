@@ -77,15 +77,22 @@ pub(crate) fn answer(plan: &GraphPlan, why: &Why) -> String {
     verdict(plan, why) + &String::from_iter(further.chain(absorbed))
 }
 
-/// The stalls beside the origin's that made a step longer one after another, so that each has a part of its excess.
+/// The stalls that made a step longer on top of the origin's, or of what all ranks lost, so that each has a part
+/// of its excess.
 pub(crate) fn further_stalls(plan: &GraphPlan, why: &Why) -> impl Iterator<Item = String> {
     let is_of_step =
         |origin: &&Origin| origin.gain_to == GainTo::Step && origin.kind != OriginKind::Noise;
+    let is_delay =
+        |it: &Cause| matches!(it.kind, CauseKind::SeveralDelays | CauseKind::ManySmallDelays);
+    let is_shared =
+        why.verdict == Verdict::NoSingleOrigin && !why.causes.iter().take(2).any(is_delay);
     let left_ns = why
         .origin
         .as_ref()
         .filter(is_of_step)
-        .map_or(0, |origin| (why.excess_ns - origin.gain_ns).0);
+        .map_or(if is_shared { why.excess_ns.0 } else { 0 }, |origin| {
+            (why.excess_ns - origin.gain_ns).0
+        });
     let sizes_ns = why.least_gain_ns.0.max(why.excess_ns.0 / 8)..=2 * left_ns;
     let further =
         why.runners_up.iter().filter(is_of_step).filter(move |it| sizes_ns.contains(&it.gain_ns.0));

@@ -9,7 +9,7 @@ use ripplecast_trace::{ChunkBody, MemoryTrace, Nanos, OffCpu, Op, Part, PartKind
 use crate::job::Job;
 use crate::support::{Built, MS};
 
-struct Recording(MemoryTrace);
+pub struct Recording(pub MemoryTrace);
 
 impl Chunks for Recording {
     fn holding(&self, rank: RankId, event: u64) -> Result<ChunkBody, BlameError> {
@@ -20,6 +20,10 @@ impl Chunks for Recording {
 
     fn has_cpu_times(&self) -> bool {
         true
+    }
+
+    fn is_cut_off(&self) -> bool {
+        self.0.header().partial
     }
 }
 

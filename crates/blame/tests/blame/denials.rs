@@ -115,6 +115,21 @@ fn a_slowdown_does_not_become_usual_by_lasting() {
 }
 
 #[test]
+fn a_light_opening_and_a_very_early_slowdown_get_one_answer_that_is_true_of_both() {
+    let light = loaded([8, 200], |_, step| if step < 6 { 1. } else { 2. });
+    let sound = lockstep([8, 200], |_, _| vec![("work", 10.)]);
+    for found in
+        [light, sound.under(&[("slow-compute", "step=6..,by=100%")]).run.diagnose().unwrap()]
+    {
+        assert!(
+            found.answer.contains("less work, or it turned slow")
+                && !found.answer.contains("No fault")
+        );
+        assert!(found.notes[0].starts_with("Step 5 took 10."), "{found:?}");
+    }
+}
+
+#[test]
 fn a_rank_that_turns_slow_early_is_not_slow_throughout() {
     let built = lockstep([8, 400], |rank, step| {
         vec![("work", if rank == 5 && step >= 30 { 15. } else { 10. })]
@@ -181,6 +196,38 @@ fn nor_is_it_for_a_short_spell_or_one_within_the_scatter() {
 }
 
 #[test]
+fn a_slow_rank_is_not_cleared_because_its_neighbour_kept_up() {
+    let built = lockstep([16, 200], |rank, step| match rank {
+        8 => vec![("work", 15.)],
+        9 if !(100..110).contains(&step) => vec![("work", 10.3)],
+        _ => vec![("work", 10.)],
+    });
+    assert!((100..110).all(|step| built.why(step).causes.first().map(|it| it.rank.0) == Some(8)));
+}
+
+/// Up to a share more than some milliseconds.
+fn scattered(ms: f64, share: f64, [region, rank, step]: [u32; 3]) -> f64 {
+    let seed = (u64::from(step) * 64 + u64::from(rank)) * 64 + u64::from(region);
+    ms * (1. + share * fastrand::Rng::with_seed(seed).f64())
+}
+
+#[test]
+fn scatter_clears_no_slow_rank() {
+    const REGIONS: &str = "abcdefghijklmnopqrst";
+    let in_many = lockstep([16, 100], |rank, step| {
+        let ms =
+            |at: usize| scattered(if rank == 5 { 5.75 } else { 5. }, 0.35, [at as u32, rank, step]);
+        (0..REGIONS.len()).map(|at| (&REGIONS[at..=at], ms(at))).collect()
+    });
+    assert!((25..50).all(|step| in_many.why(step).verdict != Verdict::Healthy));
+    let milder = lockstep([16, 400], |rank, step| {
+        let slow = if (200..240).contains(&step) { 55. } else { 80. };
+        vec![("work", scattered(if rank / 4 == 2 { slow } else { 50. }, 0.1, [0, rank, step]))]
+    });
+    assert!((205..225).all(|step| milder.why(step).verdict != Verdict::Healthy));
+}
+
+#[test]
 fn a_slow_node_is_named_with_what_it_loses_in_a_milder_spell() {
     let built = lockstep([16, 400], |rank, step| {
         let slow = if (200..240).contains(&step) { 1.2 } else { 1.6 };
@@ -193,20 +240,6 @@ fn a_slow_node_is_named_with_what_it_loses_in_a_milder_spell() {
     let found = judged(&built, 205, 235);
     assert_eq!(faults(&found), [(FindingKind::Slow, vec![8, 9, 10, 11], [205, 235])]);
     assert!(found.findings[0].text.contains("20% longer"), "{found:?}");
-}
-
-#[test]
-fn a_slowdown_has_its_own_price_beside_spells_of_another_size() {
-    let own = [20..50, 90..115, 160..200, 230..255, 360..385];
-    let found = loaded([4, 400], |_, step| match step {
-        300..340 => 1.3,
-        _ if own.iter().any(|it| it.contains(&step)) => 1.4,
-        _ => 1.,
-    });
-    let steps = Vec::from_iter(faults(&found).into_iter().map(|it| it.2));
-    assert_eq!(steps, [[20, 384], [300, 339]]);
-    assert_near(found.findings[0].gain_ns.0, 580 * MS, 5 * MS);
-    assert_near(found.findings[1].gain_ns.0, 120 * MS, 5 * MS);
 }
 
 #[test]

@@ -22,7 +22,7 @@ const DIAGNOSED: &str = "\
     44000966,45000019,45000495,45000887,45001177,46000249,47000211,47000453,47000698,47000805,\
     45000521,48000387,48000836,100000006,100000049,100000081,100000091,100000544,\
     52004071,52001733,52003086,52001030,52004797,52004973,100000168,100000229,120000015,120000044,\
-    120000329";
+    120000329,121000431,122000027";
 const BLOCKS: [&str; 2] = ["0..39", "1000000..1000059"];
 const ONCE_MISSED: &str = "\
     765,1224,2786,4077,5217,5493,10203,13828,14871,14885,15152,26773,28631,29429,29493,30720,\
@@ -47,6 +47,8 @@ const SLIGHT_OR_LATE: &str =
 /// A queue at a farm's master, cells that pass the scatter by chance, late polls beside a slow rank, and a
 /// rank without peers in a drift of all.
 const LED_WITH_INNOCENT: &str = "52002792,52001254,52000743,52003213,61000182";
+/// A node that turned slow so early that it has a level, beside slighter causes.
+const SLOW_EARLY: &str = "122000010,122000234,122000297,122000486";
 /// These were once missed too, and now end in "cannot tell".
 const UNDECIDED: &str = "\
     517,25778,2000006,2000583,2002402,2002956,2003898,2006770,2007346,2008747,2012466,2014080,\
@@ -194,6 +196,11 @@ fn assert_outcomes(seeds: &str, judge: impl FnOnce(&[(Size, Outcome)]) -> bool) 
 #[test]
 fn seeds_that_were_once_missed_are_right() {
     assert_outcomes(ONCE_MISSED, |all| all.iter().all(|it| it.1 == Outcome::Right));
+}
+
+#[test]
+fn a_node_that_turned_slow_early_comes_before_slighter_causes() {
+    assert_outcomes(SLOW_EARLY, |all| all.iter().all(|it| it.1 == Outcome::Right));
 }
 
 #[test]

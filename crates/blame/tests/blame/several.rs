@@ -1,8 +1,12 @@
 //! Each of several losses, or of a lasting one's regions, gets its own part of the blame.
 
-use ripplecast_blame::answer::{CauseKind, Interval, Waits, WaitsQuery};
-use ripplecast_trace::{Op, Step, Unmodelled};
+use std::sync::Arc;
 
+use ripplecast_blame::Run;
+use ripplecast_blame::answer::{CauseKind, Interval, Waits, WaitsQuery};
+use ripplecast_trace::{ChunkSink, MemoryTrace, Op, RankId, Step, TraceHeader, Unmodelled};
+
+use crate::absences::Recording;
 use crate::books::scatter_ns;
 use crate::diagnosed::diagnosis;
 use crate::job::Job;
@@ -140,4 +144,87 @@ fn time_in_unmodelled_calls_is_no_slower_network() {
         finding.text
     );
     assert_eq!(built.why(35).causes[0].kind, CauseKind::UnmodelledCalls);
+}
+
+#[test]
+fn a_stall_on_top_of_a_slowdown_is_named_and_not_spread_over_most_ranks() {
+    let why = lockstep([16, 400], |rank, step| {
+        let (pace, more) = (if step > 100 { 2. } else { 1. }, f64::from((rank, step) == (3, 300)));
+        vec![("dyn", 20. * pace + 15. * more), ("phys", 30. * pace)]
+    })
+    .why(300);
+    let shared = why.causes.iter().filter(|it| it.kind == CauseKind::AllRanks);
+    assert_near(shared.map(|it| it.excess_ns.0).sum(), 50 * MS, MS);
+    assert!(why.answer.contains("rank 3 "), "{}", why.answer);
+}
+
+#[test]
+fn a_stall_is_listed_while_the_wave_of_a_larger_one_is_elsewhere() {
+    let built = Built::new(&Job::run(64, 100, |job| {
+        job.work("work", &[(7, 33, 2_000 * MS), (35, 40, 900 * MS)]);
+        job.shift();
+    }));
+    let origins = built.stalls().stalls.into_iter().filter_map(|it| Some(it.origin?.rank.0));
+    assert_eq!(Vec::from_iter(origins), [7, 35]);
+}
+
+#[test]
+fn a_stall_of_a_rank_that_has_recovered_is_priced_in_full() {
+    for (sound, ms) in itertools::iproduct!([380..400, 200..220], [80, 25]) {
+        let hit = sound.start + 15;
+        let why = lockstep([16, 400], |rank, step| {
+            let pace = if rank / 4 == 1 && !sound.contains(&step) { 3. } else { 1. };
+            let more = if (rank, step) == (5, hit) { ms as f64 } else { 0. };
+            vec![("dyn", 20. * pace + more), ("phys", 30. * pace)]
+        })
+        .why(hit);
+        assert_near(why.origin.as_ref().expect(&why.answer).gain_ns.0, ms * MS, MS);
+    }
+}
+
+#[test]
+fn a_host_that_throttles_in_spells_is_excluded() {
+    let found = diagnosis(&lockstep([32, 160], |rank, step| {
+        let pace = if rank / 4 == 6 && step % 40 >= 10 { 1.5 } else { 1. };
+        vec![("dyn", 20. * pace), ("phys", 30. * pace)]
+    }));
+    assert_eq!(found.exclude, ["cn6"]);
+}
+
+/// Two models that meet only after a second, if at all. The first stalls for 200 ms in its step 30.
+fn side_by_side(do_meet: bool) -> MemoryTrace {
+    Job::with_servers([0, 6], 200, |job| {
+        let step = job.step;
+        for (comm, ranks, region, steps, ms) in [(1, 0..3, "sea", 79, 10), (2, 3..6, "air", 200, 5)]
+        {
+            if step < steps {
+                for rank in ranks.clone() {
+                    let ms = ms + if (rank, step) == (1, 30) { 200 } else { 0 };
+                    job.rank(rank).step(step).region(region).compute(ms * MS).region("talk");
+                }
+                job.allreduce_of(comm, &Vec::from_iter(ranks));
+            }
+        }
+        if step == 199 && do_meet {
+            (0..6).for_each(|rank| _ = job.rank(rank).step(Step::NONE.0));
+            job.allreduce();
+        }
+    })
+}
+
+#[test]
+fn the_end_of_a_job_that_was_cut_off_does_not_hide_one_models_stall() {
+    let trace = side_by_side(false);
+    let run = Run::alone(Built::new(&trace).local.replayer);
+    trace.begin(&TraceHeader { partial: true, ..trace.header() }).unwrap();
+    let found = run.of_trace(Arc::new(Recording(trace))).diagnose().unwrap();
+    assert_eq!(found.findings[0].ranks, [RankId(1)]);
+    assert!(found.findings[0].gain_range_ns.unwrap()[1].0 >= 200 * MS, "{found:?}");
+}
+
+#[test]
+fn a_models_own_work_is_no_loss_of_its_steps() {
+    let steps = Some(Interval { first: 0, last: 199 });
+    let found = Built::new(&side_by_side(true)).run.diagnose_steps(steps).unwrap();
+    assert_near(found.lost_ns.0, 200 * MS, MS);
 }

@@ -42,7 +42,7 @@ fn ranges_of_steps_add_up_to_the_stored_totals() {
                 };
                 assert_eq!(figures(own)[..3], [0, 1, 2].map(sum), "{pattern}, rank {rank}");
                 // Each wait's cost is rounded as it is divided.
-                assert_near(own.waiting.caused_ns.0, sum(3).0, 1_000);
+                assert_near(own.waiting.caused_ns.0, sum(3).0, 20);
             }
             assert_eq!(whole.total.waiting_ns, whole.total.caused_ns);
             for part in &parts[1..] {
@@ -378,4 +378,20 @@ fn a_stall_is_not_charged_to_its_ranks_ordinary_output() {
         (rank == 0 && step % 10 == 9).then_some(("output", 2.)).into_iter().chain([work]).collect()
     });
     assert_near(caused_in(&waits(&built, Some("50")), "work"), 7 * 2 * MS, MS);
+}
+
+#[test]
+fn work_that_the_waiter_has_the_like_of_is_not_charged() {
+    for late in ["dyn", "output"] {
+        let built = lockstep([8, 120], |rank, step| {
+            let output = (late == "output" && rank == 0 && step % 12 == 5).then_some((late, 8.));
+            let slower = if late == "dyn" && rank == 0 { 8. } else { 0. };
+            let own = (if rank < 4 { "land" } else { "sea" }, 20.);
+            output.into_iter().chain([("dyn", 40. + slower), own, ("phys", 40.)]).collect()
+        });
+        let found = waits(&built, None);
+        assert!(
+            caused_in(&found, "land") + caused_in(&found, "sea") < caused_in(&found, late) / 20
+        );
+    }
 }

@@ -7,7 +7,7 @@ use ripplecast_api::queries::{
     self, Cause, CauseKind, ChainEntry, Interval, OffCpuCause, Origin, OriginKind, Reply,
     StallKind, StallsQuery, Verdict, WaitKind, WhyQuery,
 };
-use ripplecast_trace::{CallSite, RankId, Step};
+use ripplecast_trace::{CallSite, RankId, Step, words};
 
 use crate::output::units::{count, counted, signed_time, time};
 use crate::output::{Output, Table, Text, or_dash};
@@ -58,7 +58,7 @@ pub fn describe_stalls(
     (run, group): (&str, Option<u32>),
     offset: u32,
 ) {
-    let queries::Stalls { stalls, found, median_step_ns, notes, .. } = &reply.body;
+    let queries::Stalls { stalls, found, median_step_ns, notes, slow_ranks } = &reply.body;
     let how_many = if *found == 0 { "No stalls".into() } else { counted(*found, "stall") };
     text.line(format!("{how_many}. The median step takes {}.", time(*median_step_ns)));
     if let Some(worst) = stalls.first() {
@@ -79,6 +79,14 @@ pub fn describe_stalls(
             let origin = match (&stall.origin, stall.verdict) {
                 (Some(origin), _) => place(origin),
                 (None, Verdict::Undecided) => "the trace cannot tell".into(),
+                (None, Verdict::AlwaysSlow) => {
+                    format!(
+                        "slow {}",
+                        words::ranks(
+                            BTreeSet::from_iter(slow_ranks.iter().map(|it| it.rank.0)).into_iter()
+                        )
+                    )
+                }
                 (None, _) => "no single one".into(),
             };
             table.row(&[

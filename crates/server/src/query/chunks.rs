@@ -6,11 +6,17 @@ use ripplecast_store::SealedTrace;
 use ripplecast_trace::{ChunkBody, RankId};
 
 use super::opened::Opened;
+use crate::build;
 use crate::run::{source_failure, stopping};
 
 impl Chunks for Opened {
     fn has_cpu_times(&self) -> bool {
         self.trace.header.is_recording()
+    }
+
+    fn is_cut_off(&self) -> bool {
+        self.trace.header.partial
+            || build::summary(&self.trace).is_some_and(|summary| summary.partial.is_some())
     }
 
     fn holding(&self, rank: RankId, event: u64) -> Result<ChunkBody, BlameError> {

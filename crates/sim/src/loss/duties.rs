@@ -1,20 +1,27 @@
 //! The ordinary compute that some ranks have and others lack, such as output or another model's work.
 //! It lies above no reference, so it is no entry of the table, but the others wait for it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use ripplecast_tile::{GraphPlan, Phase, RegionId};
 use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::column::{Amount, TimeKind};
+use super::mend::kept;
 use super::packing::numbers;
 use super::table::LossTable;
-use super::thresholds::FEWEST;
+use super::thresholds::{FEWEST, WIDE_GAP};
 use crate::Wait;
+
+/// A wait is divided among so many regions at most.
+const MOST_DUTIES: usize = 64;
+/// So many comparisons are kept.
+const MOST_KEPT: usize = 1_024;
 
 /// Peers that compute in the same regions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -113,62 +120,132 @@ impl Duties {
         self.steps.get(&(role.peers, phase)).map_or(&[], Vec::as_slice)
     }
 
+    /// What the first role has beyond the second, region by region.
+    fn surplus(&self, [own, other]: [&Role; 2], phase: Phase) -> Vec<Duty> {
+        let theirs = self.of(other, phase);
+        let more = |duty: &Duty| {
+            own.total(duty.region)?;
+            let like = theirs.binary_search_by_key(&duty.region, |it| it.region).ok();
+            let like = like.map(|at| theirs[at]).filter(|it| !it.is_in_turn);
+            let ns = duty.ns - other.total(duty.region).and(like).map_or(0, |it| it.ns);
+            (ns > 0).then_some(Duty { ns, ..*duty })
+        };
+        self.of(own, phase).iter().filter_map(more).collect()
+    }
+
+    fn in_phase(&self, [cause, waiter]: [&Role; 2], phase: Phase) -> Surplus {
+        let (in_turn, mut more): (Vec<_>, Vec<_>) =
+            self.surplus([cause, waiter], phase).into_iter().partition(|duty| duty.is_in_turn);
+        let span_ns = more.iter().map(|duty| duty.ns).sum();
+        set_off(&mut more, self.surplus([waiter, cause], phase));
+        Surplus::new([more, in_turn].concat(), span_ns)
+    }
+}
+
+/// What one role has to do beyond another.
+struct Surplus {
+    /// The largest, descending.
+    duties: Vec<Duty>,
+    /// How long it takes to do them all.
+    span_ns: i64,
+}
+
+impl Surplus {
+    fn new(mut duties: Vec<Duty>, span_ns: i64) -> Self {
+        duties.retain(|duty| duty.ns > 0);
+        duties.sort_by_key(|duty| Reverse(duty.ns));
+        duties.truncate(MOST_DUTIES);
+        Self { duties, span_ns }
+    }
+
+    /// Those that can have made a rank late by some time, within the time for which it had been free. If that
+    /// has no room for all, or ranks take turns, only a duty's length tells that it was there.
+    fn within(&self, [late_ns, free_ns]: [i64; 2]) -> Vec<(RegionId, i64)> {
+        // A rank's own piece may be shorter than the median.
+        let fitting = self.duties.iter().filter(|duty| duty.piece_ns / 2 <= free_ns);
+        if self.span_ns / 2 <= free_ns {
+            let all = fitting.filter(|duty| !duty.is_in_turn || is_like(duty.ns, late_ns));
+            return all.map(|duty| (duty.region, duty.ns)).collect();
+        }
+        let like = fitting.filter(|duty| is_like(duty.ns, late_ns)).exactly_one().ok();
+        like.map(|duty| (duty.region, duty.ns)).into_iter().collect()
+    }
+}
+
+fn is_like(ns: i64, late_ns: i64) -> bool {
+    (ns / 2..2 * ns).contains(&late_ns)
+}
+
+/// Compares the ranks of waits that come in order of time, and keeps the latest comparisons.
+#[derive(Default)]
+pub struct Comparer(FxHashMap<([u32; 2], Either<Phase, RegionId>), Surplus>);
+
+impl Comparer {
     /// By region, how much more a wait's cause had to do than the waiter. That made it late by some time,
     /// and lies within the time for which it had been free.
     #[inline(always)]
     pub fn beyond(
-        &self,
-        plan: &GraphPlan,
+        &mut self,
+        (plan, duties): (&GraphPlan, &Duties),
         wait: &Wait,
-        [late_ns, free_ns]: [i64; 2],
+        times_ns @ [late_ns, _]: [i64; 2],
     ) -> Vec<(RegionId, i64)> {
-        if self.roles.is_empty() || late_ns == 0 {
+        if duties.roles.is_empty() || late_ns == 0 {
             return Vec::new();
         }
-        let [cause, waiter] =
-            [wait.cause, wait.rank].map(|it| &self.roles[self.rank_roles[it.index()] as usize]);
-        // A rank's own piece may be shorter than the median.
-        let fits = |piece_ns: i64| piece_ns / 2 <= free_ns;
-        if cause.group != Some(plan.group_at(wait.phase)) {
-            return whole_run([cause, waiter], wait.cause_region, fits);
+        if self.0.len() >= MOST_KEPT {
+            self.0.clear();
         }
-        let is_like = |ns: i64| (ns / 2..2 * ns).contains(&late_ns);
-        let in_phase = |phase: Phase| {
-            let theirs = self.of(waiter, phase);
-            let more = |duty: &Duty| {
-                cause.total(duty.region).filter(|_| fits(duty.piece_ns))?;
-                let like = theirs.binary_search_by_key(&duty.region, |it| it.region).ok();
-                let like = like.map(|at| theirs[at]).filter(|it| !it.is_in_turn);
-                let ns = duty.ns - waiter.total(duty.region).and(like).map_or(0, |it| it.ns);
-                // The table does not say whose turn it was.
-                (ns > 0 && (!duty.is_in_turn || is_like(ns))).then_some((duty.region, ns))
-            };
-            self.of(cause, phase).iter().filter_map(more).collect_vec()
-        };
+        let places = [wait.cause, wait.rank].map(|it| duties.rank_roles[it.index()]);
+        let (roles, last) = (places.map(|at| &duties.roles[at as usize]), wait.cause_region);
+        if roles[0].group != Some(plan.group_at(wait.phase)) {
+            return self
+                .0
+                .entry((places, Either::Right(last)))
+                .or_insert_with(|| whole_run(roles, last))
+                .within(times_ns);
+        }
         // Work that ends a step holds the others up in the next one.
-        let [now, before] = [0, 1].map(|back| in_phase(Phase(wait.phase.0.saturating_sub(back))));
+        let [now, before] = [0, 1].map(|back| {
+            let phase = Phase(wait.phase.0.saturating_sub(back));
+            self.0
+                .entry((places, Either::Left(phase)))
+                .or_insert_with(|| duties.in_phase(roles, phase))
+                .within(times_ns)
+        });
         let [now_ns, before_ns] = [&now, &before].map(|all| all.iter().map(|it| it.1).sum::<i64>());
-        if is_like(before_ns) && 2 * now_ns <= late_ns { before } else { now }
+        if is_like(before_ns, late_ns) && 2 * now_ns <= late_ns { before } else { now }
     }
 }
 
-/// The same for two ranks that share no steps, from their totals in the regions that the cause runs about
-/// as often as the one that it came from.
-fn whole_run(
-    [cause, waiter]: [&Role; 2],
-    last: RegionId,
-    fits: impl Fn(i64) -> bool,
-) -> Vec<(RegionId, i64)> {
-    let Some(last) = cause.total(last).filter(|_| !std::ptr::eq(cause, waiter)) else {
-        return Vec::new();
-    };
-    let is_rare = |all: Amount| all.pieces < FEWEST as u64;
+/// Takes what the waiter has to do instead off the cause's work: off a part of about its length, or else off all.
+fn set_off(more: &mut [Duty], instead: Vec<Duty>) {
+    more.sort_by_key(|duty| duty.ns);
+    let (mut next, mut unmatched_ns) = (0, 0);
+    for ns in instead.iter().filter(|duty| !duty.is_in_turn).map(|duty| duty.ns).sorted() {
+        let reach_ns = (ns as f64 * WIDE_GAP) as i64;
+        next += more[next..].partition_point(|duty| duty.ns < ns - reach_ns);
+        match more.get_mut(next).filter(|duty| duty.ns <= ns + reach_ns) {
+            Some(like) => (like.ns, next) = ((like.ns - ns).max(0), next + 1),
+            None => unmatched_ns += ns,
+        }
+    }
+    let left = kept(more.iter().map(|duty| duty.ns).sum(), unmatched_ns);
+    more.iter_mut().for_each(|duty| duty.ns = (duty.ns as f64 * left) as i64);
+}
+
+/// For two ranks that share no steps: their totals in the regions that the cause runs about as often as the
+/// one that it came from.
+fn whole_run([cause, waiter]: [&Role; 2], last: RegionId) -> Surplus {
+    let (last, is_rare) = (cause.total(last), |all: Amount| all.pieces < FEWEST as u64);
     let along = cause.regions.iter().filter(|&&(_, all)| {
-        2 * all.pieces >= last.pieces
-            && is_rare(all) == is_rare(last)
-            && fits(all.piece_ns() as i64)
+        last.is_some_and(|last| 2 * all.pieces >= last.pieces && is_rare(all) == is_rare(last))
     });
-    let more =
-        along.map(|&(region, all)| (region, all.ns - waiter.total(region).map_or(0, |it| it.ns)));
-    more.filter(|it| it.1 > 0).collect()
+    let more = along.map(|&(region, all)| Duty {
+        region,
+        ns: all.ns - waiter.total(region).map_or(0, |it| it.ns),
+        piece_ns: all.piece_ns() as i64,
+        is_in_turn: false,
+    });
+    Surplus::new(more.collect(), 0)
 }

@@ -54,7 +54,7 @@ pub use cell_cache::{CellCache, CellsKey, CohortCells, Elsewhere, ReadAhead};
 pub use column::{Amount, Column, TimeKind};
 pub use cuts::Cuts;
 pub use deriving::Changes;
-pub use duties::Duties;
+pub use duties::{Comparer, Duties};
 pub use entries::{Bound, Delay, InSteps, Level, Pace, Slowdown};
 pub use growing::GrowingJob;
 pub use layout::{Band, BandKey, Cohort, Homes, Part};

@@ -9,8 +9,13 @@ use ripplecast_trace::RankId;
 
 use super::column::TimeKind;
 use super::entries::{Delay, Level};
+use super::stats::median;
 use super::table::LossTable;
 use super::thresholds::{FEWEST, LEAST_SHARE};
+use crate::scenario::select::overlaps;
+
+/// A lull is judged with those within so many steps.
+const NEAR_STEPS: u32 = 4;
 
 impl LossTable {
     /// Each of a rank's levels, with the ascending stretches of steps in which it holds. A level that would not
@@ -30,6 +35,39 @@ impl LossTable {
         each.collect()
     }
 
+    /// Where a level does not hold, all that its rank lost is a delay.
+    pub(super) fn free_stalls_of_levels(&mut self, plan: &GraphPlan) {
+        let mut more = Vec::new();
+        for at in 0..self.levels.len() {
+            let level @ &Level { rank, column, .. } = &self.levels[at];
+            if level.lulls.len() < FEWEST {
+                continue;
+            }
+            let (held, least_ns) = (self.stretches(plan, level), self.peers_of(rank).least_ns);
+            let is_free = |it: &Delay| {
+                it.column == column
+                    && plan.step_of(it.phase).is_some()
+                    && it.steps() == 1
+                    && !overlaps(&held, &it.phases)
+            };
+            let is_stall =
+                |it: &Delay| is_free(it) && !self.kept_up(level, it) && it.level_ns >= least_ns;
+            let (mut stalls, lulls): (Vec<_>, Vec<_>) =
+                level.lulls.iter().cloned().partition(is_stall);
+            self.levels[at].lulls = lulls;
+            let first = self.delays.partition_point(|it| it.rank < rank);
+            let own = self.delays[first..].iter_mut().take_while(|it| it.rank == rank);
+            for delay in own.filter(|it| is_free(it)).chain(&mut stalls) {
+                delay.excess_ns += std::mem::take(&mut delay.level_ns);
+            }
+            more.extend(stalls);
+        }
+        if !more.is_empty() {
+            self.delays.extend(more);
+            self.index_delays();
+        }
+    }
+
     /// Whether a level adds more to a step than any sound peer lies above the others.
     pub fn stands_alone(&self, level: &Level) -> bool {
         let peers = self.peers_of(level.rank);
@@ -43,13 +81,22 @@ impl LossTable {
             && peers.ranks.iter().all(is_below)
     }
 
-    /// Whether a rank was no further above its peers in a lull than they scatter. A stall of all ranks lowers
-    /// a level's share, but not its time.
+    /// Whether a rank was no further above its peers in a lull than they scatter, nor in those around it
+    /// together. A stall of all ranks lowers a level's share, but not its time.
     fn kept_up(&self, level: &Level, lull: &Delay) -> bool {
         let share =
             (level.excess_ns as f64 / level.spent.ns.max(1) as f64 / 2.).min(self.bound.share);
         (lull.level_ns as f64) < share * lull.spent.ns as f64
             && 2 * lull.level_ns < self.level_in_a_step_ns(level)
+            && {
+                let [first, end] =
+                    [lull.phase.0.saturating_sub(NEAR_STEPS), lull.phase.0 + NEAR_STEPS + 1]
+                        .map(|at| level.lulls.partition_point(|it| it.phase.0 < at));
+                let shares = level.lulls[first..end]
+                    .iter()
+                    .map(|it| it.level_ns as f64 / it.spent.ns.max(1) as f64);
+                median(shares) < LEAST_SHARE.max(self.bound.share / ((end - first) as f64).sqrt())
+            }
     }
 
     /// What is left of a level in a step that lies clearly below it. It has no excess if the rank kept up.
@@ -80,7 +127,20 @@ impl LossTable {
             let (lead, count) = leads.zip(1usize..).max()?;
             phases.get(count).copied().filter(|_| lead >= FEWEST as i32)
         };
+        // A stall does not show whether the level lay beneath it.
+        let stalls = self
+            .delays_of(level.rank)
+            .iter()
+            .filter(|it| it.column == level.column && it.steps() == 1);
+        let stalls = BTreeSet::from_iter(stalls.map(|it| it.phase));
         let mut phases = self.phases_beneath(plan, level);
+        let is_amid_lulls =
+            |at: u32| [at - 1, at + 1].iter().all(|&it| kept_up.contains(&Phase(it)));
+        phases.retain(|it| {
+            kept_up.contains(it)
+                || !(stalls.contains(it)
+                    || is_amid_lulls(it.0) && self.lull_in(level, *it).is_some())
+        });
         let mut first = beyond(&phases).unwrap_or(first);
         phases.retain(|&phase| phase >= first);
         let last = beyond(&phases.iter().rev().copied().collect_vec()).unwrap_or(last);

@@ -171,6 +171,7 @@ impl LossTable {
         }
         table.bound = table.measure_bound(scatters, compute.into_iter().flatten(), &over_ns);
         table.index_delays();
+        table.free_stalls_of_levels(plan);
         table.find_slowdowns(plan);
         table
     }
@@ -351,7 +352,7 @@ impl LossTable {
         slow
     }
 
-    fn index_delays(&mut self) {
+    pub(super) fn index_delays(&mut self) {
         self.delays.sort_by_key(|delay| (delay.rank, *delay.phases.start(), delay.column));
         let mut places = Vec::from_iter(0..self.delays.len() as u32);
         places.sort_by_key(|&at| *self.delays[at as usize].phases.start());
@@ -467,6 +468,12 @@ impl LossTable {
     pub fn totals_of(&self, rank: RankId) -> &[(Column, Amount)] {
         assert!(!self.lacks_sums, "only a whole table has totals");
         &self.sums.lines(rank).0
+    }
+
+    /// That in one column: in all, and in the steps.
+    pub fn total_in(&self, rank: RankId, column: Column) -> Option<[Amount; 2]> {
+        let at = self.totals_of(rank).binary_search_by_key(&column, |it| it.0).ok()?;
+        Some([self.totals_of(rank)[at].1, self.in_steps_of(rank)[at].amount])
     }
 
     /// Those of each rank.

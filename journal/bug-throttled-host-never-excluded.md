@@ -1,0 +1,11 @@
+# A host that throttles in spells was never excluded
+
+**Found by** a tester with programs of its own (a model) that had not written the code. It was 50% slower in all its regions in 30 steps of every 40, and `exclude` was empty.
+
+**Cause.** Only a finding of the kind `slow` counted as slower work, and this one is `recurring`.
+
+**Fix.** So does one whose spells last three steps on average.
+
+**Test.** `several::a_host_that_throttles_in_spells_is_excluded`.
+
+**Cost.** None.
