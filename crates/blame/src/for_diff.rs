@@ -12,6 +12,8 @@ use crate::{Result, Run};
 
 /// A step's first windows show its routes.
 const ROUTE_WINDOWS: usize = 4;
+/// In mean events of its loop, if pauses double.
+const LONGEST_PAUSE: i64 = 16;
 
 impl Run {
     /// The time that each scenario takes off the run. Either all have only `--mend` clauses, or none has any.
@@ -43,8 +45,11 @@ impl Run {
                     if call.action.events > 1
                         && let Some(last) = call.links().map(|(_, start)| start.time).max()
                     {
+                        // A pause is no longer than the wait before it, nor far longer than the others.
+                        let mean_ns = (call.end_ns - call.start_ns) / i64::from(call.action.events);
+                        let pause_ns = (last.0 - call.start_ns).min(LONGEST_PAUSE * mean_ns);
                         let most = overslept.entry(call.action.region).or_default();
-                        *most = (Nanos(call.end_ns) - last).max(*most);
+                        *most = Nanos(pause_ns.min(call.end_ns - last.0)).max(*most);
                     }
                     for (link, start) in call.links() {
                         let Some(class) = class_of(link) else { continue };

@@ -137,7 +137,7 @@ pub struct Route {
     pub waiting_nodes: Vec<u32>,
     /// The shortest time from a transfer's start to the end of a call that needed it: on another node, unless it is local.
     pub fastest_ns: Option<Nanos>,
-    /// The most by which a loop of polls in this region ended after its last transfer began.
+    /// The most that a loop of polls in this region can have overslept.
     pub overslept_ns: Nanos,
 }
 

@@ -15,25 +15,29 @@ pub(super) struct FilePolls {
     since: Option<u64>,
     loops: Vec<Range<u64>>,
     has_just_ended: bool,
+    /// The calls that ended a file request in a loop that went on. They go with their loop.
+    inner: Vec<u64>,
 }
 
 impl FilePolls {
     /// Takes the next row, which was `written` as one op and is `taken` for another if it ends a file request.
-    pub fn push(&mut self, written: Op, taken: Op, parts: &[Part]) {
+    pub fn push(&mut self, written: Op, taken: Op, parts: &[Part], others_open: bool) {
         self.rows += 1;
         if matches!(written, Op::Compute | Op::Other | Op::Flush | Op::OffCpu(_)) {
             return;
         }
         // A loop that goes on was not waiting for that request alone.
         if std::mem::take(&mut self.has_just_ended) && written == Op::Test {
-            self.since = self.loops.pop().map(|rows| rows.start);
+            let rows = self.loops.pop().expect("one has ended");
+            self.inner.push(rows.end);
+            self.since = Some(rows.start);
         }
         match written {
             Op::Test if !parts.iter().any(|part| part.kind.ends_request()) => {
                 self.since.get_or_insert(self.rows);
             }
             Op::Test | Op::Wait if taken == FILE_CALL => {
-                self.has_just_ended = self.since.is_some();
+                self.has_just_ended = self.since.is_some() && written == Op::Test && others_open;
                 self.loops.extend(self.since.take().map(|first| first..self.rows));
             }
             _ => self.since = None,
@@ -46,6 +50,10 @@ impl FilePolls {
             let next = whole.loops.partition_point(|rows| rows.end <= self.rows);
             whole.loops.get(next).is_some_and(|rows| rows.contains(&self.rows))
         };
-        if op == Op::Test && is_in_loop() { FILE_CALL } else { op }
+        match op {
+            Op::Test if is_in_loop() => FILE_CALL,
+            FILE_CALL if whole.inner.binary_search(&self.rows).is_ok() && !is_in_loop() => Op::Test,
+            _ => op,
+        }
     }
 }

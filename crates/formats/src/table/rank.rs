@@ -106,7 +106,12 @@ impl Checker {
         }
         let is_open = |request| self.open.contains_key(&request) || self.probes.is_open(request);
         let taken = self.mentions.op_of(row.op, parts, is_open, !self.open.is_empty());
-        self.file_polls.push(std::mem::replace(&mut row.op, taken), taken, parts);
+        self.file_polls.push(
+            std::mem::replace(&mut row.op, taken),
+            taken,
+            parts,
+            !self.open.is_empty(),
+        );
         parts.retain_mut(|part| self.mentions.settle(part, is_open));
         self.probes.number(parts);
         parts.iter().for_each(|part| self.sizes.note(rank, part));

@@ -511,5 +511,5 @@ fn a_failed_test_is_a_file_call_if_it_polls_a_file_request() {
     let [post, send] = ["irecv,2,0,8", "send,,0,8"];
     assert_eq!(tests_left(&[post, write, fails, "compute,,,", fails, ends, send, "wait,2,,"]), 0);
     assert_eq!(tests_left(&[post, write, send, fails, fails, "test,2,,", fails, ends]), 3);
-    assert_eq!(tests_left(&[post, write, send, fails, fails, ends, fails, "test,2,,"]), 4);
+    assert_eq!(tests_left(&[post, write, send, fails, fails, ends, fails, "test,2,,"]), 5);
 }
