@@ -55,11 +55,7 @@ async fn answer(
 ) -> Result<Response, Failure> {
     let run = match question.needs_detail() {
         true => detailed_run(server, caller, name).await?,
-        false => {
-            let run = named_run(server, caller, name).await?;
-            upgrade::make_successor_if_there_is_room(server, caller, run).await?;
-            run
-        }
+        false => named_run(server, caller, name).await?,
     };
     let holding = query::hold_answers(server, run, &question, 1).await?;
     Ok(reply::json(server, query::answer(server, run, question).await?, holding))

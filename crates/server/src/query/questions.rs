@@ -34,8 +34,7 @@ pub trait Question: Clone + Serialize + DeserializeOwned + Send + Sync + 'static
     const READS_TABLE: bool = false;
     type Answer: Serialize + Send + 'static;
 
-    /// Whether it needs more than the summaries that a run of an earlier release keeps. If not, it still
-    /// uses any detail that can be had.
+    /// Whether it needs more than the summaries that a run of an earlier release keeps.
     fn needs_detail(&self) -> bool {
         true
     }

@@ -23,7 +23,7 @@ use ripplecast_control::{Caller, Catalogue, Command, JobId, Trace};
 use ripplecast_graph::Accepted;
 
 pub(crate) use self::steps::check_same_steps;
-pub(crate) use self::successor::{answering_run, make_successor, make_successor_if_there_is_room};
+pub(crate) use self::successor::{answering_run, make_successor};
 use crate::{Server, build, collect, run};
 
 /// Shorter than a client's timeout for a silent connection.
@@ -124,10 +124,6 @@ fn found_no_room(trace: &Trace) -> bool {
         && trace.error.as_ref().is_some_and(ApiError::waits_for_room)
 }
 
-fn own_room(server: &Server) -> (u64, u64) {
-    (server.store.usage().free_bytes, server.store.reserve_bytes())
-}
-
 /// Whether the disks plainly have no room for its tiles, given this server's figures.
 fn is_hopeless(
     catalogue: &Catalogue,
@@ -161,7 +157,8 @@ pub(crate) async fn catalogue_for(
 ) -> Result<Arc<Catalogue>, ApiError> {
     let catalogue = server.control.read().await?;
     let Ok(trace) = catalogue.find_trace(by, name) else { return Ok(catalogue) };
-    if !(found_no_room(trace) && is_hopeless(&catalogue, trace, own_room(server))) {
+    let own_room = || (server.store.usage().free_bytes, server.store.reserve_bytes());
+    if !(found_no_room(trace) && is_hopeless(&catalogue, trace, own_room())) {
         start(server, trace).await?;
     }
     let settled = server.settled(|now| pending(now, now.traces.get(&trace.id)?));

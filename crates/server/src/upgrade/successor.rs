@@ -106,20 +106,3 @@ pub(crate) async fn make_successor(
             .cure("`ripplecast runs` shows how far that is")),
     }
 }
-
-/// The same for a question that the summaries answer too, though less exactly.
-pub(crate) async fn make_successor_if_there_is_room(
-    server: &Arc<Server>,
-    by: &Caller,
-    id: RunId,
-) -> Result<(), ApiError> {
-    let catalogue = server.control.catalogue();
-    let run = &*catalogue.run(id)?;
-    let trace = catalogue.trace(run.trace)?;
-    if !run::is_former(&catalogue, run)
-        || super::is_hopeless(&catalogue, trace, super::own_room(server))
-    {
-        return Ok(());
-    }
-    make_successor(server, by, id).await
-}
