@@ -11,8 +11,8 @@
 | Reply | Must equal |
 |---|---|
 | A result, or a trace's summary | That of the release which made the run. Only for a run that was going at the take-over may it be either, and it never changes |
-| An answer | That of the release at work, for the release that made the run |
-| A refusal of detail | The reference's, and the two releases must give that job different results |
+| An answer | That of the release at work, for the release that made the run. Where both releases agree, just that |
+| A refusal of detail | The reference's, and the two releases must give that job different results. `steps` is never refused |
 | A list of runs | The known ones, with at most one more for a trace from before, and one for each earlier what-if that was asked about since |
 
 **Outcome.** All 167 pass, with the take-over put by hand at the third server's upgrade. The history with the 251 was not kept. A new run had one violation, which was [a bug](bug-old-run-has-two-lists-of-steps.md).

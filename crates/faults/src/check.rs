@@ -276,13 +276,14 @@ impl<'a> Facts<'a> {
             (_, Reply::Run { result, .. }) => {
                 unless(result.is_none(), "promise 3: an unfinished run has a result")
             }
-            (Call::Ask { run, question }, Reply::Answer { run: named, hash }) => unless(
-                run == named
-                    && releases.answerers(*run, entry).any(|it| {
-                        it.answers.get(&(self.runs[run].1.clone(), question.clone())) == Some(hash)
-                    }),
-                "promise 4: the answer differs from the reference",
-            ),
+            (Call::Ask { run, question }, Reply::Answer { run: named, hash }) => {
+                let asked = (self.runs[run].1.clone(), question.clone());
+                let gives_it = |it: &Reference| it.answers.get(&asked) == Some(hash);
+                unless(
+                    run == named && releases.answerers(*run, &asked, entry).any(gives_it),
+                    "promise 4: the answer differs from the reference",
+                )
+            }
             _ => Ok(()),
         }
     }

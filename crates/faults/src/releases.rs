@@ -84,18 +84,27 @@ impl<'a> Releases<'a> {
         self.reference.upgrade.as_ref().filter(|_| self.makers[&run].new).map(|it| &it.own)
     }
 
-    /// For the answer to a question.
-    pub fn answerers(&self, run: RunId, entry: &Entry) -> impl Iterator<Item = &'a Reference> {
-        let is_old = self.makers[&run].old && self.may_be_old(entry.begin_us);
-        let heir = self.reference.upgrade.as_ref().filter(|_| self.may_be_inherited(run, entry));
+    /// For the answer to a question. Where both releases agree, an upgrade must change nothing.
+    pub fn answerers(
+        &self,
+        run: RunId,
+        asked: &(Job, Question),
+        entry: &Entry,
+    ) -> impl Iterator<Item = &'a Reference> {
+        let (old, is_old) =
+            (self.reference, self.makers[&run].old && self.may_be_old(entry.begin_us));
+        let said = |it: &'a Reference| (it.results.get(&asked.0), it.answers.get(asked));
+        let upgrade = old.upgrade.as_ref().filter(|_| self.may_be_inherited(run, entry));
+        let heir = upgrade.map(|it| if said(old) == said(&it.own) { old } else { &it.inherited });
         let new = self.new_maker(run).filter(|_| self.may_be_new(entry));
-        [is_old.then_some(self.reference), heir.map(|it| &it.inherited), new].into_iter().flatten()
+        [is_old.then_some(old), heir, new].into_iter().flatten()
     }
 
-    /// A run loses its detail only if the new release gives its job another result.
+    /// A run loses its detail only if the new release gives its job another result, and never its steps.
     pub fn may_refuse(&self, run: RunId, asked: &(Job, Question), entry: &Entry) -> bool {
         self.reference.upgrade.as_ref().is_some_and(|upgrade| {
             self.may_be_inherited(run, entry)
+                && asked.1.0 != "steps"
                 && upgrade.inherited.refused.contains(asked)
                 && upgrade.own.results.get(&asked.0) != self.reference.results.get(&asked.0)
         })
