@@ -20,4 +20,4 @@ Cutting is now only the way out on a file system that copies on write, where no 
 **Tests.** `variants::repeats_need_no_room_…`, `variants::repeats_are_taken_in_term_after_term_…` and `spare::disk::tests` in `crates/store`.
 
 **Cost.** 128 KiB on each server that holds a trace, and about 1% of an open trace with chunks of 30 kB. That much more is written during uploads, with no fsync. The time was not measured.
-Votes in the file are also held in memory. Release 0.5.0 does not read them, so a server that goes back counts as on an old disk.
+Votes in the file are also held in memory. Release 0.5.0 does not read them, so a server that goes back counts as on an old disk. A tester of the fix (a model) found that 0.5.0 may then give a file the name of such a pack. The file now takes its place.

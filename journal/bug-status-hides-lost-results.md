@@ -6,6 +6,6 @@
 
 **Cause.** Holders compare their copies with each other, and only chunks are also held against the catalogue.
 
-**No fix was built.**
+**No fix was built.** Following the catalogue to every blob, as a backup does, would load every index for each status. The catalogue would need sums of each owner's blobs, as it has of chunks.
 
 **Expected failure.** `tests/known_issues/cluster/status-hides-lost-results.py`.

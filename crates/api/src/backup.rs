@@ -16,7 +16,7 @@ pub struct BackupPlan {
     pub holdings: Vec<Holding>,
     /// The traces and runs, in the catalogue's stored format.
     pub catalogue: bytes::Bytes,
-    /// The cluster's id. A copy of a home has the original's, and so adds a mark of its own.
+    /// The cluster's id.
     pub cluster: String,
     /// The backup that it was restored from.
     pub restored_from: Option<ChunkHash>,

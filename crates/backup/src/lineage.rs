@@ -10,7 +10,8 @@ use std::sync::Arc;
 use chrono::{DateTime, Utc};
 use ripplecast_api::backup::{BackupPlan, another_cluster};
 use ripplecast_api::{ApiError, Client};
-use ripplecast_control::{Catalogue, Trace};
+use ripplecast_control::{Catalogue, SKIPPED, Trace};
+use ripplecast_store::Owner;
 use ripplecast_trace::ChunkHash;
 
 use crate::check::refusal;
@@ -53,7 +54,10 @@ impl Previous {
     ) -> Result<(), ApiError> {
         let (cluster, source) = (self.manifest.cluster(), plan.restored_from);
         let has_same_source = self.manifest.restored_from == source.map(Hex);
-        if cluster == plan.cluster || source == Some(self.id) {
+        // Manifests of release 0.5.0 name no cluster. But every recovery, restore and copy skips runs.
+        let is_same = (cluster == plan.cluster || cluster.is_empty())
+            && last_run(&plan.history) < last_run(&self.manifest.history) + SKIPPED;
+        if is_same || source == Some(self.id) {
             return Ok(());
         }
         if !has_same_source && !cluster.is_empty() {
@@ -103,6 +107,11 @@ impl Previous {
         }
         Ok(true)
     }
+}
+
+fn last_run(history: &str) -> u64 {
+    let id = history.split(',').find_map(|owner| owner.strip_prefix("run-")?.parse().ok());
+    id.map_or(0, |id| Owner::Run(id).number())
 }
 
 /// A trace that was unpinned since looks like one from before its pin, so the cure serves both.

@@ -253,7 +253,13 @@ async fn take_part(node: &Arc<Node>) {
 
 async fn skip_runs(node: &Arc<Node>) {
     let skip = Command::SkipRunsAtRandom { roll: node.dice.roll() };
+    let retention = node.replica.get().retention.clone();
     while node.ask_leader(Some(skip.clone())).await.is_err() {}
+    if node.replica.get().retention != retention {
+        tracing::warn!(
+            "the latest pins may be lost, so nothing expires until `ripplecast retention` is set again"
+        );
+    }
 }
 
 /// Or until it has no vote.

@@ -209,3 +209,20 @@ fn a_recovery_that_may_have_lost_a_pin_ends_expiry_and_a_move_does_not() {
         assert_eq!(site.json("retention"), expected);
     }
 }
+
+#[test]
+fn a_server_that_is_alone_on_a_copy_may_lack_a_pin_and_so_expires_nothing() {
+    let mut site = Site::embedded();
+    let [own, copied] = ["own", "copied"].map(|it| site.path(it));
+    let mut retention = |data: &str, flags: &str| {
+        let address = free_address();
+        let mut serve = site.command(&format!("serve --alone --data {data} --listen {address}"));
+        let _server = crate::waits::Running(serve.stdout(Stdio::null()).spawn().unwrap());
+        site.cluster = Some(json!({ "url": address, "token": "" }));
+        eventually("it answers", || site.command("traces").output().unwrap().status.success());
+        site.json(&format!("retention {flags}"))
+    };
+    let (unlimited, limited) = (retention("own", ""), retention("own", "--events 90d"));
+    crate::accidents::copy(&own, &copied);
+    assert_eq!([retention("own", ""), retention("copied", "")], [limited, unlimited]);
+}

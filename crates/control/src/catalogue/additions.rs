@@ -16,7 +16,6 @@ pub(crate) struct Additions {
     /// Those that recoveries have left to other histories.
     pub skipped_versions: Vec<Range<u64>>,
     pub deletions: super::deletions::Deletions,
-    pub copy_mark: Option<u64>,
     /// Tells two restores of one backup apart.
     pub restore_mark: Option<u64>,
     pub expired_tokens: std::collections::BTreeSet<super::TokenHash>,

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::{Catalogue, Trace};
 
 /// More than lost voters can have used, of versions in each second between two reigns and of runs.
-const SKIPPED: u64 = 1_000_000;
+pub const SKIPPED: u64 = 1_000_000;
 /// Only a recovery takes the version this far, since it goes on from the time of day.
 const RECOVERED: u64 = 1_000_000_000 * SKIPPED;
 /// How many numbers a skip of runs chooses from. A first one gives names of seven digits.
@@ -128,14 +128,10 @@ impl Catalogue {
 
     pub(super) fn go_on_as_copy(&mut self, roll: u64) {
         self.skip_runs_at_random(roll);
-        if let Some(additions) = self.additions_mut() {
-            additions.copy_mark = Some(roll);
+        // A pin may be among the changes that it lacks.
+        if self.rules >= super::Rules::V6 {
+            self.end_expiry();
         }
-    }
-
-    /// Tells a copied home, or a catalogue that is known to have gone back, from the one whose cluster id it keeps.
-    pub fn copy_mark(&self) -> Option<u64> {
-        self.additions.copy_mark
     }
 
     /// What a run's own data is stored under.

@@ -58,6 +58,7 @@ pub use caller::{Caller, Role};
 pub use command::{Change, Command, Finished, Outcome, Submission};
 pub use crashes::{Crashes, LastMemory};
 pub use deletions::Deletable;
+pub use ids::SKIPPED;
 pub use machines::Kernel;
 pub use origin::Entrant;
 pub(crate) use origin::Founding;

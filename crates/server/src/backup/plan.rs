@@ -87,7 +87,7 @@ pub(super) fn plan(catalogue: &Catalogue, cluster: String) -> BackupPlan {
         published_runs: catalogue.runs.counts().published,
         holdings: holdings(catalogue),
         catalogue: catalogue.for_backup().into(),
-        cluster: cluster + &String::from_iter(catalogue.copy_mark().map(|it| format!("-{it:x}"))),
+        cluster,
         restored_from: catalogue.restored_from(),
     }
 }

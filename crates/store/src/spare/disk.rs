@@ -73,6 +73,13 @@ impl SpareDisk {
             }
             self.take_in(&mut checksum, &body)?;
         }
+        drop(checksum);
+        // Release 0.5.0 does not see these, so after going back to it a file may have one's name.
+        let names = Vec::from_iter(self.packs.read().keys().cloned());
+        names
+            .iter()
+            .filter(|it| self.folder.open(it).is_ok())
+            .try_for_each(|it| self.remove(it))?;
         match self.used_bytes.load(Relaxed) {
             0 => Ok(()),
             // The last may be in memory alone, if its writer was killed.
@@ -166,11 +173,8 @@ impl Disk for SpareDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
-        // The folder comes first, since it may be another than the one that the file was written beside.
-        self.folder.open(name).or_else(|error| match self.packs.read().get(name) {
-            Some(pack) if error.kind() == io::ErrorKind::NotFound => Ok(Box::new(pack.clone())),
-            _ => Err(error),
-        })
+        let pack = self.packs.read().get(name).cloned();
+        pack.map_or_else(|| self.folder.open(name), |pack| Ok(Box::new(pack) as _))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -240,6 +244,18 @@ mod tests {
             (name, String::from_utf8(bytes).unwrap())
         };
         disk.list().unwrap().into_iter().map(read).collect()
+    }
+
+    #[test]
+    fn a_file_that_has_got_the_name_of_such_a_pack_takes_its_place() {
+        let (folder, home) = (Arc::new(SimDisk::new(0)), Arc::new(SimDisk::new(0)));
+        let disk = SpareDisk::open(folder.clone(), home.clone());
+        disk.resize(45).and_then(|()| disk.append("a", b"vote")).unwrap();
+        folder.create("a").unwrap().append(&[b"chunk"]).unwrap();
+        let disk = SpareDisk::open(folder, home);
+        assert_eq!(contents(&disk), [("a".into(), "chunk".into())]);
+        disk.remove("a").unwrap();
+        assert_eq!(contents(&disk), []);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use super::{GENERATE, chunk, flip_a_bit, largest, restore};
 use crate::accidents::{copy, files};
-use crate::support::{Site, int};
+use crate::support::Site;
 use crate::uploads::{open, upload};
 
 fn ending_in(site: &Site, end: &str) -> Vec<PathBuf> {
@@ -14,6 +14,16 @@ fn ending_in(site: &Site, end: &str) -> Vec<PathBuf> {
     all.retain(|file| file.to_str().unwrap().ends_with(end));
     all.sort();
     all
+}
+
+fn edit_first_manifest(site: &Site, edit: impl FnOnce(&mut Value)) {
+    let path = ending_in(site, ".json").remove(0);
+    let mut manifest: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    edit(&mut manifest);
+    std::fs::remove_file(&path).unwrap();
+    let hash = ripplecast_trace::ChunkHash::of(manifest.to_string().as_bytes());
+    std::fs::write(path.with_file_name(format!("000001-{hash}.json")), manifest.to_string())
+        .unwrap();
 }
 
 #[test]
@@ -119,16 +129,12 @@ fn check_fails_on_a_backup_whose_hashes_hold_but_which_lacks_a_result() {
     let home = Site::embedded();
     home.json(GENERATE);
     home.json("run sea --jitter share=2%");
-    let made = home.json("backup backups");
-    let path = ending_in(&home, ".json").remove(0);
-    let mut manifest: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-    let pages = manifest["pages"].as_array_mut().unwrap();
-    let other = pages[0]["index"].clone();
-    pages.iter_mut().find(|page| page["name"] == "run-2").unwrap()["index"] = other;
-    std::fs::remove_file(&path).unwrap();
-    let hash = ripplecast_trace::ChunkHash::of(manifest.to_string().as_bytes());
-    let name = format!("{:06}-{hash}.json", int(&made["backup"]));
-    std::fs::write(path.with_file_name(name), manifest.to_string()).unwrap();
+    home.json("backup backups");
+    edit_first_manifest(&home, |manifest| {
+        let pages = manifest["pages"].as_array_mut().unwrap();
+        let other = pages[0]["index"].clone();
+        pages.iter_mut().find(|page| page["name"] == "run-2").unwrap()["index"] = other;
+    });
     assert!(home.error("backup backups --check").contains("lacks data of run-2"));
 }
 
@@ -181,5 +187,22 @@ fn an_earlier_copy_of_a_home_is_refused_the_url_though_it_has_the_same_id() {
         home.json("backup backups");
         let refusal = earlier.error(&format!("backup {} --keep 1", home.path("backups").display()));
         assert!(refusal.contains("later state"), "{later}: {refusal}");
+    }
+}
+
+#[test]
+fn a_home_goes_on_after_a_backup_that_names_no_cluster_whatever_is_unpinned_or_damaged() {
+    for is_damaged in [false, true] {
+        let home = Site::embedded();
+        for line in [GENERATE, "pin sea", "backup backups", "unpin sea"] {
+            home.json(line);
+        }
+        edit_first_manifest(&home, |it| _ = it.as_object_mut().unwrap().remove("lineage").unwrap());
+        files(&home.path("backups/indexes"))
+            .iter()
+            .filter(|_| is_damaged)
+            .for_each(|it| flip_a_bit(it));
+        home.json("backup backups --verify");
+        assert_eq!(home.json("backup backups --check")["backup"], 2);
     }
 }
