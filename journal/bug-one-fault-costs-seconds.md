@@ -63,7 +63,7 @@ A tester of faults (a model) showed that one paused server made a snapshot take 
 Now the inventory goes on without a server that answers no ping, if the others are proof enough. Every call of the store ends once its server is marked down.
 That still left 11 s in one of two tries, since a hedged call could begin after the marking. So a call to a server that is down also ends if that answers no ping.
 
-Five snapshots beside a paused server then took 1.5 to 1.7 s, and 0.4 to 0.6 without, in a debug build on a busy machine. The test is `a_prefix_does_not_wait_…` in `crates/store`.
+Fifteen snapshots beside a paused server then took 1.3 to 2.0 s, and 0.4 to 0.6 without, in a debug build on a busy machine. The test is `a_prefix_does_not_wait_…` in `crates/store`.
 
 ## What stays open
 

@@ -28,7 +28,7 @@ We counted the bytes that were allocated and not freed, beside the resident size
 | No delay | 423 |
 | 30 ms, no full pages kept and none reclaimed | 485 |
 | glibc for everything, with two arenas and `mmap` from 128 KiB | 336 |
-| 30 ms, and glibc for blocks of 8 to 512 KiB (kept) | 423 |
+| 30 ms, and glibc for blocks of 8 to 512 KiB (kept) | 423 and 450, in the tester's script |
 
 **Tests.** `long_lists_take_turns_…`, `watch_names_the_memory_…` and `a_small_server_keeps_no_spare_pages_…` in `crates/cli`; `a_holding_counts_…`, `a_diff_waits_…` and `calls_at_one_time_open_a_run_once` in `crates/server`; `the_usual_times_of_rare_regions_…` in `crates/blame`.
 The reservations of `names`, `nodes`, summaries and uploads have none.
