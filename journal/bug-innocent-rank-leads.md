@@ -1,4 +1,4 @@
-# An answer leads with a rank that has no fault
+# An answer leads with a rank that has no fault (partly fixed)
 
 **Found by** the judge, on seeds 52000000..52004999.
 
@@ -14,6 +14,9 @@
 | 110001109 | A farm's worker has "many small delays" | Its tasks were compared with those that it had in the usual step | No longer wrong, and undecided: the culprit is named second. Its stalls are within the tasks' own spread |
 
 The last two came from later seeds. Asking only that late polls keep to the same ranks lost the real network of 45000521.
+
+**Open.** Two models that mark the same steps and never meet can be one step group. `why` then says that a step waited for a rank of the slower one, which nobody waits for
+(seed 120000111, and `tests/known_issues/explanations/innocent-rank-leads.apart.py`). In the killed job of 122000429, ordinary work comes before the culprit. No fix was tried.
 
 **Tests.** `judged::no_innocent_rank_leads`, and the seeds of `judged::costly_faults_...` and `judged::seeds_that_are_undecided_...`.
 

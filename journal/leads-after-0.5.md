@@ -34,8 +34,8 @@ A model that had not written the code showed three more, on a release build of `
 | Lead | What showed |
 |---|---|
 | The health report counts under half of the recorder's cost | For dense messages and allreduces it counted 80% or more of the CPU time that the rank gained. But a rank that calls `MPI_Iprobe` between small pieces of work took 14 to 29% more, and the report said nothing. That is [fixed](bug-probe-cost-unreported.md) |
-| `stalls` is slow with 90,000 regions | Each of 1,000 steps had regions of its own, and one of 4 ranks was slower. With 25,000, 50,000 and 100,000 regions, `diagnose` took 1.8, 8.3 and 34 CPU seconds. With the same rows in 100 regions it took under 0.1 |
 | 100,000 regions take `diff` past `--memory` | With all regions in each of 6 steps, a server of 512 MiB had 514 during `diff`, but 855 during the import and 936 during `stalls`. A later build took 807 and 888, and 89 for the same rows in 100 regions. It is [fixed](bug-many-regions-pass-memory.md) |
+| `stalls` is slow with 90,000 regions | Each of 1,000 steps had regions of its own, and one of 4 ranks was slower. With 25,000, 50,000 and 100,000 regions, `diagnose` took 1.8, 8.3 and 34 CPU seconds. With the same rows in 100 regions it took under 0.1. [Fixed](bug-answers-are-quadratic-in-regions.md) |
 
 ## Refuted
 
