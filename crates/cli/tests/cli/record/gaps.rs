@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use ripplecast_agent::spool::{RankFile, SendOptions, Spool};
 use ripplecast_api::upload::Uploader;
-use ripplecast_trace::{Chunk, ChunkBody, ChunkSink, MemoryTrace, RankId, Step};
+use ripplecast_trace::{Chunk, ChunkBody, ChunkSink, MemoryTrace, Op, RankId, Step};
 use serde_json::Value;
 
 use super::build;
@@ -38,7 +38,11 @@ fn lose(site: &Site, arguments: &str, lost: &[Range<usize>]) -> Vec<Vec<i64>> {
         for chunk in chunks {
             match lost.iter().position(|gap| gap.contains(&tenth(&chunk))) {
                 Some(gap) => {
-                    let own = ChunkBody::decode(&chunk.bytes).unwrap().step.into_iter();
+                    // A step is whole without the notes of time off the CPU that follow its last call.
+                    let body = ChunkBody::decode(&chunk.bytes).unwrap();
+                    let calls =
+                        body.events().filter(|it| !matches!(it.op, Op::OffCpu(_) | Op::Resume));
+                    let own = calls.map(|it| it.step);
                     steps[gap].extend(own.filter(|&it| it != Step::NONE).map(|it| i64::from(it.0)));
                 }
                 None if tenth(&chunk) < 9 => uploader.chunk(chunk).unwrap(),

@@ -32,7 +32,10 @@ impl Centre {
         );
         let mut centre = Self { site, daemons: Vec::new() };
         let [user, host] = ["id -un", "hostname -s"].map(|line| centre.shell(line));
-        let ports = [(); 2].map(|()| TcpListener::bind("0.0.0.0:0").unwrap());
+        // Below those that the system hands out, or any connection could take one first.
+        let tries = std::iter::repeat_with(|| 10_000 + (getrandom::u32().unwrap() % 10_000) as u16);
+        let mut free = tries.flat_map(|port| TcpListener::bind(("0.0.0.0", port)));
+        let ports = [(); 2].map(|()| free.next().unwrap());
         let [control, node] = ports.map(|listener| listener.local_addr().unwrap().port());
         let settings = format!(
             "ClusterName=test\nSlurmctldHost={host}(127.0.0.1)\nSlurmctldPort={control}\nSlurmdPort={node}\n\
@@ -86,7 +89,12 @@ impl Centre {
         eventually("the job ends", || self.shell("squeue -h").is_empty());
         let printed = fs::read_to_string(self.site.path("job.out")).unwrap();
         assert!(printed.ends_with("finished\n"), "{printed}");
-        printed
+        // Slurm says these if it has not yet seen the step before end.
+        let is_of_wait = |line: &&str| {
+            line.starts_with("srun: ")
+                && ["step creation", "Step created"].iter().any(|it| line.contains(it))
+        };
+        printed.split_inclusive('\n').filter(|line| !is_of_wait(line)).collect()
     }
 
     fn spools(&self) -> String {

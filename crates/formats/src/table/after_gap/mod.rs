@@ -116,7 +116,14 @@ pub struct Remainder {
 impl<S: RankSource, F: Fn(RankId) -> Result<S, ImportError> + Sync> Recording<F> {
     pub fn read(ranks: &[RankId], open: F) -> Result<Self, ImportError> {
         let outline = |&rank: &RankId| Ok((rank, Outline::of(&mut open(rank)?)?));
-        let ranks = ranks.par_iter().map(outline).collect::<Result<_, ImportError>>()?;
+        let mut ranks: BTreeMap<_, _> =
+            ranks.par_iter().map(outline).collect::<Result<_, ImportError>>()?;
+        // A rank's only comparison of its clock may be lost. The others of its host have the same.
+        let known = ranks.values().filter(|it| !it.clock.is_empty());
+        let clocks = BTreeMap::from_iter(known.map(|it| (it.host.clone(), it.clock.clone())));
+        for rank in ranks.values_mut().filter(|it| it.clock.is_empty()) {
+            rank.clock.extend(clocks.get(&rank.host).into_iter().flatten());
+        }
         Ok(Self { open, ranks })
     }
 

@@ -64,3 +64,25 @@ fn broadcasts_of_a_root_that_runs_ahead_line_up_whether_the_job_ends_or_is_kille
         assert_eq!(first_round(0), first_round(1));
     }
 }
+
+#[test]
+fn a_rank_that_has_lost_its_clocks_offset_takes_its_hosts() {
+    let mut job = TraceBuilder::new(2);
+    for (rank, round) in (0..2).flat_map(|rank| (1..=ROUNDS).map(move |round| (rank, round))) {
+        job.rank(rank).compute_until(1000 * round);
+    }
+    let trace = job.finish().saved_every(Nanos(10_000));
+    let open = |rank: RankId| {
+        let chunks = trace.chunks(rank);
+        let mut bodies =
+            Vec::from_iter(chunks.iter().map(|it| ChunkBody::decode(&it.bytes).unwrap()));
+        bodies[2 * rank.index()]
+            .notes
+            .clock
+            .push(ClockSample { local: Nanos(0), offset: Nanos(1 << 60) });
+        let names = Notes { host: Some("a".into()), ..Notes::default() };
+        Ok(Rank { names, bodies, is_whole: true })
+    };
+    let found = Recording::read(&[0, 1].map(RankId), open).unwrap().remainders();
+    assert_eq!(Vec::from_iter(found.iter().map(|it| it.is_whole)), [true]);
+}
