@@ -22,6 +22,9 @@ const PURGE_DELAY: mi::mi_option_t = 15;
 /// itself, when it is short of memory or idle.
 const SPARE_PAGES_LAST_MS: i32 = 120_000;
 const THRIFTY_PAGES_LAST_MS: i32 = 30;
+/// Each takes 64 MiB of addresses, which a batch system may limit. Left alone, each thread gets one.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+const SYSTEM_ARENAS: i32 = 2;
 
 /// It is never cleared.
 static IS_THRIFTY: AtomicBool = AtomicBool::new(false);
@@ -38,6 +41,11 @@ pub fn fit_to(memory_bytes: u64) {
     let last_ms = if is_tight { THRIFTY_PAGES_LAST_MS } else { SPARE_PAGES_LAST_MS };
     // SAFETY: it sets one number, which other threads only read as a hint.
     unsafe { mi::mi_option_set_default(PURGE_DELAY, last_ms.into()) };
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    if is_tight {
+        // SAFETY: it sets one number, under the allocator's own lock.
+        unsafe { libc::mallopt(libc::M_ARENA_MAX, SYSTEM_ARENAS) };
+    }
     #[cfg(target_os = "linux")]
     match is_tight {
         true => _ = rustix::thread::disable_transparent_huge_pages(true),
@@ -129,4 +137,20 @@ fn a_small_server_keeps_no_spare_pages_and_blocks_move_between_its_allocators() 
         assert_eq!(is_systems(&mut block), is_middling);
         assert!(block[..100].iter().copied().eq(0..100));
     }
+}
+
+#[test]
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn a_small_servers_threads_share_the_systems_arenas() {
+    fit_to(512 << 20);
+    let all_have_one = std::sync::Barrier::new(16);
+    let arena = || {
+        let block = std::hint::black_box(vec![1_u8; 20_000]);
+        all_have_one.wait();
+        block.as_ptr().addr() >> 26
+    };
+    let arenas = std::thread::scope(|scope| {
+        [(); 16].map(|()| scope.spawn(arena)).map(|it| it.join().unwrap())
+    });
+    assert!(std::collections::BTreeSet::from(arenas).len() <= 4, "{arenas:?}");
 }
