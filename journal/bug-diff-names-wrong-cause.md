@@ -1,4 +1,4 @@
-# `diff` named a cause that had not changed
+# `diff` named a cause that had not changed (partly open)
 
 **Found by** a tester of reports (a model) that had not written the code, and by [the judge](diff.md).
 
@@ -14,14 +14,8 @@ The tests are in `cli/tests/cli/like_work.rs` and `diff.rs`. The tester's script
 
 ## Open
 
-On the judge's fresh pairs 61000000..61000199, 152 of 163 with changes have 90% on the right causes, before these fixes and after. None of 37 clean pairs has a finding. On 62000000..62000299 it is 227 of 251, and none of 49. The misses of the first range are:
+On the judge's fresh pairs 63000000..63000299, 223 of 241 with changes have 90% of the price on the right causes, before the last row's fix and after. None of 59 clean pairs has a finding.
+That fix mends 61000030 and 61000083. Its first version compared ratios of transfers, and took 12% of 2 us for a slower network.
 
-| Misses | What `diff` says |
-|---:|---|
-| 2 | Slower `transfers`, beside a slow rank that was the only such change (61000030, 61000083) |
-| 2 | `transfers` for one node's links, which a collective of many nodes does not single out |
-| 7 | The right causes, with 83% to 90% of the price where the judge has it |
-
-`tests/known_issues/diff/diff-names-wrong-cause.py` shows the first kind: a rank's slower compute uncovers a transfer that work had hidden.
-No fix was built. The routes' fastest transfers could show that the network did not change, but they exist only between nodes, and both of those pairs run on one.
-The real recordings in [the journal of `diff`](diff.md#real-runs) were not made again.
+The worst misses call one node's links `transfers` on that node (63000283), or split the price wrongly where several changes meet in one region.
+`tests/known_issues/diff/diff-names-wrong-cause.py` shows the second kind, for which no fix was tried. The real recordings in [the journal of `diff`](diff.md#real-runs) were not made again.
