@@ -25,6 +25,7 @@ finding has `judged_cost_ns` besides. Mending only the server's pieces that lie 
 
 **Open.** A call that only some steps have, and that turns slower before its eighth time, passes for the job's rhythm, and "under 1%" is still printed (seed 122000386, and
 `tests/known_issues/explanations/no-fault-beside-a-loss.coupling.py`). It needs the twins' two readings for each call's own first times. No fix was tried.
+A tester (a model) also showed that the two readings are missing if two long warm-up steps come before the quick ones (`no-fault-beside-a-loss.warm.py`).
 
 **Tests.** `denials::` in `crates/blame`, and the judge's marks `Denied` and `Counted`. `judged::` has the seeds.
 
