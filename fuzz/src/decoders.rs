@@ -124,7 +124,7 @@ pub fn peer(bytes: &[u8]) {
 
 /// As a file of records, and as what such records hold.
 pub fn raft(bytes: &[u8]) {
-    let _ = Identity::load(&disk_with(Identity::FILE, bytes), "name", 1);
+    let _ = Identity::load(&disk_with(Identity::FILE, bytes), "name", None, 1);
     let _ = (postcard::from_bytes::<Command>(bytes), postcard::from_bytes::<Catalogue>(bytes));
 }
 

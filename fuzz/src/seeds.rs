@@ -125,7 +125,7 @@ pub fn peer() -> Vec<Vec<u8>> {
 
 pub fn raft() -> Vec<Vec<u8>> {
     let disk = SimDisk::new(0);
-    Identity::load(&disk, "name", 1).unwrap();
+    Identity::load(&disk, "name", None, 1).unwrap();
     let join = Command::Join { profile: Profile::default(), free_disk_bytes: 1 };
     let values = [postcard::to_stdvec(&join), postcard::to_stdvec(&Catalogue::default())];
     files(&disk).into_iter().chain(values.map(Result::unwrap)).collect()
