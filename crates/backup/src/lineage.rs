@@ -54,10 +54,7 @@ impl Previous {
     ) -> Result<(), ApiError> {
         let (cluster, source) = (self.manifest.cluster(), plan.restored_from);
         let has_same_source = self.manifest.restored_from == source.map(Hex);
-        // Manifests of release 0.5.0 name no cluster. But every recovery, restore and copy skips runs.
-        let is_same = (cluster == plan.cluster || cluster.is_empty())
-            && last_run(&plan.history) < last_run(&self.manifest.history) + SKIPPED;
-        if is_same || source == Some(self.id) {
+        if is_of_same(&self.manifest, plan) || source == Some(self.id) {
             return Ok(());
         }
         if !has_same_source && !cluster.is_empty() {
@@ -107,6 +104,12 @@ impl Previous {
         }
         Ok(true)
     }
+}
+
+/// Manifests of release 0.5.0 name no cluster. But every recovery, restore and copy skips runs.
+pub(crate) fn is_of_same(manifest: &Manifest, plan: &BackupPlan) -> bool {
+    [&*plan.cluster, ""].contains(&manifest.cluster())
+        && last_run(&plan.history) < last_run(&manifest.history) + SKIPPED
 }
 
 fn last_run(history: &str) -> u64 {

@@ -12,7 +12,7 @@ use ripplecast_trace::ChunkHash;
 
 use crate::Repository;
 use crate::format::{Manifest, Name};
-use crate::lineage::Previous;
+use crate::lineage::{Previous, is_of_same};
 use crate::plan::plan;
 use crate::register::Register;
 use crate::shelf::Shelf;
@@ -90,8 +90,7 @@ impl<'a> Turn<'a> {
         since.listing.retain(|key, _| key.name != own && !self.register.has(key.name));
         for (number, id) in since.finished() {
             match since.manifest(number, id)? {
-                // One of release 0.5.0 names no cluster.
-                Ok(other) if ![&*self.plan.cluster, ""].contains(&other.cluster()) => {
+                Ok(other) if !is_of_same(&other, &self.plan) => {
                     return Err(another_cluster());
                 }
                 Ok(other) => _ = plan(client, &other.history, [])?,

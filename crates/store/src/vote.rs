@@ -97,7 +97,7 @@ impl Store {
     }
 
     /// Leaves of each key's variants the one with the latest vote. `seen` must have the votes.
-    /// One whose votes are all retracted comes last, even after one that has none.
+    /// Those whose votes are all retracted come last, even after one that has none, and in their own order.
     pub(crate) async fn drop_losers(
         &self,
         owner: Owner,
@@ -120,7 +120,7 @@ impl Store {
         };
         let reads: Vec<_> = votes.map(read).collect();
         let mut reads = stream::iter(reads).buffer_unordered(VOTES_AT_ONCE);
-        let mut terms = BTreeMap::from_iter(contested.into_iter().map(|id| (id, Some(0))));
+        let mut terms = BTreeMap::from_iter(contested.into_iter().map(|id| (id, Some((true, 0)))));
         let (mut cast, mut retracted) = (BTreeMap::<Id, Vec<_>>::new(), BTreeSet::new());
         while let Some((vote, term, ids)) = reads.try_next().await? {
             if term == RETRACTION {
@@ -131,8 +131,8 @@ impl Store {
             }
         }
         for (id, votes) in cast {
-            let standing = votes.into_iter().filter(|(vote, _)| !retracted.contains(vote));
-            terms.insert(id, standing.map(|(_, term)| term).max());
+            let ranks = votes.into_iter().map(|(vote, term)| (!retracted.contains(&vote), term));
+            terms.insert(id, ranks.max());
         }
         for (id, term) in &terms {
             if terms.range(Id::variants(id.key)).any(|(_, other)| other > term) {

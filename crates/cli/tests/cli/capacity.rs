@@ -213,6 +213,26 @@ fn a_question_reserves_memory_for_each_region() {
 }
 
 #[test]
+fn no_question_is_refused_for_regions_that_are_rare_or_bars_that_it_does_not_draw() {
+    let mut site = Site::embedded();
+    let _servers = serve(&mut site, "256MiB", &[]);
+    let mut table = "rank,node,step,op,region,start_ns,end_ns\n".to_owned();
+    for at in 0..200_000 {
+        let (step, region) = (at / 5000, if at < 6000 { at } else { at % 5 });
+        table += &format!("0,0,{step},compute,f{region},{},{}\n", at * 10, at * 10 + 10);
+    }
+    std::fs::write(site.path("t.csv"), table).unwrap();
+    site.json("import t.csv --name t");
+    assert_eq!(site.json("why t --step 30")["step"], 30);
+
+    site.json("generate solver --name wide --ranks 64 --steps 6");
+    let ranks = Vec::from_iter((0..64).map(|rank| rank.to_string())).join(",");
+    let path =
+        format!("/v1/runs/wide/timelines?ranks={ranks}&from_ns=0&to_ns=1000000&columns=4000");
+    site.client().get::<Value>(&path, &()).unwrap();
+}
+
+#[test]
 fn a_small_server_has_a_larger_one_do_what_it_has_no_room_for() {
     let mut site = Site::embedded();
     let servers = serve(&mut site, "1GiB", &[]);

@@ -71,7 +71,9 @@ impl Catalogue {
         let origin = |it: &Self| (it.restored_from(), it.additions.restore_mark);
         // Release 0.5.0 left no mark.
         let is_unmarked = matches!(origin(self), (Some(_), None));
-        origin(self) == origin(other)
+        // A restarted server without a vote has no catalogue, and so tells nothing.
+        other.version > 0
+            && origin(self) == origin(other)
             && (!is_unmarked || self.members.keys().any(|id| other.members.contains_key(id)))
     }
 
@@ -197,4 +199,10 @@ fn decode(bytes: &[u8]) -> Result<Catalogue, ApiError> {
         return Err(ApiError::invalid("the backup's catalogue has work on a trace that it lacks"));
     }
     Ok(catalogue)
+}
+
+#[test]
+fn an_empty_catalogue_shows_no_shared_versions() {
+    let (empty, own) = (Catalogue::default(), Catalogue { version: 9, ..Catalogue::default() });
+    assert!(own.may_share_versions_with(&own) && !own.may_share_versions_with(&empty));
 }

@@ -198,7 +198,12 @@ impl Opened {
                 let regions = plan.regions.len() as u64;
                 let rows = (plan.events() / u64::from(plan.ranks().max(1)))
                     .min(regions * TABLE_ROWS_AT_ONCE.min(plan.phases() as u64));
-                bytes.max(regions * TABLE_BYTES_PER_REGION + rows * TABLE_BYTES_PER_ROW)
+                let table_bytes =
+                    |rows| regions * TABLE_BYTES_PER_REGION + rows * TABLE_BYTES_PER_ROW;
+                // Most regions may be rare, so only one row of each is sure.
+                bytes
+                    .max(table_bytes(regions))
+                    .max(memory::guess_bytes(&self.server, table_bytes(rows)))
             }
             _ => bytes,
         };

@@ -226,7 +226,8 @@ impl Question for TimelinesQuery {
     type Answer = Timelines;
 
     fn reply_bytes(&self, summary: &Arc<Summary>) -> u64 {
-        REPLY_BYTES_PER_LINE * summary.likely_bars(self)
+        // A short span has far fewer, so the guess must not make a usual server refuse.
+        (REPLY_BYTES_PER_LINE * summary.likely_bars(self)).min(64 << 20)
     }
 
     fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {

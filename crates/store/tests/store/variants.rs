@@ -519,3 +519,27 @@ fn bytes_from_another_history_lose_whatever_their_terms_but_fill_other_keys() {
         });
     }
 }
+
+#[test]
+fn retracted_votes_keep_their_own_order() {
+    simulate(async {
+        let world = World::start(1, &[1, 2]).await;
+        for (variant, terms) in [(1, 2), (0, 5)] {
+            let other = World::start(2, &[1, 2]).await;
+            (0..terms).for_each(|_| other.set_standing(1, Standing::Up));
+            pause_ms(10).await;
+            upload_at(&other.store(1), variant).await.unwrap();
+            let disk = other.disk(1).snapshot();
+            let net = other.network.attach(ripplecast_trace::ServerId(9), "9");
+            let (packs, cache) = (Arc::new(disk.clone()), Arc::new(SimDisk::new(0)));
+            let stray = Store::open(packs, cache, net, Default::default()).unwrap();
+            stray.retract_votes(TRACE, |_| false).await.unwrap();
+            let adopted = world.join(if variant == 0 { 3 } else { 4 });
+            world.crash(adopted, |_| disk.snapshot());
+            world.boot(adopted);
+        }
+        world.repaired().await;
+        let read = world.store(1).read_back(TRACE, RankId(1), 0, None).await;
+        assert_eq!(read, Ok(Some(chunk(TRACE, 1, 0, 0).bytes)));
+    });
+}

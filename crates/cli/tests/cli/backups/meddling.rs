@@ -211,6 +211,19 @@ fn of_two_clusters_that_begin_at_one_url_exactly_one_gets_it() {
 }
 
 #[test]
+fn of_a_home_and_its_earlier_copy_that_overlap_at_most_one_gets_the_url() {
+    let (scene, original) = (Scene::new(Site::embedded()), Site::embedded());
+    original.json(&format!("{SMALL} sea"));
+    crate::accidents::copy(&original.path("home"), &scene.0.path("home"));
+    original.json("pin sea");
+    let line = format!("--json backup {}", scene.place());
+    let meanwhile = || printed(&original.command(&line).output().unwrap());
+    scene.pause_each(meanwhile, |copys, originals| {
+        assert!(copys.is_none() || originals.is_none());
+    });
+}
+
+#[test]
 fn each_folder_in_which_a_name_has_changed_is_synced_afterwards() {
     let scene = Scene::new(Site::embedded());
     for change in [&format!("{SMALL} gone"), "delete gone"] {
