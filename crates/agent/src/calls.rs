@@ -25,6 +25,8 @@ pub struct Calls {
     rank: RankId,
     /// MPICH and its relatives leave the status of an `MPI_Isendrecv` as an earlier request had it.
     has_sendrecv_status: bool,
+    /// Whether the rank has probed for a message that it has yet to receive, while file requests are open.
+    has_probed: bool,
     handles: Handles,
     /// Those of the call at hand.
     posts: Vec<Part>,
@@ -88,6 +90,7 @@ impl Calls {
             communicators: Communicators::new(hello),
             rank: hello.rank,
             has_sendrecv_status: hello.mpi.starts_with("Open MPI"),
+            has_probed: false,
             handles: Handles::default(),
             posts: Vec::new(),
             persistent: FxHashMap::default(),
@@ -116,6 +119,8 @@ impl Calls {
     /// Gives the timeline a call's parts, and returns its operation.
     #[inline(always)]
     pub fn translate(&mut self, line: &mut Line, site: &Site, call: &Call, is_helper: bool) -> Op {
+        self.has_probed = call.verb == verb::PROBE
+            || self.has_probed && call.verb != verb::RECV && self.handles.are_only_of_files();
         // The commonest calls need none of the lists that any other may.
         let op = match (call.verb, call.mode, call.parts) {
             _ if site.function.is_some() => None,
@@ -125,9 +130,13 @@ impl Calls {
             (verb::RECV, mode::IMMEDIATE, [raw]) if raw[0] as u8 == part::RECV => {
                 self.begin(line, call, RawPart { kind: part::RECV, ..raw.into() })
             }
-            // A failed test names no request. Beside other threads it has to stay a poll, which can be left out.
+            // A failed test names no request. Beside other threads it has to stay a poll, which can be left out,
+            // and beside probes it is a part of their loop.
             (verb::TEST, _, [])
-                if self.handles.are_only_of_files() && !is_helper && !line.has_helpers() =>
+                if self.handles.are_only_of_files()
+                    && !self.has_probed
+                    && !is_helper
+                    && !line.has_helpers() =>
             {
                 Some(Op::Unmodelled(Unmodelled::FileIo))
             }

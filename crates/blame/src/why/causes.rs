@@ -427,14 +427,15 @@ impl<'a> Search<'a> {
         Ok(slow)
     }
 
-    /// Whether a slow rank was not so in the usual step. Its level then makes a step long, though the table has
+    /// Whether a slow rank on the path was not so in the usual step. Its level then makes a step long, though the table has
     /// no delay for it.
     pub fn has_turned_slow(&self, slow: &Cause) -> bool {
         let summary = &self.run.summary;
-        slow.slow_steps.and(summary.lengths.usual_step).is_some_and(|usual| {
-            let then = summary.level(self.table, slow.rank, Some(summary.group().steps[usual]));
-            then.is_none_or(|it| it.region_path != slow.region_path)
-        })
+        self.meets_any(std::slice::from_ref(slow))
+            && slow.slow_steps.and(summary.lengths.usual_step).is_some_and(|usual| {
+                let then = summary.level(self.table, slow.rank, Some(summary.group().steps[usual]));
+                then.is_none_or(|it| it.region_path != slow.region_path)
+            })
     }
 
     /// Whether the path runs through the extra time of a rank that is always slow.

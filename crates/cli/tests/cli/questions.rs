@@ -146,3 +146,27 @@ fn a_rank_that_was_not_running_in_a_compute_block_is_not_said_to_have_computed()
         }
     }
 }
+
+#[test]
+fn a_rank_that_turns_slow_behind_a_slower_one_does_not_lead() {
+    let site = Site::embedded();
+    crate::lockstep::import(
+        &site,
+        "t",
+        [8, 200],
+        |rank| format!("cn{rank}"),
+        |rank, step| {
+            let work_ms = if rank == 6 {
+                20.
+            } else if rank == 3 && step > 20 {
+                13.
+            } else {
+                10.
+            };
+            let regions = [("work", work_ms), ("physics", if step > 20 { 7.5 } else { 5. })];
+            regions.map(|(region, ms)| (Some(step), "compute", region, ms)).into()
+        },
+    );
+    let first = &site.json("why t --step 105")["causes"][0];
+    assert!(first["rank"] == 6 || first["region_path"] == "physics", "{first}");
+}

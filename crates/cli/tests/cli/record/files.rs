@@ -11,8 +11,9 @@ fn polls_are_file_calls_only_if_they_can_be_for_nothing_else() {
             record(&site, "t", &format!("{} ./writes", launcher(mpi, 1)));
             site.json("export t -o t.csv");
             let rows = std::fs::read_to_string(site.path("t.csv")).unwrap();
-            let has = [",1,file_io,", ",1,test,", ",2,test,"].map(|cells| rows.contains(cells));
-            assert_eq!(has, [true, false, true], "{mpi}");
+            let has = [",1,file_io,", ",1,test,", ",2,test,", ",3,file_io,"]
+                .map(|cells| rows.contains(cells));
+            assert_eq!(has, [true, false, true, false], "{mpi}");
         }
     }
 }

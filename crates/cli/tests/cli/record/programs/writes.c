@@ -1,7 +1,9 @@
-/* Step 1 polls a write. Step 2 polls a receive that cannot complete yet, and then writes. */
+/* Step 1 polls a write. Step 2 polls a receive that cannot complete yet, and then writes.
+ * Step 3 probes beside an open write, and tests a request that is done. */
 #include <mpi.h>
 #include <ripplecast.h>
 #include <stdlib.h>
+#include <unistd.h>
 
 enum { BYTES = 32 << 20 };
 
@@ -21,6 +23,17 @@ int main(int argc, char **argv) {
     MPI_File_write_at(file, 0, &word, 1, MPI_INT, MPI_STATUS_IGNORE);
     MPI_Send(&word, 1, MPI_INT, 0, 0, MPI_COMM_WORLD);
     MPI_Wait(&request, MPI_STATUS_IGNORE);
+    MPI_Request write;
+    MPI_File_iwrite_at(file, 0, data, 8, MPI_BYTE, &write);
+    MPI_Iprobe(0, 0, MPI_COMM_WORLD, &done, MPI_STATUS_IGNORE);
+    ripplecast_next_step();
+    for (int poll = 0; poll < 9; poll++) {
+        MPI_Test(&request, &done, MPI_STATUS_IGNORE);
+        usleep(1000);
+        MPI_Iprobe(0, 0, MPI_COMM_WORLD, &done, MPI_STATUS_IGNORE);
+    }
+    ripplecast_next_step();
+    MPI_Wait(&write, MPI_STATUS_IGNORE);
     MPI_File_close(&file);
     return MPI_Finalize();
 }
