@@ -1,4 +1,4 @@
-# `diff` called a longer restart file quicker
+# `diff` called a longer restart file quicker (partly open)
 
 **Found by** a tester of recent fixes (a model) that had not written the code.
 
@@ -11,3 +11,6 @@
 **Test.** `like_work::a_last_write_that_may_grow_with_the_run_gets_both_readings`.
 
 **Cost.** `--max-slowdown` passes such a pair.
+
+**Still open.** A second reader (a model) rejected this as a closure. Both readings are given only if the write grew by about half as much as the steps, and only in the very last step.
+The answer's "No cause makes 1% of a difference" is then false of the slower file. `tests/known_issues/explanations/diff-calls-slower-restart-quicker.header.py` shows the first.

@@ -21,5 +21,6 @@ short segments after a warm-up, but needs tiles from another server, and another
 **Tests.** `noise::restarts_move_the_time_that_noise_adds_by_under_a_hundredth` in `crates/sim` demands the exact clock's digests, or a flat 1% over fixed seeds that resolve it. `faults::noise_that_restarts_gives_the_same_results_through_faults` in `crates/cli` pauses and kills servers.
 
 **Cost.** Random jitter on a node, or on all ranks, takes as long as with `--noise-clock exact`, and has its digests. On a billion events the first fix had left one or two segments: jitter on one node went from 0.05 s to 0.38, and everywhere from 0.20 to 0.61.
+With one segment, on a busier host, they took 0.78 s against 0.06, and 1.18 against 0.30.
 The hour of `ocean` had under 70 segments with it, and now has one, which is relayed. That was not timed.
 A short run so became one task, and `one_lasting_fault_costs_at_most_two_seconds` lost 4.25 s with it. A cluster now relays such a run if that is faster at all, and not only by a fifth.

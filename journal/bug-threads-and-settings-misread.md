@@ -1,4 +1,4 @@
-# A listening thread passed for the rank's wait, and settings in files were missed
+# A listening thread passed for the rank's wait, and settings in files were missed (partly open)
 
 **Found by** the project's own journal, which left both open.
 
@@ -18,3 +18,5 @@ A first version took any shorter sleep for the end of such a wait. A tester (a m
 **Tests.** `waits::a_listener_is_known_without_steps_or_collectives_unless_it_keeps_step` and `waits::a_listeners_wait_is_the_ranks_for_as_long_as_the_main_thread_slept_for_it` in `crates/timeline`, and `setup::open_mpis_files_count_in_its_own_order` in `crates/agent`. Only the pipeline was tried on a real job.
 
 **Cost.** An agent reads its rank's memory map and a few small files at its start. It was not timed.
+
+So it does in a job's first steps, before the pipeline is known: `tests/known_issues/recorder/threads-and-settings-misread.early.py`.

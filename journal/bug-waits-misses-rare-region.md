@@ -1,4 +1,4 @@
-# `waits` charged some ranks' output to the region after it
+# `waits` charged some ranks' output to the region after it (partly open)
 
 **Found by** a tester of the answers (a model) that had not written the code. Rank 0 alone wrote at the start of every 24th step. All 36 s of waiting went to `phys`, and none to `output`.
 
@@ -13,3 +13,5 @@ where the waiters had as much `sea`, and took 21 s for 600 regions. The waiter's
 **Tests.** The last five in `sums::`.
 
 **Cost.** Not measured. Where ranks differ in their work, each wait looks at up to 64 regions of two steps, and a task of `waits` carries those medians and a number for each rank.
+
+**Still open.** Only 64 such regions are kept, so with 200 half of the waiting goes to the region after them. No fix was tried. `tests/known_issues/explanations/waits-misses-rare-region.many.py` shows it.

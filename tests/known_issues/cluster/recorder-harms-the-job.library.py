@@ -7,6 +7,7 @@ import subprocess
 
 import kit
 
+DEPENDS_ON_TIMING = True
 JOB = """
 import os, subprocess, sys
 library = "spool/libripplecast_recorder.so"

@@ -7,6 +7,7 @@ import tempfile
 import traceback
 from pathlib import Path
 
+DEPENDS_ON_TIMING = True
 PROGRAM = r"""
 #include <mpi.h>
 #include <stdlib.h>

@@ -11,6 +11,7 @@ import tempfile
 import traceback
 from pathlib import Path
 
+DEPENDS_ON_TIMING = True
 PROGRAM = r"""
 #include <mpi.h>
 #include <pthread.h>
