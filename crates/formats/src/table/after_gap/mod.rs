@@ -79,6 +79,17 @@ impl Outline {
         Ok(outline)
     }
 
+    /// Moves a rank that had no comparison of its own to the job's clock.
+    fn borrow_clock(&mut self, clock: Vec<ClockSample>) {
+        self.clock = clock;
+        let mut stretches = std::mem::take(&mut self.stretches);
+        let ends = stretches.iter_mut().flat_map(|it| [&mut it.time_ns.start, &mut it.time_ns.end]);
+        for time_ns in ends.filter(|ns| ![i64::MIN, i64::MAX].contains(ns)) {
+            *time_ns = self.job_ns(Nanos(*time_ns));
+        }
+        self.stretches = stretches;
+    }
+
     /// The first stretch that goes on after a time.
     fn at(&self, time_ns: i64) -> Option<&Stretch> {
         self.stretches.iter().find(|it| it.time_ns.end > time_ns)
@@ -122,7 +133,7 @@ impl<S: RankSource, F: Fn(RankId) -> Result<S, ImportError> + Sync> Recording<F>
         let known = ranks.values().filter(|it| !it.clock.is_empty());
         let clocks = BTreeMap::from_iter(known.map(|it| (it.host.clone(), it.clock.clone())));
         for rank in ranks.values_mut().filter(|it| it.clock.is_empty()) {
-            rank.clock.extend(clocks.get(&rank.host).into_iter().flatten());
+            rank.borrow_clock(clocks.get(&rank.host).cloned().unwrap_or_default());
         }
         Ok(Self { open, ranks })
     }
