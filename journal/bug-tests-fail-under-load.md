@@ -27,6 +27,6 @@ The leader now logs each such race. The tests keep their demands and workloads: 
 The suite then used up to 5,300 of 32,768 process ids a second. That this hit the two is inferred. The tests of recording now run after all others.
 
 **Three tests of recording failed once each** at a load of about 190. One demanded that `srun` print nothing, though it tells of a busy node. One never saw its Slurm node come up, probably since a connection had taken its port,
-so those ports now lie below the system's own. The third showed [a real bug](bug-gap-loses-clock-offset.md). It also called a step lost when only a note after its last call was.
+so those ports now lie below the system's own. The third showed [a real bug](bug-gap-loses-clock-offset.md). It also called a step lost when all its calls were there.
 
 **Left.** MPICH's launcher once aborted with "cannot find proxy". And in 3 of 132 runs under load, `record` gave up on a spool that had not answered for 3.5 s, as it is meant to.

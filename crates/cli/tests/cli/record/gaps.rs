@@ -38,10 +38,11 @@ fn lose(site: &Site, arguments: &str, lost: &[Range<usize>]) -> Vec<Vec<i64>> {
         for chunk in chunks {
             match lost.iter().position(|gap| gap.contains(&tenth(&chunk))) {
                 Some(gap) => {
-                    // A step is whole without the notes of time off the CPU that follow its last call.
+                    // A step counts as whole once it has its last call.
                     let body = ChunkBody::decode(&chunk.bytes).unwrap();
-                    let calls =
-                        body.events().filter(|it| !matches!(it.op, Op::OffCpu(_) | Op::Resume));
+                    let calls = body
+                        .events()
+                        .filter(|it| !matches!(it.op, Op::Compute | Op::OffCpu(_) | Op::Resume));
                     let own = calls.map(|it| it.step);
                     steps[gap].extend(own.filter(|&it| it != Step::NONE).map(|it| i64::from(it.0)));
                 }
