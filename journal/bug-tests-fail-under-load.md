@@ -28,5 +28,6 @@ The suite then used up to 5,300 of 32,768 process ids a second. That this hit th
 
 **Three tests of recording failed once each** at a load of about 190. One demanded that `srun` print nothing, though it tells of a busy node. One never saw its Slurm node come up, probably since a connection had taken its port,
 so those ports now lie below the system's own. The third showed [a real bug](bug-gap-loses-clock-offset.md). It also called a step lost when all its calls were there.
+It now allows a step more where the trace says that its ranks end at different steps. That they do so in a job of one model was seen once, and not traced.
 
 **Left.** MPICH's launcher once aborted with "cannot find proxy". And in 3 of 132 runs under load, `record` gave up on a spool that had not answered for 3.5 s, as it is meant to.

@@ -7,6 +7,9 @@ import subprocess
 
 import kit
 
+# On a busy machine it takes most of its time limit.
+DEPENDS_ON_TIMING = True
+
 
 def check():
     seeded = kit.BINARY.with_name("ripplecast-seeded")
