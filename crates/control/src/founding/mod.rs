@@ -21,14 +21,15 @@ use self::orders::{Act, Charter, Done, Order};
 pub(crate) use self::orders::{Orders, Sequel, register};
 use self::survey::Found;
 use crate::catalogue::Founding;
-use crate::gate::Card;
-use crate::identity::{ClusterId, FolderOrigin};
+use crate::identity::ClusterId;
 use crate::leader::choose_voters;
 use crate::node::Node;
 use crate::{Catalogue, Command, Control, Entrant, records};
 
 /// Long enough to send the largest catalogue.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(30);
+/// The first protocol with [`Act::Vouch`].
+const VOUCHING_PROTOCOL: u8 = 6;
 
 /// Draws a [`Catalogue::token_salt`]. That may use something up, so it waits until the founders have agreed.
 #[derive(Clone)]
@@ -91,7 +92,8 @@ impl Node {
             let (source, mut first) = self.newest_catalogue(&servers, &held, ticket).await?;
             let founders = held.iter().map(|held| held.entrant.clone()).collect();
             // A pin, or a longer lifetime, may be among the changes that are lost.
-            let has_ended_expiry = self.may_lack_changes(&first, &servers) && first.end_expiry();
+            let has_ended_expiry =
+                self.may_lack_changes(&first, &servers, &held, ticket).await? && first.end_expiry();
             Ok((self.begin(&mut first, founders, &plan)?, first, source, has_ended_expiry))
         };
         let (cluster, first, source, has_ended_expiry) = match prepare.await {
@@ -136,17 +138,23 @@ impl Node {
     }
 
     /// Whether a majority of a catalogue's voters has no folder among these that is known to be its latest.
-    fn may_lack_changes(&self, catalogue: &Catalogue, servers: &[Found]) -> bool {
-        // A card does not say whether a renamed folder is a copy, so this server's stands for all.
-        let are_moved = !self.known.lock().identity.is_copy;
-        let is_latest = |card: &&Card| match card.folder_origin {
-            FolderOrigin::Own => true,
-            FolderOrigin::Renamed => are_moved,
-            FolderOrigin::Empty | FolderOrigin::Copied => false,
-        };
-        let latest = servers.iter().map(|it| &it.report.card).filter(is_latest);
-        2 * latest.filter(|it| catalogue.voters.contains(&it.contact.id)).count()
-            < catalogue.voters.len()
+    async fn may_lack_changes(
+        &self,
+        catalogue: &Catalogue,
+        servers: &[Found],
+        held: &[orders::Held],
+        ticket: u64,
+    ) -> Result<bool, ApiError> {
+        let mut latest = 0;
+        for (server, orders::Held { entrant, .. }) in servers.iter().zip(held) {
+            if catalogue.voters.contains(&entrant.profile.id)
+                && entrant.release.protocol >= VOUCHING_PROTOCOL
+                && matches!(self.order(server, ticket, Act::Vouch).await?, Done::Vouched(true))
+            {
+                latest += 1;
+            }
+        }
+        Ok(2 * latest < catalogue.voters.len())
     }
 
     /// Turns `catalogue` into the first of a new cluster, and gives that one's id.

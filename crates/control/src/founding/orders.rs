@@ -14,7 +14,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::adoption::Past;
 use crate::identity::{ClusterId, Contact, Identity};
 use crate::node::Node;
-use crate::raft::{self, Log, LogId};
+use crate::raft::{self, Log, LogId, Standing};
+use crate::startup::Obstacle;
 use crate::{Catalogue, Entrant, records};
 
 /// A server that gets no further order for so long goes on as it would after a restart.
@@ -56,6 +57,8 @@ pub(super) enum Act {
     Disown {
         cluster: ClusterId,
     },
+    /// Say whether the log has all that this server has confirmed.
+    Vouch,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,6 +74,7 @@ pub(super) enum Done {
     Held(Box<Held>),
     Read(Payload),
     Obeyed,
+    Vouched(bool),
 }
 
 impl Done {
@@ -186,6 +190,10 @@ impl Orders {
                     reply.send(noted.map(|()| Done::Obeyed)).ok();
                     continue;
                 }
+                Act::Vouch => {
+                    reply.send(Ok(Done::Vouched(node.vouches_for_log().await))).ok();
+                    continue;
+                }
                 Act::Release => Ok(Sequel::Resume),
                 Act::Found(Charter { cluster, voters, first }) => {
                     let first = first.map(|bytes| records::decode(&bytes.0)).transpose();
@@ -215,6 +223,17 @@ impl Node {
     async fn held(&self) -> Done {
         let (log_end, replica_version) = (self.log.standing().await.last, self.replica.version());
         Done::Held(Box::new(Held { entrant: self.entrant().await, log_end, replica_version }))
+    }
+
+    async fn vouches_for_log(&self) -> bool {
+        let Standing { last, membership, .. } = self.log.standing().await;
+        let is_whole = !self.log.damaged && last >= *self.floor.lock();
+        let known = self.known.lock();
+        // An empty log has no voters, and in the midst of a change the new ones may have gone on.
+        membership.membership().get_joint_config().len() == 1
+            && is_whole
+            && !known.identity.is_copy
+            && !matches!(known.obstacle, Some(Obstacle::RolledBack(_) | Obstacle::Rival(_)))
     }
 
     /// The number and the name of the last log that was set aside on such an `occasion`.

@@ -1,6 +1,7 @@
 //! Faults that random ones would rarely line up, each on several seeds.
 
 mod clocks;
+mod expiry;
 mod founding;
 mod large;
 mod load;
