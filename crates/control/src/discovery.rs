@@ -155,7 +155,9 @@ impl Node {
         let (catalogue, is_current) = (self.replica.get(), self.replica.is_current());
         let leader = self.leader.borrow().clone();
         let leader = leader.map(|lead| Lead { contact: self.latest(lead.contact), ..lead });
-        let voters = self.known.lock().identity.voters.clone();
+        // A new server in a trial would follow them to the original, and the copies would follow it.
+        let voters =
+            if is_renamed(&own) { Vec::new() } else { self.known.lock().identity.voters.clone() };
         let mut stand_ins = Vec::new();
         if let Some(Standing { membership, .. }) = &standing {
             let succeeds = |it: &Contact| {

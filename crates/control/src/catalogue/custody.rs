@@ -151,10 +151,28 @@ impl Catalogue {
         custody.last_removal = now;
     }
 
-    /// To be called before a new server is listed. One that was alone saved one copy of everything, so
-    /// until a complete count, it is as if the machine with the others had been lost.
-    pub(super) fn note_single_copies(&mut self) {
-        if self.rules >= Rules::V6 && self.members.len() == 1 && !self.traces.is_empty() {
+    /// Whether a member has not been up after this version.
+    pub(super) fn has_been_down_since(&self, member: &Member, version: u64) -> bool {
+        let tenure = self.custody.tenures.get(&member.id);
+        !member.alive && tenure.is_some_and(|it| it.changed.epoch <= version)
+    }
+
+    /// To be called before a start of this server is listed.
+    pub(super) fn note_arrival(&mut self, server: ServerId) {
+        let brings_no_copies = self.members.get(&server).is_none_or(|it| it.covered);
+        if self.rules >= Rules::V6 && brings_no_copies && self.rests_on_one_machine() {
+            self.note_single_copies();
+        }
+    }
+
+    fn rests_on_one_machine(&self) -> bool {
+        let holders = self.members.values().filter(|it| !it.covered);
+        BTreeSet::from_iter(holders.map(|it| &it.domain)).len() == 1
+    }
+
+    /// Until a complete count, it is as if the machine with the second copies had been lost.
+    fn note_single_copies(&mut self) {
+        if !self.traces.is_empty() {
             let now = self.now();
             Arc::make_mut(&mut self.custody).lost_machines.insert(NO_MACHINE.into(), now);
         }
@@ -162,6 +180,10 @@ impl Catalogue {
 
     /// After a recovery: in the lost history, any server may have been up, and have taken any trace's data.
     pub(super) fn note_unknown_past(&mut self) {
+        // An only voter may have run alone, under any release, and whoever else was listed.
+        if self.voters.len() == 1 || self.rests_on_one_machine() {
+            self.note_single_copies();
+        }
         self.members.values_mut().for_each(|member| Arc::make_mut(member).covered = false);
         self.date_all_changes_now();
     }

@@ -49,9 +49,7 @@ impl Catalogue {
             return;
         }
         let draining = earlier.is_some_and(|member| member.draining);
-        if earlier.is_none() {
-            self.note_single_copies();
-        }
+        self.note_arrival(id);
         // The first start under the present rules must find the members as they were.
         self.note_members();
         self.retired.remove(&id);

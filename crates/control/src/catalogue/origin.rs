@@ -10,6 +10,7 @@ use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
 use super::{Catalogue, Change, Command, Kernel, Member, Profile};
+use crate::identity::Contact;
 
 const MOST_MOUNTS: usize = 8192;
 
@@ -53,6 +54,19 @@ impl Catalogue {
     /// Whether a member's last start was under a release that binds ids to names.
     pub(crate) fn is_named(&self, member: &Member) -> bool {
         self.origin.named_since.is_some_and(|since| member.starts >= since)
+    }
+
+    /// With a place, a greeting claims an empty server there. But in the place of one that a recovery
+    /// left out, that server may be the earlier cluster's, which goes on beside a trial.
+    pub(crate) fn contact_to_greet(&self, member: &Member) -> Contact {
+        let is_left_out =
+            self.origin.named_since.is_some_and(|since| self.has_been_down_since(member, since));
+        let contact = member.contact();
+        if is_left_out {
+            Contact { id: contact.id, ..Contact::at(contact.address) }
+        } else {
+            contact
+        }
     }
 
     /// Makes this the catalogue of a new cluster, in which only the founders are up and none votes yet.
@@ -138,5 +152,30 @@ impl Catalogue {
     /// An operator has given this server up, and its volume with it.
     pub(super) fn forget_mount(&mut self, server: ServerId) {
         Arc::make_mut(&mut self.origin).mounts.retain(|_, (owner, _)| *owner != server);
+    }
+}
+
+#[test]
+fn a_server_that_was_alone_under_the_last_release_is_needed_in_any_order_of_the_founders() {
+    let entrant = |id: u64, boot, release| {
+        let (id, address, machine) = (ServerId(id), id.to_string(), id.to_string());
+        let profile = Profile { id, boot, address, machine, ..Profile::default() };
+        Entrant { profile, release, ..Entrant::default() }
+    };
+    let founding =
+        |founders| Founding { founders, token_salt: 0, keeps_tokens: true, unix_ms: 0, roll: 0 };
+    for order in [[1, 2, 3], [2, 3, 1]] {
+        let (mut catalogue, server) = (Catalogue::default(), ServerId(1));
+        let last = Release { number: [0, 5, 0], oldest_protocol: 5, protocol: 5 };
+        catalogue.refound(founding(vec![entrant(1, 1, last)])).unwrap();
+        let (by, header) = (super::Caller::admin(), Default::default());
+        let command = Command::CreateTrace { by, name: "t".into(), header };
+        catalogue.apply_as_agreed(&Change { unix_ms: 0, command }).unwrap();
+        catalogue
+            .refound(founding(order.map(|id| entrant(id, 2, Release::this())).into()))
+            .unwrap();
+        let command = Command::SetAlive { server, boot: 2, alive: false };
+        catalogue.apply_as_agreed(&Change { unix_ms: 0, command }).unwrap();
+        assert!(!catalogue.can_cover(&[]), "{order:?}");
     }
 }

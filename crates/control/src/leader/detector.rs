@@ -201,7 +201,8 @@ impl Prober<'_> {
         match self.node.net.call(member.id, &probe, timeout).await {
             Ok(Ok(boot)) if boot == member.boot => Reply::Answered,
             Ok(Err(Unfit::InAnotherCluster)) | Err(NetError::Replaced(_)) => {
-                self.node.greet(&member.contact(), Purpose::Plain).await;
+                let contact = self.node.replica.get().contact_to_greet(member);
+                self.node.greet(&contact, Purpose::Plain).await;
                 Reply::Gone
             }
             Ok(Ok(_) | Err(Unfit::FailedDisk))

@@ -177,7 +177,11 @@ async fn find_later_catalogue(node: &Node) -> Option<String> {
         (is_ahead && !logged.voters.contains(&view.card.contact.id)).then_some(contact.address)
     };
     let contacts = Vec::from_iter(
-        others.iter().take(WITNESSES).map(|it| node.latest(it.contact())).chain(visitors),
+        others
+            .iter()
+            .take(WITNESSES)
+            .map(|it| node.latest(logged.contact_to_greet(it)))
+            .chain(visitors),
     );
     futures::future::join_all(contacts.into_iter().map(ask)).await.into_iter().flatten().next()
 }
@@ -192,9 +196,9 @@ pub(super) async fn ask_peers(node: &Arc<Node>, own: &Standing, fence: Option<Vo
     if own.membership.voter_ids().count() == 2 {
         // If the other voter is lost, any third server will do.
         bystanders.extend(node.known.lock().visitors.iter().take(WITNESSES).map(Contact::at));
-        bystanders.extend(
-            node.replica.get().members.values().take(WITNESSES).map(|it| node.latest(it.contact())),
-        );
+        let catalogue = node.replica.get();
+        let members = catalogue.members.values().take(WITNESSES);
+        bystanders.extend(members.map(|it| node.latest(catalogue.contact_to_greet(it))));
     }
     let (mut asked, mut calls, mut deadline) = (BTreeSet::new(), FuturesUnordered::new(), None);
     loop {

@@ -359,3 +359,27 @@ fn a_drain_that_waits_for_a_dead_server_names_it() {
         assert!(catalogue.awaited_by_drains().map(|it| it.id).eq((servers == 4).then_some(B)));
     }
 }
+
+#[test]
+fn a_count_on_one_machine_does_not_stand_for_a_second_copy() {
+    let mut catalogue = Catalogue::default();
+    start(&mut catalogue, 1, 1, 1);
+    apply(&mut catalogue, create("t")).unwrap();
+    start(&mut catalogue, 2, 1, 2);
+    cover(&mut catalogue);
+    (3..=4).for_each(|id| start(&mut catalogue, id, id, id));
+    [A, B].into_iter().for_each(|server| set_alive(&mut catalogue, server, false));
+    assert!(!catalogue.can_cover(&[]));
+}
+
+#[test]
+fn a_covered_server_on_the_list_does_not_stand_for_a_second_copy() {
+    for joiner in [2, 3] {
+        let mut catalogue = cluster(2);
+        cover(&mut catalogue);
+        apply(&mut catalogue, create("saved-alone")).unwrap();
+        start(&mut catalogue, joiner, joiner, joiner);
+        set_alive(&mut catalogue, A, false);
+        assert!(!catalogue.can_cover(&[]));
+    }
+}

@@ -232,3 +232,47 @@ fn a_voter_asks_at_its_own_old_address() {
         world.settle().await;
     });
 }
+
+/// Starts copies of the first three folders and a new server, which are told only of each other.
+fn start_trial(world: &Arc<World>) -> [usize; 4] {
+    let disks = [world.disk(0).copy(), world.disk(1).copy(), world.disk(2).copy(), SimDisk::new(0)];
+    let trial = disks.map(|disk| world.add_copy(disk));
+    for (at, index) in trial.into_iter().enumerate() {
+        world.join_at(index, Some(trial[(at + 1) % 4]));
+        world.start(index);
+    }
+    trial
+}
+
+#[test]
+fn a_new_server_in_a_trial_is_not_led_to_the_original() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        let trial = start_trial(world);
+        sleep(ms(10_000)).await;
+        assert_eq!(world.get(0).unwrap().read().await.unwrap().members.len(), 3);
+        assert_eq!(world.recover(trial).await.unwrap().servers.len(), 4);
+        commit(world, trial[3], "tried").await;
+        assert!(!has(world, 0, "tried").await);
+    });
+}
+
+#[test]
+fn a_trial_does_not_claim_a_wiped_server_of_the_original() {
+    on_each_seed(&[0, 1, 2, 3], async |world| {
+        let original = world.get(0).unwrap().cluster();
+        kill_all(world);
+        let trial = start_trial(world);
+        world.recover(trial).await.unwrap();
+        commit(world, trial[0], "tried").await;
+        world.kill(3, |_| SimDisk::new(0));
+        world.join_at(3, Some(0));
+        world.start(3);
+        sleep(ms(10_000)).await;
+        trial.iter().for_each(|&index| world.kill(index, SimDisk::restart));
+        trial.iter().for_each(|&index| world.start(index));
+        sleep(ms(10_000)).await;
+        world.start_all();
+        ready(world, 3).await;
+        assert_eq!(world.get(3).unwrap().cluster(), original);
+    });
+}
