@@ -8,6 +8,7 @@
 
 **Fix.** `adopt` reads the other side's catalogue. Unless both stem from the same restore, or from none, those servers retract all their votes.
 A restore saves a vote for each chunk, so that these still outrank what failed uploads left on the original's servers.
+[Imports](bug-second-adoption-replaces-first.md) have since replaced that comparison of catalogues.
 
 **Test.** `restores::adopted_servers_replace_no_chunk_across_a_restore_…` in `crates/cli`. No test has such leftovers.
 

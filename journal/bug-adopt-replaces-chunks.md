@@ -9,6 +9,7 @@
 **Fix.** The catalogue remembers the versions that its recoveries skipped. Before an adopted server takes part, it saves a record that retracts each vote whose term the cluster never had.
 Bytes with only retracted votes lose to any others, also to those of the first term, which have no vote. They still fill keys that the cluster lacks. Repair sends retractions first.
 A recovery now skips to a version by the millisecond, so that two in one second share none.
+[Imports](bug-second-adoption-replaces-first.md) have since replaced retractions.
 
 **Rejected.** Raising the cluster's version past the other's would not help what it had acknowledged before. Dropping the adopted votes would leave ties, and dropping the bytes could lose the only copy.
 

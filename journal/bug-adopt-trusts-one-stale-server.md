@@ -6,8 +6,8 @@
 
 **Cause.** A restarted server without a vote has an empty catalogue, which showed [no restore](bug-adopt-after-restore-replaces.md).
 
-**Fix.** An empty catalogue shows nothing.
+**Fix.** An empty catalogue shows nothing. [Imports](bug-second-adoption-replaces-first.md) have since replaced the comparison: only a server that a recovery left out shares any versions.
 
-**Test.** `restore::an_empty_catalogue_shows_no_shared_versions`, in `crates/control`.
+**Test.** `restores::adopted_servers_replace_no_chunk_across_a_restore_…`, in `crates/cli`.
 
 **Cost.** None.

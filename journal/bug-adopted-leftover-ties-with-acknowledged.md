@@ -8,6 +8,6 @@
 
 **Fix.** Retracted votes rank by their terms, below all others.
 
-**Test.** `variants::retracted_votes_keep_their_own_order`, in `crates/store`.
+**Test.** `variants::the_votes_of_one_adopted_cluster_keep_their_own_order`, in `crates/store`.
 
-**Cost.** The votes of two adopted clusters are [ranked too](bug-second-adoption-replaces-first.md), where they were refused.
+**Cost.** The votes of two adopted clusters were [ranked too](bug-second-adoption-replaces-first.md), which was a bug.

@@ -21,6 +21,9 @@ const DISK_PROBE_PERIOD: Duration = Duration::from_secs(1);
 impl Control {
     /// Keeps `store` told of the members, until this server stops.
     pub fn govern(&self, store: &Store) {
+        if self.has_foreign_packs() {
+            store.withhold();
+        }
         let control = self.clone();
         store.note_lapses_with(move |note @ Note { lapse, server, .. }| {
             let control = control.clone();
@@ -103,10 +106,7 @@ impl Control {
     async fn follow_members(self, store: Store) {
         // Until then, the catalogue may be one from an old disk.
         self.ready().await;
-        while let Err(error) = self.settle_adoption(&store).await {
-            tracing::error!(%error, "cannot take in this server's packs yet");
-            sleep(DISK_PROBE_PERIOD).await;
-        }
+        self.settle_adoption(&store).await;
         let mut epoch = 0;
         loop {
             let changed = |c: &Arc<Catalogue>| (c.members_version > epoch).then(|| c.clone());

@@ -1,37 +1,142 @@
 //! Taking in packs that were written in another history of the cluster.
 //!
-//! Terms are versions of a catalogue, so those of two histories say nothing of each other. A server
-//! retracts such votes before it takes part. Their bytes then count only for keys that have no others.
+//! Terms are versions of a catalogue, so those of two histories say nothing of each other. Before a
+//! server takes part, it saves [imports](crate::ballots) that list what it brings. It first asks what
+//! the cluster has of its own, since two histories have many records in common.
 
-use crate::record::{Group, Key};
-use crate::vote::{RETRACTION, vote};
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::SeqCst;
+
+use futures::stream::{self, StreamExt, TryStreamExt};
+use ripplecast_net::{Lane, Request};
+use ripplecast_trace::ServerId;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::ballots::{Arrival, Ballots, import, is_import, term};
+use crate::inventory::{Holdings, changing};
+use crate::read::Wanted;
+use crate::record::{Group, Id, Record};
+use crate::store::{ASK_TIMEOUT, BULK_TIMEOUT};
 use crate::{Owner, Store, StoreError};
 
-const VOTES_PER_RETRACTION: usize = 4096;
+const IDS_PER_IMPORT: usize = 1 << 16;
+const AT_ONCE: usize = 16;
+
+/// Asks which records of a group the cluster has of its own, once no write of an earlier epoch can succeed.
+#[derive(Serialize, Deserialize)]
+struct ListOwn {
+    group: Group,
+    epoch: u64,
+}
+
+impl Request for ListOwn {
+    const NAME: &'static str = "store.list_own";
+    const LANE: Lane = Lane::Bulk;
+    type Reply = Result<Vec<Id>, StoreError>;
+}
+
+/// Whether the cluster has had a term.
+pub type SharedPast<'a> = &'a (dyn Fn(u64) -> bool + Sync);
 
 impl Store {
-    /// Retracts the votes here whose term is not `is_own`. It must have been given no membership yet.
-    pub async fn retract_votes(
+    pub(crate) fn serve_adoptions(&self) {
+        self.handle(|store, ListOwn { group, epoch }| async move {
+            if store.is_withheld() {
+                return Ok(Vec::new());
+            }
+            timeout(ASK_TIMEOUT, store.reach(epoch)).await.map_err(|_| changing())?;
+            let (mut ids, ballots) = store.ballots_here(group, is_import).await?;
+            let view = ballots.view();
+            ids.retain(|&id| view.is_own(id));
+            Ok(ids)
+        });
+    }
+
+    /// Says that the packs are another history's. None is listed until there is a membership.
+    pub fn withhold(&self) {
+        self.0.is_adopted.store(true, SeqCst);
+    }
+
+    pub(crate) fn is_withheld(&self) -> bool {
+        self.0.is_adopted.load(SeqCst) && self.layout().epoch == 0
+    }
+
+    /// Saves imports of what it has of `owner`, and none of `members` has as the cluster's own.
+    ///
+    /// A server that the cluster has been waiting for has a `shared` past, whose records are own too.
+    pub async fn import(
         &self,
         owner: Owner,
-        is_own: impl Fn(u64) -> bool,
+        arrival: Arrival,
+        members: &[ServerId],
+        shared: Option<SharedPast<'_>>,
     ) -> Result<(), StoreError> {
-        assert_eq!(self.layout().epoch, 0, "no other server has seen these votes");
+        assert_eq!(self.layout().epoch, 0, "no other server has seen these records");
         self.load(owner).await;
-        let mut retractions = Vec::new();
-        for number in self.0.packs.tallies(owner).into_iter().map(|tally| tally.number) {
-            let ids = self
-                .0
-                .packs
-                .list(Group { owner, number }, &None.into())
-                .into_iter()
-                .map(|it| it.0.id);
-            let foreign = Vec::from_iter(ids.filter(|id| {
-                matches!(id.key, Key::Vote { term, .. } if term != RETRACTION && !is_own(term))
-            }));
-            let retract = |votes| vote(number, RETRACTION, votes);
-            retractions.extend(foreign.chunks(VOTES_PER_RETRACTION).map(retract));
+        let numbers = Vec::from_iter(self.0.packs.tallies(owner).iter().map(|it| it.number));
+        if numbers.is_empty() {
+            return Ok(());
         }
-        if retractions.is_empty() { Ok(()) } else { self.0.packs.write(owner, retractions).await }
+        let ask = |server| async move {
+            let held = self.call(server, &Holdings(owner), ASK_TIMEOUT).await?;
+            Ok::<_, StoreError>((server, BTreeSet::from_iter(held.groups)))
+        };
+        let asks = Vec::from_iter(members.iter().copied().filter(|&it| it != self.id()).map(ask));
+        let holdings: Vec<_> = stream::iter(asks).buffered(AT_ONCE).try_collect().await?;
+        for numbers in numbers.chunks(AT_ONCE) {
+            let imports = numbers.iter().map(|&number| {
+                let havers = holdings.iter().filter(|it| it.1.contains(&number)).map(|it| it.0);
+                self.imports_of(Group { owner, number }, arrival, havers.collect(), shared)
+            });
+            let imports = futures::future::try_join_all(imports).await?.concat();
+            if !imports.is_empty() {
+                self.0.packs.write(owner, imports).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn imports_of(
+        &self,
+        group: Group,
+        arrival: Arrival,
+        havers: Vec<ServerId>,
+        shared: Option<SharedPast<'_>>,
+    ) -> Result<Vec<Record>, StoreError> {
+        let (mut ids, ballots) = self.ballots_here(group, |id| term(id).is_some()).await?;
+        let view = ballots.view();
+        if view.has_arrival(arrival) {
+            return Ok(Vec::new());
+        }
+        if let Some(has_had) = shared {
+            let is_shared = |id| view.is_own(id) && !is_import(id) && term(id).is_none_or(has_had);
+            ids.retain(|&id| !(is_shared(id) && ballots.votes_for(id).all(is_shared)));
+        }
+        for server in havers {
+            if !ids.is_empty() {
+                let request = ListOwn { group, epoch: arrival.epoch };
+                let own = BTreeSet::from_iter(self.call(server, &request, BULK_TIMEOUT).await??);
+                ids.retain(|id| !own.contains(id));
+            }
+        }
+        Ok(ids.chunks(IDS_PER_IMPORT).map(|ids| import(group.number, arrival, ids)).collect())
+    }
+
+    /// All of a group's records on this server, and the ballots among them that are `wanted` and whole.
+    async fn ballots_here(
+        &self,
+        group: Group,
+        wanted: fn(Id) -> bool,
+    ) -> Result<(Vec<Id>, Ballots), StoreError> {
+        self.load(group.owner).await;
+        let all = Vec::from_iter(self.0.packs.list(group, &None.into()).iter().map(|it| it.0.id));
+        let ids = &Vec::from_iter(all.iter().copied().filter(|&id| wanted(id)));
+        let found = self.read_from(self.id(), Wanted { owner: group.owner, ids, size_bytes: 0 });
+        let mut ballots = Ballots::default();
+        for (&id, bytes) in ids.iter().zip(found.await?) {
+            bytes.map_or(Ok(()), |bytes| ballots.add(id, &bytes, |_| true))?;
+        }
+        Ok((all, ballots))
     }
 }

@@ -30,13 +30,13 @@ const SMALL_LIST: u64 = 2048;
 
 /// Asks which of an owner's groups a server has records of.
 #[derive(Clone, Serialize, Deserialize)]
-struct Holdings(Owner);
+pub(crate) struct Holdings(pub Owner);
 
 #[derive(Serialize, Deserialize)]
-struct Held {
+pub(crate) struct Held {
     epoch: u64,
     trust: Trust,
-    groups: Vec<u32>,
+    pub groups: Vec<u32>,
 }
 
 /// How far a server's word counts that it lacks something.
@@ -181,6 +181,9 @@ impl Store {
             Held { epoch, trust, groups: groups.unwrap_or_default() }
         });
         async fn answer(store: Store, Selection { owner, groups }: Selection) -> Listed {
+            if store.is_withheld() {
+                return Listed::default();
+            }
             store.load(owner).await;
             let list = |(number, only)| store.0.packs.list(Group { owner, number }, &only);
             let entries = groups.into_iter().flat_map(list).collect();

@@ -7,7 +7,7 @@
 //! | Subject | Modules |
 //! |---|---|
 //! | Placement: a *group* is 16 ranks or a 64th of an owner's blobs, and has three *holders* | `record`, `layout`, `copysets` |
-//! | Saving, and one value for each key | `write`, `claims`, `vote`, `witness`, `authority`, `lapse`, `adoption` |
+//! | Saving, and one value for each key | `write`, `claims`, `vote`, `ballots`, `witness`, `authority`, `lapse`, `adoption` |
 //! | Repeats on full disks | `repeat`, `spare` |
 //! | Proving that something was never acknowledged | `inventory` |
 //! | Seals, which fix every byte of a trace by one hash | `seal`, `manifest`, `sealed` |
@@ -43,6 +43,7 @@ mod adoption;
 mod arrived;
 mod authority;
 pub mod backup;
+mod ballots;
 mod blob;
 mod cache;
 mod census;
@@ -83,7 +84,9 @@ mod warrant;
 mod witness;
 mod write;
 
+pub use adoption::SharedPast;
 pub use arrived::Arrived;
+pub use ballots::Arrival;
 pub use cache::{Cache, CacheKey};
 pub use copysets::{Copyset, Era};
 pub use error::StoreError;

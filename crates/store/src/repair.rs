@@ -18,12 +18,12 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
+use crate::ballots::is_import;
 use crate::layout::Layout;
 use crate::pack::GroupTally;
 use crate::pull::Pull;
-use crate::record::{Digest, Entry, Group, Key, batches, mix};
+use crate::record::{Digest, Entry, Group, batches, mix};
 use crate::store::{ASK_TIMEOUT, BULK_TIMEOUT};
-use crate::vote::RETRACTION;
 use crate::{Owner, Store, StoreError};
 
 const GROUPS_PER_PEER: usize = 8;
@@ -266,11 +266,12 @@ impl Store {
         entries: Vec<Entry>,
         transfers: &Semaphore,
     ) -> Result<u64, StoreError> {
-        let (epoch, mut lacking) =
-            self.call(peer, &Lacks(group.owner, entries), BULK_TIMEOUT).await?;
-        // No holder may have another history's bytes or votes without their retraction.
-        lacking.sort_by_key(|entry| !matches!(entry.id.key, Key::Vote { term: RETRACTION, .. }));
-        for batch in batches(&lacking, Entry::weight_bytes) {
+        let (epoch, lacking) = self.call(peer, &Lacks(group.owner, entries), BULK_TIMEOUT).await?;
+        // No holder may have another history's records without the imports that list them.
+        let (imports, others): (Vec<_>, Vec<_>) =
+            lacking.into_iter().partition(|entry| is_import(entry.id));
+        let first = (!imports.is_empty()).then_some(&imports[..]);
+        for batch in first.into_iter().chain(batches(&others, Entry::weight_bytes)) {
             let _turn = transfers.acquire().await;
             let pull = Pull { from: self.id(), group, entries: batch.to_vec() };
             self.call(peer, &pull, BULK_TIMEOUT).await??;

@@ -147,12 +147,16 @@ impl Store {
         seen: &mut Sightings,
     ) -> Result<Sealing<Vec<Vec<RankManifest>>>, StoreError> {
         let (owner, may_cut) = (batch.owner, !matches!(batch.extent, Extent::Whole));
-        self.drop_losers(owner, seen).await?;
+        let adopted = self.drop_losers(owner, seen).await?;
         let is_declaration = |id: &Id| matches!(id.key, Key::Declaration { .. });
         let ids = Vec::from_iter(seen.0.keys().copied().filter(is_declaration));
         let mut declarations = BTreeMap::<_, Vec<_>>::new();
-        for bytes in self.read_sighted(Wanted { owner, ids: &ids, size_bytes: 0 }).await? {
-            if let Ok(declaration) = postcard::from_bytes::<RankDeclaration>(&bytes) {
+        let found = self.read_sighted(Wanted { owner, ids: &ids, size_bytes: 0 }).await?;
+        for (id, bytes) in ids.iter().zip(found) {
+            let Ok(declaration) = postcard::from_bytes::<RankDeclaration>(&bytes) else { continue };
+            // That a rank ended in another history must not cut it short in this one.
+            let next = Key::Chunk { rank: declaration.rank, number: declaration.chunks };
+            if !adopted.contains(id) || seen.variants(next).is_empty() {
                 declarations.entry(declaration.rank).or_default().push(declaration);
             }
         }

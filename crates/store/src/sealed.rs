@@ -123,7 +123,15 @@ impl SealedTrace {
             return Ok(tail);
         }
         let (sources, proof) = self.store.reachable_sources(self.owner, vec![number]).await?;
-        listing.learn(from, &self.store.list_all(wanted, &sources[&number]).await?);
+        let seen = self.store.list_all(wanted, &sources[&number]).await?;
+        listing.learn(from, &seen);
+        // After an adoption there may be too many variants to try.
+        if listing.tail(rank, from).is_none() && !seen.contested().is_empty() {
+            let mut seen =
+                self.store.list_all(Selection::of(group, None), &sources[&number]).await?;
+            self.store.drop_losers(self.owner, &mut seen).await?;
+            listing.learn(from, &seen);
+        }
         listing.tail(rank, from).ok_or_else(|| match proof {
             _ if self.store.is_deleted(self.owner) => StoreError::Deleted(self.owner),
             Ok(()) => StoreError::Lost(self.owner),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -88,6 +88,7 @@ pub(crate) struct Shared {
     /// This server's note in the first membership, which covers the packs of all earlier starts.
     thin_at_start: OnceLock<Option<Moment>>,
     is_importing: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
+    pub is_adopted: AtomicBool,
     pub sealed: OnceLock<Box<dyn Seals>>,
     pub token_check: OnceLock<Box<crate::warrant::Check>>,
     pub census: tokio::sync::Mutex<Census>,
@@ -154,6 +155,7 @@ impl Store {
             is_foreign: OnceLock::new(),
             thin_at_start: OnceLock::new(),
             is_importing: OnceLock::new(),
+            is_adopted: false.into(),
             sealed: OnceLock::new(),
             token_check: OnceLock::new(),
             census: Default::default(),
@@ -184,6 +186,7 @@ impl Store {
         store.serve_writes();
         store.serve_claims();
         store.serve_looks();
+        store.serve_adoptions();
         store.serve_reads();
         store.serve_inventory();
         store.serve_contents();

@@ -9,7 +9,7 @@
 //! are written for their key, and any that a failed upload left earlier have a lower vote.
 //!
 //! Two terms are special. A vote of [`FINAL`] lists ids that are known to be chosen, and one of
-//! [`RETRACTION`] lists votes that were cast in another history.
+//! [`IMPORT`] lists what came from [another history](crate::ballots).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,6 +18,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use ripplecast_trace::ServerId;
 use tokio::time::{sleep, timeout};
 
+use crate::ballots::{Ballots, is_import};
 use crate::claims::Grants;
 use crate::inventory::{Sightings, changing};
 use crate::layout::Layout;
@@ -30,7 +31,7 @@ const EPOCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// Uploads that race may each be granted a part, and then all step back for a moment.
 const CLAIM_ATTEMPTS: u64 = 4;
 const VOTES_AT_ONCE: usize = 16;
-pub(crate) const RETRACTION: u64 = 0;
+pub(crate) const IMPORT: u64 = 0;
 /// The term of what a backup held. It is below that of any later upload.
 pub(crate) const RESTORED: u64 = 1;
 pub(crate) const FINAL: u64 = u64::MAX;
@@ -96,50 +97,61 @@ impl Store {
         (layout.epoch == epoch || numbers.iter().all(lasts)).then_some(()).ok_or_else(changing)
     }
 
-    /// Leaves of each key's variants the one with the latest vote. `seen` must have the votes.
-    /// Those whose votes are all retracted come last, even after one that has none, and in their own order.
+    /// Leaves of each key's variants the one that its [`Ballots`] choose. `seen` must have those.
+    ///
+    /// Gives the declarations that the cluster has only adopted.
     pub(crate) async fn drop_losers(
         &self,
         owner: Owner,
         seen: &mut Sightings,
-    ) -> Result<(), StoreError> {
+    ) -> Result<BTreeSet<Id>, StoreError> {
+        let with_imports = groups(seen.0.keys().copied().filter(|&id| is_import(id)));
+        let mut adopted = BTreeSet::from_iter(seen.0.keys().copied().filter(|id| {
+            matches!(id.key, Key::Declaration { .. }) && with_imports.contains(&id.group())
+        }));
         let contested = seen.contested();
-        let numbers = groups(contested.iter().copied());
-        let votes = seen.0.iter().filter_map(|(&id, sighting)| match id.key {
-            Key::Vote { group, term } if numbers.contains(&group) => {
-                Some((id, term, sighting.bytes))
+        let wanted = BTreeSet::from_iter(contested.iter().chain(&adopted).copied());
+        for (number, ballots) in self.read_ballots(owner, seen, &wanted).await? {
+            let view = ballots.view();
+            let keys = contested.chunk_by(|one, other| one.key == other.key);
+            for variants in keys.filter(|variants| variants[0].group() == number) {
+                let winners = view.winners(variants.to_vec());
+                for loser in variants.iter().filter(|id| !winners.contains(id)) {
+                    seen.0.remove(loser);
+                }
             }
+            adopted.retain(|&id| id.group() != number || view.own_term(id).is_none());
+        }
+        Ok(adopted)
+    }
+
+    /// Those of each group that has any of the `wanted` variants.
+    async fn read_ballots(
+        &self,
+        owner: Owner,
+        seen: &Sightings,
+        wanted: &BTreeSet<Id>,
+    ) -> Result<BTreeMap<u32, Ballots>, StoreError> {
+        let numbers = groups(wanted.iter().copied());
+        let votes = seen.0.iter().filter_map(|(&id, sighting)| match id.key {
+            Key::Vote { group, .. } if numbers.contains(&group) => Some((id, sighting.bytes)),
             _ => None,
         });
-        let read = |(id, term, bytes): (Id, u64, u32)| async move {
-            let wanted = Wanted { owner, ids: &[id], size_bytes: bytes as usize };
+        let read = |(id, bytes): (Id, u32)| async move {
+            let found =
+                self.search(Wanted { owner, ids: &[id], size_bytes: bytes as usize }).await?;
             // One that is garbled wherever it is was never acknowledged.
-            let found = self.search(wanted).await?.unwrap_or_default();
-            let ids = found.first().map(|bytes| manifest::decode::<Id>(bytes)).transpose()?;
-            Ok::<_, StoreError>((id, term, ids.unwrap_or_default()))
+            Ok::<_, StoreError>((id, found.unwrap_or_default()))
         };
         let reads: Vec<_> = votes.map(read).collect();
         let mut reads = stream::iter(reads).buffer_unordered(VOTES_AT_ONCE);
-        let mut terms = BTreeMap::from_iter(contested.into_iter().map(|id| (id, Some((true, 0)))));
-        let (mut cast, mut retracted) = (BTreeMap::<Id, Vec<_>>::new(), BTreeSet::new());
-        while let Some((vote, term, ids)) = reads.try_next().await? {
-            if term == RETRACTION {
-                retracted.extend(ids);
-            } else {
-                let ids = ids.into_iter().filter(|id| terms.contains_key(id));
-                ids.for_each(|id| cast.entry(id).or_default().push((vote, term)));
+        let mut all = BTreeMap::<u32, Ballots>::new();
+        while let Some((id, found)) = reads.try_next().await? {
+            for bytes in found {
+                all.entry(id.group()).or_default().add(id, &bytes, |it| wanted.contains(it))?;
             }
         }
-        for (id, votes) in cast {
-            let ranks = votes.into_iter().map(|(vote, term)| (!retracted.contains(&vote), term));
-            terms.insert(id, ranks.max());
-        }
-        for (id, term) in &terms {
-            if terms.range(Id::variants(id.key)).any(|(_, other)| other > term) {
-                seen.0.remove(id);
-            }
-        }
-        Ok(())
+        Ok(all)
     }
 
     /// Each holder's part of `ids`, by their positions.

@@ -73,6 +73,8 @@ impl Store {
     }
 
     /// The variants of these keys that may have been acknowledged, but perhaps for those `meant`.
+    ///
+    /// A declaration that was only adopted gives way to another that is meant, since it is another job's.
     pub(crate) async fn ask_witnesses(
         &self,
         layout: &Layout,
@@ -84,13 +86,20 @@ impl Store {
         for key in keys {
             groups.entry(key.group().ok_or_else(changing)?).or_default().insert(key);
         }
-        let meant = meant.iter().copied().collect();
+        let meant = BTreeSet::from_iter(meant.iter().copied());
+        let may_give_way = |id: &Id| {
+            matches!(id.key, Key::Declaration { .. })
+                && meant.range(Id::variants(id.key)).any(|other| other != id)
+        };
         let seen = self.look(layout, owner, &groups, Some(&meant)).await;
         let mut seen = match seen {
-            Ok(seen) if seen.contested().is_empty() => return Ok(seen),
+            Ok(seen) if seen.contested().is_empty() && !seen.0.keys().any(may_give_way) => {
+                return Ok(seen);
+            }
             _ => self.look(layout, owner, &groups, None).await?,
         };
-        self.drop_losers(owner, &mut seen).await?;
+        let adopted = self.drop_losers(owner, &mut seen).await?;
+        seen.0.retain(|id, _| !(adopted.contains(id) && may_give_way(id)));
         Ok(seen)
     }
 

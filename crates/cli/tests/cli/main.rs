@@ -2,6 +2,7 @@
 
 mod absent_data;
 mod accidents;
+mod adoptions;
 mod backups;
 mod capacity;
 mod combined;

@@ -16,8 +16,8 @@ pub(crate) struct Additions {
     /// Those that recoveries have left to other histories.
     pub skipped_versions: Vec<Range<u64>>,
     pub deletions: super::deletions::Deletions,
-    /// Tells two restores of one backup apart.
-    pub restore_mark: Option<u64>,
+    /// The logs that it was recovered from.
+    pub forebears: Vec<(crate::ClusterId, crate::raft::History)>,
     pub expired_tokens: std::collections::BTreeSet<super::TokenHash>,
 }
 

@@ -234,6 +234,7 @@ impl Catalogue {
             Command::ExpireEvents { trace, summary } => self.expire_events(trace, summary, now),
             Command::ExpireWhatIfs { runs } => self.expire_what_ifs(runs, now),
             Command::ExpireTokens => self.expire_tokens(now),
+            Command::EndTerms => self.end_terms(),
             Command::Strike { server } => self.note_lapse(Lapse::Struck, server),
             Command::NoteThin { server } => self.note_lapse(Lapse::Thin, server),
             Command::WithdrawThin { members_version } => self.withdraw_thin(members_version),

@@ -290,6 +290,8 @@ pub enum Command {
     },
     /// Notes the tokens that have expired, so that no clock brings them back.
     ExpireTokens,
+    /// Begins a new term for every trace, since an adopted server may bring other bytes for its keys.
+    EndTerms,
 }
 
 impl Command {
@@ -361,6 +363,7 @@ impl Command {
             | Self::ExpireEvents { .. }
             | Self::ExpireWhatIfs { .. }
             | Self::ExpireTokens
+            | Self::EndTerms
             | Self::Rebuild { .. }
             | Self::Crashed { .. }
             | Self::Cover { .. }

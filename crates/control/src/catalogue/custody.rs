@@ -144,6 +144,12 @@ impl Catalogue {
         self.note_all_lapses();
     }
 
+    /// Whatever is acknowledged from now on has a vote, and was held against all that the witnesses have.
+    pub(super) fn end_terms(&mut self) {
+        self.members_version = self.version;
+        Arc::make_mut(&mut self.custody).last_removal = self.now();
+    }
+
     fn date_all_changes_now(&mut self) {
         let (now, custody) = (self.now(), Arc::make_mut(&mut self.custody));
         custody.tenures.values_mut().for_each(|tenure| tenure.changed = now);

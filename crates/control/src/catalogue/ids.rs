@@ -6,6 +6,7 @@
 //!
 //! JSON is exact only below 2^53, so clients know later traces by a [shorter id](Trace::public_id).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ripplecast_common::{RunId, TraceId};
@@ -13,6 +14,8 @@ use ripplecast_store::Owner;
 use serde::{Deserialize, Serialize};
 
 use super::{Catalogue, Trace};
+use crate::ClusterId;
+use crate::raft::History;
 
 /// More than lost voters can have used, of versions in each second between two reigns and of runs.
 pub const SKIPPED: u64 = 1_000_000;
@@ -100,6 +103,23 @@ impl Catalogue {
         version <= self.version
             && !unnoted.contains(&version)
             && !skips.iter().any(|skipped| skipped.contains(&version))
+    }
+
+    pub(crate) fn note_forebear(&mut self, log: Option<(ClusterId, History)>) {
+        if let Some(additions) = self.additions_mut() {
+            additions.forebears.extend(log);
+        }
+    }
+
+    /// Whether a log of `cluster` has other changes under the same versions than this was recovered with.
+    pub(crate) fn has_parted_from(&self, cluster: ClusterId, log: &History) -> bool {
+        self.additions.forebears.iter().any(|(of, own)| *of == cluster && own.has_parted_from(log))
+    }
+
+    /// The uploads whose chunks no manifest lists for some reader: open ones, and those with snapshots.
+    pub(crate) fn unfixed_uploads(&self) -> BTreeSet<Owner> {
+        let snapshots = self.traces.values().filter(|it| it.snapshot.is_some() && it.has_events());
+        self.traces.uploading().chain(snapshots).map(|it| Owner::Trace(it.chunks_of.0)).collect()
     }
 
     /// Whether the two gave the same first tag to a trace or run.

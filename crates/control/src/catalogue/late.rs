@@ -203,6 +203,7 @@ impl Catalogue {
             | Command::ExpireEvents { .. }
             | Command::ExpireWhatIfs { .. }
             | Command::ExpireTokens
+            | Command::EndTerms
             | Command::Rebuild { .. }
             | Command::Crashed { .. }
             | Command::SetAlive { .. }

@@ -66,17 +66,6 @@ impl Catalogue {
         }
     }
 
-    /// False if a restore lies between the two, since that counts its versions anew.
-    pub(crate) fn may_share_versions_with(&self, other: &Self) -> bool {
-        let origin = |it: &Self| (it.restored_from(), it.additions.restore_mark);
-        // Release 0.5.0 left no mark.
-        let is_unmarked = matches!(origin(self), (Some(_), None));
-        // A restarted server without a vote has no catalogue, and so tells nothing.
-        other.version > 0
-            && origin(self) == origin(other)
-            && (!is_unmarked || self.members.keys().any(|id| other.members.contains_key(id)))
-    }
-
     fn adopt_history(&mut self, other: &Self) {
         (self.traces, self.runs) = (other.traces.clone(), other.runs.clone());
         (self.last_trace, self.last_run) = (other.last_trace, other.last_run);
@@ -170,9 +159,6 @@ impl Catalogue {
         // The cluster that was backed up may have gone on to give out more.
         self.skip_runs_at_random(roll);
         self.note_restored_data();
-        if let Some(additions) = self.additions_mut() {
-            additions.restore_mark = Some(roll);
-        }
         // What their attempts saved is not in the backup, so they start over.
         for job in saved.jobs.values() {
             if let JobId::Run(id) = job.id {
@@ -199,10 +185,4 @@ fn decode(bytes: &[u8]) -> Result<Catalogue, ApiError> {
         return Err(ApiError::invalid("the backup's catalogue has work on a trace that it lacks"));
     }
     Ok(catalogue)
-}
-
-#[test]
-fn an_empty_catalogue_shows_no_shared_versions() {
-    let (empty, own) = (Catalogue::default(), Catalogue { version: 9, ..Catalogue::default() });
-    assert!(own.may_share_versions_with(&own) && !own.may_share_versions_with(&empty));
 }

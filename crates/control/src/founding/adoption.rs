@@ -1,41 +1,52 @@
 //! Moving servers into a cluster that runs, so that their packs replace none of its data.
 
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
-use std::sync::Arc;
 
 use futures::future::join_all;
 use ripplecast_common::ApiError;
 use ripplecast_net::Release;
-use ripplecast_store::{Owner, Store, StoreError};
+use ripplecast_store::Owner;
 
-use super::orders::{Act, Done};
+use super::orders::{Act, Done, Held};
 use super::survey::{self, Found};
 use crate::node::Node;
-use crate::{Catalogue, ClusterId, Control, records};
+use crate::{Catalogue, ClusterId, Control, FolderOrigin, Member, records};
 
-/// Whether an adopted server's cluster has had versions in common with its new one. A restore has none.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Past {
-    Shared,
-    Apart,
-}
+/// The first protocol whose servers note their adoption, and rank adopted chunks below their own.
+pub(super) const IMPORTING_PROTOCOL: u8 = 6;
 
-/// An empty file, which says that the packs may have votes that are not yet retracted.
-fn note_name(cluster: ClusterId, past: Past) -> String {
-    format!("adopted-by-{cluster}{}", if past == Past::Apart { "-apart" } else { "" })
-}
-
-/// The first protocol whose servers note their adoption.
-const RETRACTING_PROTOCOL: u8 = 6;
-
-fn check_retracts(release: Release) -> Result<(), ApiError> {
-    if release.protocol >= RETRACTING_PROTOCOL {
+fn check_imports(release: Release, which: &str) -> Result<(), ApiError> {
+    if release.protocol >= IMPORTING_PROTOCOL {
         return Ok(());
     }
-    let cause =
-        format!("one of these servers runs {release}, whose chunks could replace this cluster's");
-    Err(ApiError::conflict(cause).cure("upgrade them, and then adopt them"))
+    let cause = format!(
+        "one of {which} servers runs {release}, so adopted chunks could replace this cluster's"
+    );
+    Err(ApiError::conflict(cause).cure("upgrade them first"))
+}
+
+/// The member whose folder a stray runs on. A trial's copy has its id too, but another name.
+fn member_of<'a>(catalogue: &'a Catalogue, stray: &Found, held: &Held) -> Option<&'a Member> {
+    let (card, name) = (&stray.report.card, &held.entrant.profile.home);
+    let member = catalogue.members.get(&card.contact.id)?;
+    (member.home == *name || card.folder_origin == FolderOrigin::Renamed).then_some(member)
+}
+
+/// Strays ask the live members which records are the cluster's own, so these must have them all.
+fn check_can_tell_own(catalogue: &Catalogue, known: &[Option<&Member>]) -> Result<(), ApiError> {
+    let stays_away = |member: &Member| known.iter().flatten().all(|it| it.id != member.id);
+    let away = Vec::from_iter(catalogue.needed().filter(|it| stays_away(it)));
+    if known.iter().all(Option::is_some)
+        || away.iter().all(|it| it.domain == away[0].domain)
+        || catalogue.unfixed_uploads().is_empty()
+    {
+        return Ok(());
+    }
+    let away = Vec::from_iter(away.iter().map(|it| it.address.as_str())).join(", ");
+    Err(ApiError::conflict(format!(
+        "the servers at {away} are down, and may alone have chunks that adopted ones must not replace"
+    ))
+    .cure("start or adopt those first, or give them up with `ripplecast cluster forget`"))
 }
 
 impl Control {
@@ -48,63 +59,52 @@ impl Control {
         let voters = catalogue.voters.iter().filter_map(|id| catalogue.members.get(id));
         let voters = Vec::from_iter(voters.map(|voter| voter.contact()));
         let strays = survey::strays(node, addresses, is_forced).await?;
-        let (ticket, held) = node.hold(&strays).await?;
-        if let Err(error) = held.iter().try_for_each(|it| check_retracts(it.entrant.release)) {
-            return Err(node.release(&strays, ticket, error).await);
-        }
-        if let Err(error) = node.check_are_kin(&catalogue, &strays, ticket).await {
-            return Err(node.release(&strays, ticket, error).await);
-        }
-        if let Err(error) = node.disown_other_pasts(&catalogue, cluster, &strays, ticket).await {
-            return Err(node.release(&strays, ticket, error).await);
-        }
-        let adopt = |stray: &Found| {
-            let card = &stray.report.card;
-            // One that has been in this cluster may have voted, so it must not return without its log.
-            let is_expected = |it: &Arc<crate::Member>| {
-                !it.alive && !catalogue.is_named(it) && !catalogue.voters.contains(&it.id)
-            };
-            let keeps_id = card.cluster != Some(cluster)
-                && catalogue.members.get(&card.contact.id).is_some_and(is_expected);
-            Act::Move { cluster, voters: voters.clone(), keeps_id }
-        };
-        let moves = strays.iter().map(|stray| node.order(stray, ticket, adopt(stray)));
-        join_all(moves).await.into_iter().try_for_each(|done| done.map(drop))
-    }
-
-    /// After an adoption, has `store` retract the votes of the history that this server has left.
-    pub(crate) async fn settle_adoption(&self, store: &Store) -> Result<(), StoreError> {
-        let (node, catalogue) = (&self.0, self.catalogue());
-        let Some(cluster) = node.cluster() else { return Ok(()) };
-        let disk = node.disk.clone();
-        let names = ripplecast_store::disk::offload(&node.disk, move || disk.list()).await?;
-        let [shared, apart] = [Past::Shared, Past::Apart].map(|past| note_name(cluster, past));
-        if !names.contains(&shared) {
+        if strays.is_empty() {
             return Ok(());
         }
-        let is_apart = names.contains(&apart);
-        for trace in catalogue.traces.uploading() {
-            let is_own = |term| !is_apart && catalogue.has_had_version(term);
-            store.retract_votes(Owner::Trace(trace.id.0), is_own).await?;
-        }
-        let mut notes = [shared].into_iter().chain(is_apart.then_some(apart));
-        Ok(node
-            .write(move |disk| notes.try_for_each(|it| disk.remove(&it)).and(disk.sync_names()))
-            .await?)
+        let (ticket, held) = node.hold(&strays).await?;
+        let keep_ids = match node.prepare_moves(&catalogue, &strays, &held, ticket).await {
+            Ok(keep_ids) => keep_ids,
+            Err(error) => return Err(node.release(&strays, ticket, error).await),
+        };
+        let moves = strays.iter().zip(keep_ids).map(|(stray, keeps_id)| {
+            node.order(stray, ticket, Act::Move { cluster, voters: voters.clone(), keeps_id })
+        });
+        join_all(moves).await.into_iter().try_for_each(|done| done.map(drop))
     }
 }
 
 impl Node {
-    pub(super) async fn note_adoption(
+    /// Says of each stray whether it keeps its id, as one does that a recovery has left out.
+    async fn prepare_moves(
         &self,
-        cluster: ClusterId,
-        past: Past,
-    ) -> Result<(), ApiError> {
-        let note = self.write(move |disk| match disk.create(&note_name(cluster, past)) {
-            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
-            _ => disk.sync_names(),
-        });
-        Ok(note.await.map_err(StoreError::from)?)
+        catalogue: &Catalogue,
+        strays: &[Found],
+        held: &[Held],
+        ticket: u64,
+    ) -> Result<Vec<bool>, ApiError> {
+        let cluster = self.cluster().expect("it has read the catalogue");
+        let is_left_out = |it: &Member| {
+            !it.alive && !catalogue.is_named(it) && !catalogue.voters.contains(&it.id)
+        };
+        held.iter().try_for_each(|it| check_imports(it.entrant.release, "these"))?;
+        let mut members = catalogue.members.values().filter(|it| !is_left_out(it));
+        members.try_for_each(|it| check_imports(it.release, "this cluster's"))?;
+        let known = strays.iter().zip(held).map(|(stray, held)| member_of(catalogue, stray, held));
+        let known = Vec::from_iter(known);
+        check_can_tell_own(catalogue, &known)?;
+        self.check_are_kin(catalogue, strays, ticket).await?;
+        let mut keep_ids = Vec::new();
+        for (stray @ Found { report, .. }, member) in strays.iter().zip(known) {
+            // One that has been in this cluster may have voted, so it must not return without its log.
+            let keeps_id = report.card.cluster != Some(cluster) && member.is_some_and(is_left_out);
+            let log = report.card.cluster.zip(report.history.as_ref());
+            if keeps_id && log.is_some_and(|(of, log)| catalogue.has_parted_from(of, log)) {
+                self.order(stray, ticket, Act::Disown { cluster }).await?;
+            }
+            keep_ids.push(keeps_id);
+        }
+        Ok(keep_ids)
     }
 
     async fn catalogue_of(&self, stray: &Found, ticket: u64) -> Result<Catalogue, ApiError> {
@@ -114,40 +114,24 @@ impl Node {
         records::decode(&bytes.0).map_err(ApiError::internal)
     }
 
-    /// This cluster, and those with a server that it lists or whose catalogue `is_related`.
+    /// This cluster, and those with a server that it lists or whose catalogue has a past in common with its.
     async fn kin(
         &self,
         catalogue: &Catalogue,
-        (strays, ticket): (&[Found], u64),
-        is_related: fn(&Catalogue, &Catalogue) -> bool,
+        strays: &[Found],
+        ticket: u64,
     ) -> Result<BTreeSet<ClusterId>, ApiError> {
         let mut kin = BTreeSet::from_iter(self.cluster());
         for stray in strays {
             let card = &stray.report.card;
             let Some(cluster) = card.cluster.filter(|it| !kin.contains(it)) else { continue };
             if catalogue.members.contains_key(&card.contact.id)
-                || is_related(catalogue, &self.catalogue_of(stray, ticket).await?)
+                || catalogue.shares_a_past_with(&self.catalogue_of(stray, ticket).await?)
             {
                 kin.insert(cluster);
             }
         }
         Ok(kin)
-    }
-
-    async fn disown_other_pasts(
-        &self,
-        catalogue: &Catalogue,
-        cluster: ClusterId,
-        strays: &[Found],
-        ticket: u64,
-    ) -> Result<(), ApiError> {
-        let kin = self.kin(catalogue, (strays, ticket), Catalogue::may_share_versions_with).await?;
-        for stray in
-            strays.iter().filter(|it| it.report.card.cluster.is_some_and(|it| !kin.contains(&it)))
-        {
-            self.order(stray, ticket, Act::Disown { cluster }).await?;
-        }
-        Ok(())
     }
 
     /// Ids without a tag stand for other traces in a cluster that has no past in common with this one.
@@ -160,7 +144,7 @@ impl Node {
         if !catalogue.has_issued(Owner::Trace(1)) {
             return Ok(());
         }
-        let kin = self.kin(catalogue, (strays, ticket), Catalogue::shares_a_past_with).await?;
+        let kin = self.kin(catalogue, strays, ticket).await?;
         let is_stranger = |Found { report, .. }: &&Found| {
             !report.is_blank && report.card.cluster.is_none_or(|it| !kin.contains(&it))
         };
@@ -175,8 +159,7 @@ impl Node {
 
 #[test]
 fn a_server_that_would_keep_its_votes_is_not_adopted() {
-    assert!(check_retracts(Release::this()).is_ok());
-    assert!(
-        check_retracts(Release { number: [0, 5, 0], oldest_protocol: 5, protocol: 5 }).is_err()
-    );
+    assert!(check_imports(Release::this(), "these").is_ok());
+    let earlier = Release { number: [0, 5, 0], oldest_protocol: 5, protocol: 5 };
+    assert!(check_imports(earlier, "these").is_err());
 }

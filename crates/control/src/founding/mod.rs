@@ -5,6 +5,7 @@
 //! restart and no late message repeats one. Earlier logs are set aside, and never deleted.
 
 mod adoption;
+mod arrival;
 mod orders;
 mod survey;
 
@@ -90,6 +91,9 @@ impl Node {
         let (ticket, held) = self.hold(&servers).await?;
         let prepare = async {
             let (source, mut first) = self.newest_catalogue(&servers, &held, ticket).await?;
+            let logs = servers.iter().map(|it| &it.report);
+            let logs = logs.filter_map(|it| it.card.cluster.zip(it.history.clone()));
+            first.note_forebear(logs.max_by_key(|(_, log)| log.last));
             let founders = held.iter().map(|held| held.entrant.clone()).collect();
             // A pin, or a longer lifetime, may be among the changes that are lost.
             let has_ended_expiry =

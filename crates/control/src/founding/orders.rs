@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::adoption::Past;
+use super::arrival::Past;
 use crate::identity::{ClusterId, Contact, Identity};
 use crate::node::Node;
 use crate::raft::{self, Log, LogId, Standing};
@@ -53,7 +53,7 @@ pub(super) enum Act {
         keeps_id: bool,
     },
     Release,
-    /// Comes before the move into a cluster that has had none of this one's versions.
+    /// Comes before the move into a cluster that lists this server, but has had other versions.
     Disown {
         cluster: ClusterId,
     },
@@ -186,7 +186,7 @@ impl Orders {
                     continue;
                 }
                 Act::Disown { cluster } => {
-                    let noted = node.note_adoption(cluster, Past::Apart).await;
+                    let noted = node.note_move(cluster, Some(Past::Apart)).await;
                     reply.send(noted.map(|()| Done::Obeyed)).ok();
                     continue;
                 }
@@ -204,7 +204,8 @@ impl Orders {
                     let new = Identity::empty(&node.settings.profile.home, node.dice.roll());
                     let id = if keeps_id { node.contact.id } else { new.id };
                     let identity = Identity { id, cluster: Some(cluster), voters, ..new };
-                    match node.note_adoption(cluster, Past::Shared).await {
+                    let past = if keeps_id { Past::Shared } else { Past::Apart };
+                    match node.note_move(cluster, Some(past)).await {
                         Ok(()) => node.enter(identity, "adoption").await.map(|()| Sequel::Restart),
                         Err(error) => Err(error),
                     }
@@ -275,6 +276,7 @@ pub(super) async fn take_charter(
     // It counts itself among them only once it has the log.
     voters.retain(|voter| voter.id != id);
     let new = Identity::empty(&node.settings.profile.home, 0);
+    node.note_move(cluster, None).await?;
     node.enter(Identity { id, cluster: Some(cluster), voters, ..new }, FOUNDING).await?;
     tracing::info!(%cluster, "founded");
     match first {

@@ -32,7 +32,7 @@ struct Survey;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Report {
     pub card: Card,
-    history: Option<History>,
+    pub history: Option<History>,
     has_majority: bool,
     /// Whether it holds no log and no pack.
     pub is_blank: bool,

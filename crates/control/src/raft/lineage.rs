@@ -16,7 +16,7 @@ const KEPT_STRETCHES: usize = 4096;
 const SENT_STRETCHES: usize = 8;
 
 /// The entries of one leader.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Stretch {
     pub last: LogId,
     tag: u32,
@@ -25,7 +25,7 @@ pub(crate) struct Stretch {
 }
 
 /// The stretches of a log, oldest first. Releases before 0.4.0 gave no tags, and so made none.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Lineage {
     stretches: Vec<Stretch>,
     /// Where the last one that is left out ends.
@@ -76,7 +76,7 @@ impl Lineage {
 }
 
 /// A log, as far as it takes to compare it with another.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct History {
     pub last: LogId,
     pub(super) lineage: Lineage,

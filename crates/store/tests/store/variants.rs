@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use ripplecast_store::backup::Expected;
 use ripplecast_store::disk::{Disk, SimDisk};
-use ripplecast_store::{Owner, Sealing, Standing, Store, StoreError, Upload};
-use ripplecast_trace::{ChunkHash, RankId};
+use ripplecast_store::{Arrival, Owner, Sealing, SharedPast, Standing, Store, StoreError, Upload};
+use ripplecast_trace::{ChunkHash, RankId, ServerId};
 
 use crate::cases::{TRACE, isolate, upload_at};
 use crate::history::{RANKS, chunk, single, whole};
@@ -487,6 +487,28 @@ fn repeats_need_no_room_even_if_nothing_that_is_given_up_comes_back() {
     });
 }
 
+/// Adds a server on a copy of `disk`, which has first imported what it brings.
+async fn adopt(
+    world: &World,
+    machine: u64,
+    disk: &SimDisk,
+    (epoch, from): (u64, u128),
+    shared: Option<SharedPast<'_>>,
+) -> u64 {
+    let (disk, net) = (disk.snapshot(), world.network.attach(ServerId(50 + machine), "stray"));
+    let members = Vec::from_iter(world.ids(|_| true).into_iter().map(ServerId));
+    members.iter().for_each(|id| net.set_address(*id, &id.0.to_string()));
+    let (packs, cache) = (Arc::new(disk.clone()), Arc::new(SimDisk::new(0)));
+    let stray = Store::open(packs, cache, net.clone(), Default::default()).unwrap();
+    net.open();
+    stray.import(TRACE, Arrival { epoch, from }, &members, shared).await.unwrap();
+    world.network.detach("stray");
+    let adopted = world.join(machine);
+    world.crash(adopted, |_| disk.snapshot());
+    world.boot(adopted);
+    adopted
+}
+
 #[test]
 fn bytes_from_another_history_lose_whatever_their_terms_but_fill_other_keys() {
     for has_vote in [false, true] {
@@ -500,14 +522,7 @@ fn bytes_from_another_history_lose_whatever_their_terms_but_fill_other_keys() {
             let further = chunk(TRACE, 2, 0, 1);
             other.upload(TRACE, RANKS, single(further.clone())).await.unwrap();
 
-            let disk = other.disk(1).snapshot();
-            let net = other.network.attach(ripplecast_trace::ServerId(9), "9");
-            let (packs, cache) = (Arc::new(disk.clone()), Arc::new(SimDisk::new(0)));
-            let stray = Store::open(packs, cache, net, Default::default()).unwrap();
-            stray.retract_votes(TRACE, |term| term <= 3).await.unwrap();
-            let adopted = world.join(3);
-            world.crash(adopted, |_| disk.snapshot());
-            world.boot(adopted);
+            let adopted = adopt(&world, 3, &other.disk(1), (1, 1), Some(&|term| term <= 3)).await;
             // Its own terms pass the other's.
             (0..5).for_each(|_| world.set_standing(1, Standing::Up));
             world.repaired().await;
@@ -521,7 +536,7 @@ fn bytes_from_another_history_lose_whatever_their_terms_but_fill_other_keys() {
 }
 
 #[test]
-fn retracted_votes_keep_their_own_order() {
+fn the_votes_of_one_adopted_cluster_keep_their_own_order() {
     simulate(async {
         let world = World::start(1, &[1, 2]).await;
         for (variant, terms) in [(1, 2), (0, 5)] {
@@ -529,17 +544,49 @@ fn retracted_votes_keep_their_own_order() {
             (0..terms).for_each(|_| other.set_standing(1, Standing::Up));
             pause_ms(10).await;
             upload_at(&other.store(1), variant).await.unwrap();
-            let disk = other.disk(1).snapshot();
-            let net = other.network.attach(ripplecast_trace::ServerId(9), "9");
-            let (packs, cache) = (Arc::new(disk.clone()), Arc::new(SimDisk::new(0)));
-            let stray = Store::open(packs, cache, net, Default::default()).unwrap();
-            stray.retract_votes(TRACE, |_| false).await.unwrap();
-            let adopted = world.join(if variant == 0 { 3 } else { 4 });
-            world.crash(adopted, |_| disk.snapshot());
-            world.boot(adopted);
+            adopt(&world, 2 + terms, &other.disk(1), (terms / 2, 1), None).await;
         }
         world.repaired().await;
         let read = world.store(1).read_back(TRACE, RankId(1), 0, None).await;
         assert_eq!(read, Ok(Some(chunk(TRACE, 1, 0, 0).bytes)));
+    });
+}
+
+#[test]
+fn an_adopted_cluster_brings_its_own_bytes_and_not_those_that_it_had_adopted() {
+    simulate(async {
+        let (middle, last) = (World::start(1, &[1, 2]).await, World::start(2, &[1, 2]).await);
+        for (world, variant, terms) in [(&middle, 0, 1), (&last, 1, 5)] {
+            (0..terms).for_each(|_| world.set_standing(1, Standing::Up));
+            pause_ms(10).await;
+            upload_at(&world.store(1), variant).await.unwrap();
+        }
+        adopt(&middle, 3, &last.disk(1), (1, 1), None).await;
+        middle.repaired().await;
+        let world = World::start(3, &[1, 2]).await;
+        adopt(&world, 3, &middle.disk(1), (2, 2), None).await;
+        world.repaired().await;
+        assert_first_stands(&world, 1).await;
+    });
+}
+
+#[test]
+fn what_a_failed_upload_left_in_an_adopted_clusters_first_term_loses_there_too() {
+    simulate(async {
+        let (world, other) = (World::start(1, &[1, 2]).await, World::start(2, &[1, 2, 3]).await);
+        (1..=2).for_each(|id| other.disk(id).set_capacity(0));
+        upload_at(&other.store(3), 1).await.unwrap_err();
+        pause_ms(100).await;
+        assert_eq!(other.survivors().machines_with(&chunk(TRACE, 1, 0, 1).bytes), 1);
+        other.crash(3, SimDisk::clone);
+        other.set_standing(3, Standing::Down);
+        (1..=2).for_each(|id| other.disk(id).set_capacity(1 << 30));
+        pause_ms(10).await;
+        upload_at(&other.store(1), 0).await.unwrap();
+        for (epoch, server) in [(1, 3), (2, 1)] {
+            adopt(&world, 2 + epoch, &other.disk(server), (epoch, 1), None).await;
+        }
+        world.repaired().await;
+        assert_first_stands(&world, 1).await;
     });
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ripplecast_common::{ApiError, ErrorKind};
 use ripplecast_control::*;
-use ripplecast_store::disk::SimDisk;
+use ripplecast_store::disk::{Disk, SimDisk};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{assert_waiting, commit, cut_both_ways, has, kill_all, on_each_seed, ready};
@@ -94,6 +94,32 @@ fn recover_takes_the_newest_log_and_the_old_majority_never_returns_by_itself() {
         sleep(ms(1000)).await;
         world.settle().await;
         assert!(has(world, 4, "later").await && ids.iter().all(|&id| world.newest().is_alive(id)));
+        assert!(!world.disk(4).list().unwrap().iter().any(|name| name.ends_with("-apart")));
+    });
+}
+
+#[test]
+fn a_trials_servers_are_not_adopted_in_the_place_of_those_that_a_recovery_left_out() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        commit(world, 0, "open").await;
+        let copies = [0, 1, 2].map(|index| world.add_copy(world.disk(index).copy()));
+        kill_all(world);
+        copies.into_iter().for_each(|copy| world.start(copy));
+        sleep(ms(1000)).await;
+        world.recover(copies).await.unwrap();
+        sleep(ms(1000)).await;
+        world.start(0);
+        world.recover([0]).await.unwrap();
+        ready(world, 0).await;
+        let (heir, tried) = (world.get(0).unwrap(), [copies[1], copies[2]].map(address));
+        assert!(heir.adopt(&tried, true).await.unwrap_err().cause.contains("are down"));
+        world.start(1);
+        sleep(ms(1000)).await;
+        heir.adopt(&[address(1)], false).await.unwrap();
+        sleep(ms(10_000)).await;
+        heir.adopt(&tried, true).await.unwrap();
+        sleep(ms(10_000)).await;
+        assert_eq!(heir.read().await.unwrap().members.len(), 5);
     });
 }
 

@@ -213,6 +213,8 @@ fn logs_that_have_parted_refuse_each_other_until_an_operator_chooses() {
         sleep(ms(1000)).await;
         world.settle().await;
         assert!(has(world, 2, "real").await && !has(world, 2, "tried").await);
+        // Its votes have versions that this side has had too.
+        assert!(world.disk(2).list().unwrap().iter().any(|name| name.ends_with("-apart")));
         assert!(world.disk(2).list().unwrap().iter().any(|name| name.starts_with("raft.until")));
     });
 }

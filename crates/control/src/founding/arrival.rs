@@ -1,0 +1,138 @@
+//! An adopted server's own part: it notes where its packs are from, and imports them before it takes part.
+
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use ripplecast_common::ApiError;
+use ripplecast_store::disk::{Disk, offload};
+use ripplecast_store::{Arrival, SharedPast, Store, StoreError};
+
+use super::adoption::IMPORTING_PROTOCOL;
+use crate::node::Node;
+use crate::{ClusterId, Command, Control};
+
+const PREFIX: &str = "adopted-by-";
+const RETRY: Duration = Duration::from_secs(1);
+
+/// Whether a cluster has been waiting for a server, and shares its past up to a recovery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Past {
+    Shared,
+    Apart,
+}
+
+/// An empty file. It says that the packs are those of `from`, if the server has come to be in `by`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Note {
+    by: ClusterId,
+    from: ClusterId,
+    past: Past,
+}
+
+impl Note {
+    fn name(self) -> String {
+        let apart = if self.past == Past::Apart { "-apart" } else { "" };
+        format!("{PREFIX}{}-from-{}{apart}", self.by, self.from)
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        let (by, rest) = name.strip_prefix(PREFIX)?.split_once("-from-")?;
+        let (from, past) =
+            rest.strip_suffix("-apart").map_or((rest, Past::Shared), |from| (from, Past::Apart));
+        let id = |hex| u128::from_str_radix(hex, 16).ok().map(ClusterId);
+        Some(Self { by: id(by)?, from: id(from)?, past })
+    }
+
+    fn find(disk: &dyn Disk, cluster: Option<ClusterId>) -> io::Result<Option<Self>> {
+        let notes = disk.list()?.into_iter().filter_map(|name| Self::parse(&name));
+        Ok(notes.filter(|it| Some(it.by) == cluster).max_by_key(|it| it.past))
+    }
+
+    /// Comes before a server leaves `cluster` for `next`: by an adoption with this `past`, or else as a founder.
+    fn leave(
+        disk: &dyn Disk,
+        cluster: Option<ClusterId>,
+        next: ClusterId,
+        past: Option<Past>,
+    ) -> io::Result<()> {
+        // Packs that the present cluster has not imported are still those of the one before.
+        let pending = Self::find(disk, cluster)?;
+        let Some(past) = past.max(pending.map(|it| it.past)) else { return Ok(()) };
+        let from = pending.map(|it| it.from).or(cluster).unwrap_or(ClusterId(0));
+        match disk.create(&Self { by: next, from, past }.name()) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+            _ => disk.sync_names(),
+        }
+    }
+
+    fn remove_all(disk: &dyn Disk) -> io::Result<()> {
+        let mut notes = Vec::from_iter(disk.list()?.iter().filter_map(|name| Self::parse(name)));
+        notes.sort_by_key(|note| note.past);
+        notes.iter().try_for_each(|note| disk.remove(&note.name()).and_then(|()| disk.sync_names()))
+    }
+}
+
+impl Node {
+    pub(super) async fn note_move(
+        &self,
+        next: ClusterId,
+        past: Option<Past>,
+    ) -> Result<(), ApiError> {
+        let cluster = self.cluster();
+        let note = self.write(move |disk| Note::leave(disk, cluster, next, past));
+        Ok(note.await.map_err(StoreError::from)?)
+    }
+}
+
+impl Control {
+    /// Whether the packs are still to be imported. It blocks.
+    pub(crate) fn has_foreign_packs(&self) -> bool {
+        !matches!(Note::find(&*self.0.disk, self.0.cluster()), Ok(None))
+    }
+
+    /// After an adoption, has `store` import what it has from the history that this server has left.
+    pub(crate) async fn settle_adoption(&self, store: &Store) {
+        let mut epoch = None;
+        while let Err(error) = self.import_packs(store, &mut epoch).await {
+            tracing::error!(%error, "cannot take in this server's packs yet");
+            tokio::time::sleep(RETRY).await;
+        }
+    }
+
+    async fn import_packs(&self, store: &Store, epoch: &mut Option<u64>) -> Result<(), ApiError> {
+        let (disk, cluster) = (self.0.disk.clone(), self.0.cluster());
+        let note = offload(&self.0.disk, move || Note::find(&*disk, cluster)).await;
+        let Some(Note { from, past, .. }) = note.map_err(StoreError::from)? else { return Ok(()) };
+        // A cluster with an earlier protocol lists left-out servers, and its recovery has ended the terms.
+        if epoch.is_none() && self.catalogue().protocol >= IMPORTING_PROTOCOL {
+            self.propose(Command::EndTerms).await?;
+        }
+        let catalogue = self.read().await?;
+        let arrival =
+            Arrival { epoch: *epoch.get_or_insert(catalogue.members_version), from: from.0 };
+        let live = catalogue.members.values().filter(|it| it.alive).map(|it| it.id);
+        let (live, has_had) = (Vec::from_iter(live), |term| catalogue.has_had_version(term));
+        let shared = (past == Past::Shared).then_some::<SharedPast>(&has_had);
+        for owner in catalogue.unfixed_uploads() {
+            store.import(owner, arrival, &live, shared).await?;
+        }
+        Ok(self.0.write(Note::remove_all).await.map_err(StoreError::from)?)
+    }
+}
+
+#[test]
+fn packs_stay_foreign_through_a_recovery_or_a_second_adoption_that_comes_before_their_import() {
+    let [first, second, third] = [1, 2, 3].map(ClusterId);
+    for past in [None, Some(Past::Shared), Some(Past::Apart)] {
+        let disk = &ripplecast_store::disk::SimDisk::new(0);
+        Note::leave(disk, Some(first), second, Some(Past::Apart)).unwrap();
+        // An adoption that stopped there has changed nothing for the server's own cluster.
+        Note::leave(disk, Some(first), third, None).unwrap();
+        assert_eq!([first, third].map(|it| Note::find(disk, Some(it)).unwrap()), [None; 2]);
+        Note::leave(disk, Some(second), third, past).unwrap();
+        let note = Note { by: third, from: first, past: Past::Apart };
+        assert_eq!(Note::find(disk, Some(third)).unwrap(), Some(note));
+        Note::remove_all(disk).unwrap();
+        assert!(disk.list().unwrap().is_empty());
+    }
+}
