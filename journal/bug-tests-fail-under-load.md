@@ -30,4 +30,8 @@ The suite then used up to 5,300 of 32,768 process ids a second. That this hit th
 so those ports now lie below the system's own. The third showed [a real bug](bug-gap-loses-clock-offset.md). It also called a step lost when all its calls were there.
 It now allows a step more where the trace says that its ranks end at different steps. That they do so in a job of one model was seen once, and not traced.
 
-**Left.** MPICH's launcher once aborted with "cannot find proxy". And in 3 of 132 runs under load, `record` gave up on a spool that had not answered for 3.5 s, as it is meant to.
+**Tests lost the ports that they had picked.** The S3 server's eight came from the system's own range, where any connection could take one before the server listened: 6 of 321 starts under load failed so.
+MPICH's launcher once aborted with "cannot find proxy", probably since it had been given the port of another test's closed address, and took that test's call for its own. That cause is inferred.
+`support::free_port` now claims ports below that range, each for one test at a time.
+
+**Left.** In 3 of 132 runs under load, `record` gave up on a spool that had not answered for 3.5 s.

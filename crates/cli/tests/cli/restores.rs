@@ -288,8 +288,7 @@ fn a_cluster_with_ids_from_before_tags_adopts_no_server_of_an_unrelated_one() {
     for side in [&site, &other] {
         let file = side.path("cluster/cluster.json");
         let mut layout: Value = serde_json::from_slice(&std::fs::read(&file).unwrap()).unwrap();
-        let free = [(); 3].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-        layout["ports"] = json!(free.map(|it| it.local_addr().unwrap().port()));
+        layout["ports"] = json!([(); 3].map(|()| crate::support::free_port()));
         std::fs::write(file, layout.to_string()).unwrap();
         std::fs::remove_dir_all(side.path("cluster/access")).ok();
     }

@@ -115,11 +115,33 @@ pub fn succeeded(line: &str, output: Output) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
-/// An address at which nothing listens, and which no other test is given.
+/// A port at which nothing listens, and which no other test is given while this one runs.
+///
+/// It lies below those that the system hands out. So no connection takes it first, and a call to it
+/// never reaches another test's MPI launcher, which listens on all addresses.
+pub fn free_port() -> u16 {
+    use std::os::linux::net::SocketAddrExt;
+    use std::os::unix::net::{SocketAddr, UnixDatagram};
+
+    loop {
+        let port = 3_000 + (getrandom::u32().unwrap() % 4_000) as u16;
+        let name = SocketAddr::from_abstract_name(format!("ripplecast-test-port-{port}")).unwrap();
+        let claim = UnixDatagram::bind_addr(&name)
+            .and_then(|claim| std::net::TcpListener::bind(("0.0.0.0", port)).map(|_| claim));
+        match claim {
+            Ok(claim) => {
+                std::mem::forget(claim);
+                return port;
+            }
+            Err(error) => assert_eq!(error.kind(), std::io::ErrorKind::AddrInUse, "{error}"),
+        }
+    }
+}
+
+/// A loopback address of its own, with a [`free_port`].
 pub fn free_address() -> String {
     let [a, b, c, _] = getrandom::u32().unwrap().to_le_bytes();
-    let host = std::net::Ipv4Addr::new(127, a.max(1), b, c.clamp(1, 254));
-    std::net::TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string()
+    format!("{}:{}", std::net::Ipv4Addr::new(127, a.max(1), b, c.clamp(1, 254)), free_port())
 }
 
 /// Waits for something that must happen. The limit only ends a test that would hang.

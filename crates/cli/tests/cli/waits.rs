@@ -4,7 +4,6 @@
 //! history with the same disks. Here the command that is named is run, and must end the wait.
 
 use std::collections::BTreeMap;
-use std::net::TcpListener;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
@@ -60,11 +59,11 @@ impl Servers {
         let archive = format!("{}/tests/data/open/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
         let tar = Command::new("tar").args(["-xJf", &archive, "-C"]).arg(site.path("")).status();
         assert!(tar.unwrap().success());
-        let ports = [(); 5].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let ports = [(); 5].map(|()| crate::support::free_port());
         let flags = ports.iter().enumerate().map(|(index, port)| {
             let name = crate::upgrade::former_name(&site, "s0/data", &format!("s{index}/data"));
             (
-                port.local_addr().unwrap().to_string(),
+                format!("127.0.0.1:{port}"),
                 format!("--data s{index}/data --machine s{index} --name {name}"),
             )
         });

@@ -7,7 +7,6 @@ mod odd_bucket;
 mod released;
 mod s3;
 
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
@@ -16,7 +15,7 @@ use ripplecast_api::{Client, ClientConfig, ErrorKind, RunState};
 use serde_json::{Value, json};
 
 use crate::accidents::files;
-use crate::support::{Site, eventually, free_address, int};
+use crate::support::{Site, eventually, free_address, free_port, int};
 use crate::uploads::{open, opening, read, upload};
 use crate::waits::Running;
 
@@ -371,7 +370,7 @@ fn keep_frees_nothing_until_a_backup_whose_manifest_is_damaged_has_been_removed(
 
 #[test]
 fn a_bucket_whose_server_does_not_listen_is_refused_with_the_cause() {
-    let closed = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let closed = format!("127.0.0.1:{}", free_port());
     let home = Site::embedded();
     let mut command = home.command("backup s3://bucket/prefix");
     command.env("AWS_ENDPOINT_URL_S3", format!("http://{closed}")).env("NO_PROXY", "127.0.0.1");

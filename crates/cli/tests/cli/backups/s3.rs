@@ -1,13 +1,13 @@
 //! A real S3 server, SeaweedFS, on loopback. It is told to contact nothing else.
 
 use std::io::Write;
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
 
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::support::eventually;
+use crate::support::{eventually, free_port};
 
 pub const BUCKET: &str = "backups";
 const KEYS: [&str; 2] = ["test-key", "test-secret"];
@@ -37,8 +37,7 @@ impl S3Server {
             eprintln!("skipped: {need}");
             return None;
         }
-        let ports = PORTS.map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
-        let ports = ports.map(|listener| listener.local_addr().unwrap().port());
+        let ports = PORTS.map(|_| free_port());
         let mut server = Self { process: None, ports, dir: TempDir::new().unwrap() };
         let credentials = json!([{ "accessKey": KEYS[0], "secretKey": KEYS[1] }]);
         let user = json!({ "name": "test", "credentials": credentials, "actions": ["Admin"] });

@@ -1,14 +1,13 @@
 //! One line in the task prolog of a real Slurm, which each test starts for itself on this host.
 
 use std::fs;
-use std::net::TcpListener;
 use std::process::{Child, Command, Stdio};
 
 use serde_json::Value;
 
 use super::{build, launcher, script};
 use crate::installed::installed;
-use crate::support::{Site, eventually, free_address, int, succeeded};
+use crate::support::{Site, eventually, free_address, free_port, int, succeeded};
 
 struct Centre {
     site: Site,
@@ -32,11 +31,7 @@ impl Centre {
         );
         let mut centre = Self { site, daemons: Vec::new() };
         let [user, host] = ["id -un", "hostname -s"].map(|line| centre.shell(line));
-        // Below those that the system hands out, or any connection could take one first.
-        let tries = std::iter::repeat_with(|| 10_000 + (getrandom::u32().unwrap() % 10_000) as u16);
-        let mut free = tries.flat_map(|port| TcpListener::bind(("0.0.0.0", port)));
-        let ports = [(); 2].map(|()| free.next().unwrap());
-        let [control, node] = ports.map(|listener| listener.local_addr().unwrap().port());
+        let [control, node] = [(); 2].map(|()| free_port());
         let settings = format!(
             "ClusterName=test\nSlurmctldHost={host}(127.0.0.1)\nSlurmctldPort={control}\nSlurmdPort={node}\n\
              SlurmUser={user}\nSlurmdUser={user}\nAuthInfo=socket={folder}munge.socket,cred_expire=5\n\
