@@ -1,4 +1,4 @@
-# `waits` charged some ranks' output to the region after it (partly open)
+# `waits` charged some ranks' output to the region after it
 
 **Found by** a tester of the answers (a model) that had not written the code. Rank 0 alone wrote at the start of every 24th step. All 36 s of waiting went to `phys`, and none to `output`.
 
@@ -9,9 +9,8 @@ ranks have the work, or how often. Ranks that share no steps, such as a server a
 
 **Failed attempts.** A record for each rank and step had to be limited to a few ranks and half of the steps. A tester of the next fix (a model) showed that it charged `land`
 where the waiters had as much `sea`, and took 21 s for 600 regions. The waiter's own work is now set off, and each two roles are compared once a step.
+Keeping only the 64 largest regions charged half of 200 to the region after them, so all are kept.
 
-**Tests.** The last five in `sums::`.
+**Tests.** The last six in `sums::`.
 
-**Cost.** Not measured. Where ranks differ in their work, each wait looks at up to 64 regions of two steps, and a task of `waits` carries those medians and a number for each rank.
-
-**Still open.** Only 64 such regions are kept, so with 200 half of the waiting goes to the region after them. No fix was tried. `tests/known_issues/explanations/waits-misses-rare-region.many.py` shows it.
+**Cost.** Not measured. Where ranks differ in their work, each wait looks at those regions in two steps, and a task of `waits` carries those medians and a number for each rank.

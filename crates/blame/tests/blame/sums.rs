@@ -395,3 +395,15 @@ fn work_that_the_waiter_has_the_like_of_is_not_charged() {
         );
     }
 }
+
+#[test]
+fn one_ranks_own_work_is_charged_in_any_number_of_regions() {
+    let fields = Vec::from_iter((0..200).map(|at| (&*format!("field{at}").leak(), 0.1)));
+    let built = lockstep([4, 30], |rank, _| {
+        fields.iter().copied().filter(|_| rank == 0).chain([("work", 10.)]).collect()
+    });
+    let found = waits(&built, None);
+    assert!(caused_in(&found, "work") < 30 * MS, "{:?}", found.regions[0]);
+    let field = found.regions.iter().find(|it| it.region.starts_with("field")).unwrap();
+    assert_near(field.caused_ns.0, 9 * MS, MS);
+}

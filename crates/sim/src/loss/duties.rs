@@ -18,8 +18,6 @@ use super::table::LossTable;
 use super::thresholds::{FEWEST, WIDE_GAP};
 use crate::Wait;
 
-/// A wait is divided among so many regions at most.
-const MOST_DUTIES: usize = 64;
 /// So many comparisons are kept.
 const MOST_KEPT: usize = 1_024;
 
@@ -144,7 +142,7 @@ impl Duties {
 
 /// What one role has to do beyond another.
 struct Surplus {
-    /// The largest, descending.
+    /// Descending.
     duties: Vec<Duty>,
     /// How long it takes to do them all.
     span_ns: i64,
@@ -154,7 +152,6 @@ impl Surplus {
     fn new(mut duties: Vec<Duty>, span_ns: i64) -> Self {
         duties.retain(|duty| duty.ns > 0);
         duties.sort_by_key(|duty| Reverse(duty.ns));
-        duties.truncate(MOST_DUTIES);
         Self { duties, span_ns }
     }
 
