@@ -1,4 +1,4 @@
-# Right clocks are repaired after a sparse all-to-all (open)
+# Right clocks are repaired after a sparse all-to-all
 
 **Found by** a tester of recent fixes (a model) that had not written the code.
 
@@ -6,6 +6,11 @@
 
 **Cause.** Equal totals count as [a dense exchange](bug-alltoall-clock-loses-edges.md), which no member can leave early.
 
-**No fix was tried.** The earlier bug took only a plain `MPI_Alltoall` and a slight skew, so its fix stays.
+**Two truths.** A dense exchange under a clock that is 300 us off gives the same rows, and a trace does not name the peers. Where only such collectives end too early, the health report
+no longer says that the clocks disagreed. It gives both readings, says which is taken, and names `--keep-clocks` for the other.
 
-**Expected failure.** `tests/known_issues/explanations/alltoallv-in-rows-repairs-right-clocks.py`.
+**The repair stays the default,** since rows that never meet would hardly keep their distance turn after turn. Refusing the import was tried, and a tester (a model) showed that it refused sound traces.
+
+**Test.** `clocks::a_wrong_clock_and_an_exchange_in_rows_get_one_report_with_a_way_to_each`, in `crates/graph`.
+
+**Cost.** One more pass over the sample. It was not timed.

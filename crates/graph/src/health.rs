@@ -257,6 +257,7 @@ impl Findings {
         &mut self,
         (jumps, clocks): (&[Jump], &[Clock]),
         (violations, sampled): (u64, bool),
+        may_be_right: bool,
     ) {
         let moved = clocks.iter().filter(|clock| !clock.is_exact()).count() as u64;
         let offsets_ns = clocks.iter().flat_map(|clock| {
@@ -272,7 +273,12 @@ impl Findings {
                 words::counted(violations, "call")
             ),
         };
-        let mut text = format!("The ranks' clocks disagreed: {proof}.");
+        let mut text = match may_be_right {
+            true => "Some ranks leave collectives before others enter them. Either their clocks differ, as \
+                     is taken here, or they get no data from those others: import it with --keep-clocks then."
+                .to_owned(),
+            false => format!("The ranks' clocks disagreed: {proof}."),
+        };
         if let Some(largest) = jumps.iter().min_by_key(|it| Reverse(it.by_ns.unsigned_abs())) {
             text += &format!(
                 " The repair took out {} of a clock. In the largest, that of rank {} went {} by {}. \

@@ -49,9 +49,12 @@ pub(crate) fn is_in_doubt(survey: &Survey, is_partial: bool) -> bool {
 }
 
 pub(crate) fn breaks_causality(survey: &Survey) -> bool {
+    breaks_a_meeting(survey) || Evidence::of(&survey.samples).violations(&[]).0 > 0
+}
+
+pub(super) fn breaks_a_meeting(survey: &Survey) -> bool {
     let mut meetings = survey.meetings.values().flatten();
     meetings.any(|meeting| meeting.binds && meeting.first_exit_ns < meeting.last_entry_ns)
-        || Evidence::of(&survey.samples).violations(&[]).0 > 0
 }
 
 struct Doubt {

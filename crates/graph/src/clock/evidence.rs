@@ -53,6 +53,8 @@ pub(crate) struct Evidence<'a> {
     /// By receiver, sender and time.
     pub(super) messages: Vec<Message>,
     pub(super) meetings: Vec<&'a [Sample]>,
+    /// Whether a call ends too early that no empty part of a collective could have let go.
+    pub(super) has_proof: bool,
 }
 
 fn same_pair(a: &Message, b: &Message) -> bool {
@@ -196,7 +198,8 @@ impl<'a> Evidence<'a> {
                 blocked.into_iter().for_each(|message| message.awaited = awaited);
             }
         }
-        let mut evidence = Self { messages, meetings };
+        let mut evidence = Self { messages, meetings, has_proof: false };
+        evidence.has_proof = evidence.violations(&[]).0 > 0;
         evidence.admit(loose, is_wrong);
         evidence
     }
@@ -204,7 +207,7 @@ impl<'a> Evidence<'a> {
     /// Takes in collectives that MPI lets a member leave early, where their members are seen to leave
     /// together. By a small margin, they show a wrong clock only if all members have equal shares.
     fn admit(&mut self, mut loose: Vec<&'a [Sample]>, is_wrong: bool) {
-        let is_wrong = is_wrong || self.violations(&[]).0 > 0;
+        let is_wrong = is_wrong || self.has_proof;
         let ranks = |members: &'a [Sample]| members.iter().map(|member| member.rank);
         loose.sort_by(|a, b| ranks(a).cmp(ranks(b)).then(a[0].end_ns.cmp(&b[0].end_ns)));
         for turns in loose.chunk_by(|a, b| ranks(a).eq(ranks(b))) {

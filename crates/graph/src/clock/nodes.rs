@@ -45,6 +45,6 @@ fn by_node(evidence: &Evidence, node_of: &[u32], nodes: usize) -> Option<Vec<Clo
     };
     let joined: Vec<Vec<Sample>> = evidence.meetings.iter().map(join).collect();
     let meetings = joined.iter().map(Vec::as_slice).filter(|members| members.len() > 1).collect();
-    let by_node = clocks(&Evidence { messages, meetings }, nodes as u32)?;
+    let by_node = clocks(&Evidence { messages, meetings, ..*evidence }, nodes as u32)?;
     Some(node_of.iter().map(|&node| by_node[node as usize].clone()).collect())
 }

@@ -1,5 +1,6 @@
 //! Estimates a trace's clocks from a closer survey: first their jumps, and then offsets and drifts.
 
+use super::doubt::breaks_a_meeting;
 use super::jumps::{self, Jump};
 use super::{Clock, Evidence, nodes, slack};
 use crate::driver::Looks;
@@ -21,6 +22,8 @@ pub(crate) struct Repair {
     slack_ns: i64,
     /// How many of the trace's calls ended before their causes, and whether that is scaled up from a sample.
     violations: (u64, bool),
+    /// Whether all of those are collectives that a member may leave early if it has nothing from some others.
+    may_be_right: bool,
 }
 
 /// Offsets and drifts, and by how much in all calls still end before their causes.
@@ -59,7 +62,10 @@ impl Repair {
         let samples = workers.look(&closer).await?.samples;
         let hosts = Vec::from_iter(survey.ranks.iter().map(|rank| rank.host.clone()));
         let spans = Vec::from_iter(survey.ranks.iter().map(|rank| [rank.start_ns, rank.end_ns]));
-        Ok(workers.work_out(move || Self::of((samples, sample_below), &hosts, spans)).await)
+        let found =
+            workers.work_out(move || Self::of((samples, sample_below), &hosts, spans)).await;
+        Ok(found
+            .map(|it| Self { may_be_right: it.may_be_right && !breaks_a_meeting(survey), ..it }))
     }
 
     fn of(
@@ -67,7 +73,10 @@ impl Repair {
         hosts: &[Option<String>],
         spans: Vec<[i64; 2]>,
     ) -> Option<Self> {
-        let seen = Evidence::for_repair(&samples).violations(&[]).0;
+        let evidence = Evidence::for_repair(&samples);
+        let seen = evidence.violations(&[]).0;
+        let may_be_right = seen > 0 && !evidence.has_proof;
+        drop(evidence);
         let scaled = u128::from(seen) * u128::from(u64::MAX) / u128::from(sample_below);
         let mut steady = samples.clone();
         let jumps = jumps::take_out(&mut steady, hosts);
@@ -78,7 +87,7 @@ impl Repair {
             with_jumps.into_iter().chain(without).min_by_key(|(fit, _)| fit.broken_ns)?;
         let violations = (scaled as u64, sample_below < u64::MAX);
         let moves_any = !estimates.is_empty() || !jumps.is_empty();
-        moves_any.then_some(Self { jumps, spans, estimates, slack_ns, violations })
+        moves_any.then_some(Self { jumps, spans, estimates, slack_ns, violations, may_be_right })
     }
 
     pub fn apply(&self, reading: &mut Reading) {
@@ -97,6 +106,10 @@ impl Repair {
     }
 
     pub fn report(&self, findings: &mut Findings) {
-        findings.clocks_estimated((&self.jumps, &self.estimates), self.violations);
+        findings.clocks_estimated(
+            (&self.jumps, &self.estimates),
+            self.violations,
+            self.may_be_right,
+        );
     }
 }

@@ -366,3 +366,31 @@ fn collectives_with_equal_shares_show_a_clock_that_is_slightly_off() {
         assert!(worst_error_ns(&entries, &truth) <= 4_000, "{kind:?}");
     }
 }
+
+/// Two nodes leave each all-to-all 300 us apart: by a wrong clock, or since each exchanges only within itself.
+#[test]
+fn a_wrong_clock_and_an_exchange_in_rows_get_one_report_with_a_way_to_each() {
+    let job = |lag_ns: i64, kind| {
+        let mut job = TraceBuilder::new(8).ranks_per_node(4);
+        for (step, rank) in (0..100).flat_map(|step| (0..8).map(move |rank| (step, rank))) {
+            let left_ns = i64::from(step + 1) * 10_000_000 + i64::from(rank / 4) * lag_ns;
+            let early_ns = 20_000 + i64::from(rank % 4) * (dice(rank, step.into()) % 600_000);
+            let own = job.rank(rank).step(step).bytes(4096);
+            let work_ns = left_ns - early_ns - own.now_ns();
+            own.compute(work_ns).collective(kind, None, left_ns);
+        }
+        job.finish()
+    };
+    let ahead = |rank: u32, ns| ns + i64::from(rank / 4) * 300_000;
+    let [dense, in_rows] = [0, 300_000].map(|lag_ns| job(lag_ns, Collective::Alltoall));
+    let misread = skewed(&dense, false, ahead);
+    for trace in [&misread, &in_rows] {
+        let said = format!("{:?}", build(trace, None).report);
+        assert!(said.contains("--keep-clocks") && !said.contains("disagreed"), "{said}");
+    }
+    assert!(worst_error_ns(&as_recorded(&build(&misread, None)), &dense) <= 20_000);
+    let kept = said_to_be(Some(KEEP_CLOCKS), &in_rows, false, |_, ns| ns);
+    assert_gives_back(&as_recorded(&build(&kept, None)), &in_rows);
+    let proven = skewed(&job(0, Collective::Allreduce), false, ahead);
+    assert!(format!("{:?}", build(&proven, None).report).contains("clocks disagreed"));
+}
