@@ -1,4 +1,4 @@
-# `diff` called a longer restart file quicker (partly open)
+# `diff` called a longer restart file quicker
 
 **Found by** a tester of recent fixes (a model) that had not written the code.
 
@@ -6,11 +6,12 @@
 
 **Cause.** A last write either [grew with the run](bug-diff-blames-output-that-grows-with-run.md) as a whole, or not at all.
 
-**Fix.** It may have a fixed part too. Such a history and a slower file give the same traces, so there is no finding, and a note gives both lengths and both readings.
+**Two truths.** A history with a fixed part and a slower restart file give the same traces. Whatever comes once in the last three steps, and takes longer in the longer run, now has both readings.
+If they differ by 1% of a step, the answer says which it supposes, and gives the other's change too. A limit that lies between them is refused.
 
-**Test.** `like_work::a_last_write_that_may_grow_with_the_run_gets_both_readings`.
+**Failed attempt.** At first only a note had the two readings, and only if the write grew about as the steps did, in the very last step. A second reader (a model) rejected that:
+"No cause makes 1% of a difference" was false of the slower file, and `--max-slowdown` passed it.
 
-**Cost.** `--max-slowdown` passes such a pair.
+**Test.** `like_work::a_last_write_that_may_grow_with_the_run_gets_both_readings`, which builds both twins.
 
-**Still open.** A second reader (a model) rejected this as a closure. Both readings are given only if the write grew by about half as much as the steps, and only in the very last step.
-The answer's "No cause makes 1% of a difference" is then false of the slower file. `tests/known_issues/explanations/diff-calls-slower-restart-quicker.header.py` shows the first.
+**Cost.** `--max-slowdown` refuses some pairs of unequal length that it passed or failed. The time was not measured.

@@ -49,7 +49,15 @@ fn describe(run: &TraceSummary, source: &Source) -> DiffSide {
 }
 
 impl Plan {
-    /// Takes what each scenario of the [replays](Self::replays) gained.
+    /// The two mean steps if nothing at the runs' ends grows with their lengths, and if all does that may.
+    pub(crate) fn readings_ns(&self) -> [[f64; 2]; 2] {
+        let more_ns =
+            self.runs[NEW].growth.readings_ns(self.runs.each_ref().map(TraceSummary::step_count));
+        more_ns.map(|ns| SIDES.map(|side| self.runs[side].mean_step_ns() + ns[side]))
+    }
+
+    /// Takes what each scenario of the [replays](Self::replays) gained. A limit that only one of the two
+    /// readings passes gets no verdict.
     pub fn answer(
         &self,
         gains_ns: &[Vec<i64>; 2],
@@ -78,7 +86,12 @@ impl Plan {
             extra_ns,
             unexplained_ns: extra_ns - findings.iter().map(|finding| finding.gain_ns).sum(),
             findings,
-            over_limit: max_slowdown_percent.map(|most| 100. * (new_ns - old_ns) > most * old_ns),
+            over_limit: max_slowdown_percent.and_then(|most| {
+                let each = self
+                    .readings_ns()
+                    .map(|[old_ns, new_ns]| 100. * (new_ns - old_ns) > most * old_ns);
+                each.into_iter().all_equal_value().ok()
+            }),
             notes: Vec::new(),
         };
         diff.answer = words::answer(self, &diff);

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::once::Growth;
 use crate::stored::{self, Unreadable};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -28,6 +29,9 @@ pub struct TraceSummary {
     /// What was [taken out](crate::once) of its steps for a comparison.
     #[serde(skip)]
     pub(crate) set_aside_ns: i64,
+    /// Of the newer run in a comparison: what may grow with the number of steps.
+    #[serde(skip)]
+    pub(crate) growth: Growth,
     /// Sentences on what was done to it for a comparison.
     #[serde(skip)]
     pub(crate) notes: Vec<String>,

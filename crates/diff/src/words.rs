@@ -212,7 +212,30 @@ pub fn answer(plan: &Plan, diff: &Diff) -> String {
             }
         }
     }
-    answer
+    with_both_readings(plan, answer)
+}
+
+/// Makes an answer depend on what it takes to grow with the run, if that matters.
+fn with_both_readings(plan: &Plan, answer: String) -> String {
+    let [fixed, grown] = plan.readings_ns().map(|[old_ns, new_ns]| new_ns / old_ns.max(1.) - 1.);
+    if (fixed - grown).abs() < LISTED_SHARE {
+        return answer;
+    }
+    let [fixed, grown] = [fixed, grown].map(|share| {
+        format!("{:.1}% {}", 100. * share.abs(), if share < 0. { "less" } else { "more" })
+    });
+    let [growing, others] = [true, false].map(|grow| plan.runs[NEW].growth.regions(grow));
+    let (premise, otherwise) = match (&*growing, &*others) {
+        (_, "") => (format!("{growing} grows"), format!("If it does not, a step took {fixed}")),
+        ("", _) => (format!("{others} does not grow"), format!("If it does, a step took {grown}")),
+        _ => (
+            format!("{growing}, and not in {others}, grows"),
+            format!("If none does, a step took {fixed}, and if all does, {grown}"),
+        ),
+    };
+    format!(
+        "The runs fit two readings. Suppose that the time in {premise} with the number of steps. {answer} {otherwise}."
+    )
 }
 
 pub fn notes(plan: &Plan, diff: &Diff, sources: &[Source; 2]) -> Vec<String> {

@@ -262,13 +262,69 @@ fn the_causes_of_an_expired_run_are_not_hidden_by_those_of_the_other() {
 #[test]
 fn a_last_write_that_may_grow_with_the_run_gets_both_readings() {
     let site = Site::embedded();
-    for (name, steps, ms) in [("old", 100, 5_000.), ("new", 120, 5_600.)] {
-        import(&site, name, [8, steps], host, |_, step| {
-            let write = (step == steps).then_some((Some(step), "MPI_File_write", "restart", ms));
-            model(step, 1.).into_iter().chain(write).collect()
-        });
+    for (case, (ms, before_end)) in [(5_600., 0), (5_400., 0), (6_000., 1)].into_iter().enumerate()
+    {
+        let job = |name: &str, steps: u32, ms: f64| {
+            import(&site, &format!("{name}{case}"), [8, steps], host, |_, step| {
+                let write = (Some(step), "MPI_File_write", "restart", ms);
+                model(step, 1.)
+                    .into_iter()
+                    .chain((step + before_end == steps).then_some(write))
+                    .collect()
+            })
+        };
+        job("old", 100, 5_000.);
+        let new_ns = job("new", 120, ms);
+        let diff = site.json(&format!("diff old{case} new{case}"));
+        let answer = diff["answer"].as_str().unwrap();
+        assert!(answer.starts_with("The runs fit two readings. Suppose that"), "{answer}");
+        let other = answer.rsplit("a step took ").next().unwrap().split('%').next().unwrap();
+        let mut said = [diff["change_percent"].as_f64().unwrap(), other.parse().unwrap()];
+        said.sort_by(f64::total_cmp);
+        // The old job at the new one's length, with a history and with a restart file.
+        for (said, twin_ns) in
+            said.into_iter().zip([job("history", 120, ms), job("fixed", 120, 5_000.)])
+        {
+            assert!((said - 100. * (new_ns / twin_ns - 1.)).abs() < 0.5, "{answer}");
+        }
+        let gate = |limit: &str| format!("diff old{case} new{case} --max-slowdown {limit}");
+        assert!(site.error(&gate("2%")).contains("one reading is over the limit"));
+        assert_eq!(site.json(&gate("12%"))["over_limit"], false);
     }
-    let diff = site.json("diff old new");
-    assert_eq!(diff["findings"], json!([]), "{diff}");
-    assert!(diff["notes"].to_string().contains("restart took 5.6"), "{diff}");
+}
+
+#[test]
+fn a_first_read_and_a_last_write_are_told_from_the_output_between_them() {
+    let site = Site::embedded();
+    // Whether one rank makes them, the read, each output, the write, and the steps that follow it.
+    let cases = [
+        (false, [300., 400., 0.], 0),
+        (true, [600., 400., 2_000.], 0),
+        (false, [0., 400., 400.], 0),
+        (true, [0., 100., 2_000.], 0),
+        (true, [300., 100., 2_000.], 1),
+        (true, [0., 400., 0.], 0),
+    ];
+    for (case, (is_serial, ms, after)) in cases.into_iter().enumerate() {
+        let job = |name: &str, steps: u32, pace: f64| {
+            import(&site, &format!("{name}{case}"), [4, steps], host, |rank, step| {
+                let is_due = [step == 1, step % 20 == 0, step + after == steps];
+                let calls = ms.into_iter().zip(is_due).filter(|it| it.1 && it.0 > 0.);
+                let calls = calls.filter(|_| rank == 0 || !is_serial);
+                calls
+                    .map(|it| (Some(step), "MPI_File_write", "io", it.0))
+                    .chain(model(step, pace))
+                    .collect()
+            })
+        };
+        job("old", 40, 1.);
+        let ratio = job("new", 200, 1.1) / job("long", 200, 1.);
+        let diff = site.json(&format!("diff old{case} new{case}"));
+        assert!(
+            (diff["change_percent"].as_f64().unwrap() - 100. * (ratio - 1.)).abs() < 1.,
+            "{diff}"
+        );
+        let causes = diff["findings"].as_array().unwrap().iter().map(|it| &it["cause"]);
+        assert_eq!(Vec::from_iter(causes), ["compute"; 2], "{diff}");
+    }
 }

@@ -2,117 +2,24 @@
 //!
 //! A slow first step or a last restart file would otherwise weigh more in the shorter run.
 
+mod growth;
+mod peaks;
+
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use ripplecast_trace::Nanos;
 use ripplecast_trace::words::time;
 
-use crate::factors::factor;
+pub(crate) use self::growth::Growth;
+use self::peaks::{
+    Peak, Position, are_alike, by_run, is_at_an_end, is_same_step, long_steps, numberings, peaks,
+    position, single, twins,
+};
 use crate::stats::median;
-use crate::summary::{RankTime, Series, StepTime, TraceSummary};
-use crate::thresholds::{LISTED_PART_SHARE, RANK_ERRORS};
+use crate::summary::{RankTime, Series, TraceSummary};
+use crate::thresholds::LISTED_PART_SHARE;
 use crate::{NEW, OLD, SIDES};
-
-/// Two lengths are alike if neither is so many times the other.
-const ALIKE: i64 = 2;
-/// What lasts for more than one step in so many is no single event.
-const STEP_PARTS: usize = 4;
-const GROWTH_SHARE: f64 = 0.1;
-
-/// The numbers of the steps of each group that has some region in all its steps, with the main one first.
-fn numberings(run: &TraceSummary) -> Vec<Vec<u32>> {
-    let counts = [&run.steps_ns].into_iter().chain(&run.groups.steps_ns).map(Vec::len).unique();
-    let dense = counts.filter_map(|count| run.series.iter().find(|it| it.steps.len() == count));
-    dense.map(|series| series.steps.iter().map(|it| it.step).collect()).collect()
-}
-
-/// The place of a step among its group's, and how many those are.
-type Position = (usize, usize);
-
-fn position(numberings: &[Vec<u32>], steps: &[StepTime], step: u32) -> Option<Position> {
-    let own = numberings.iter().find(|it| it.len() == steps.len()).or(numberings.first())?;
-    Some((own.binary_search(&step).ok()?, own.len()))
-}
-
-fn is_last((at, count): Position) -> bool {
-    at + 1 == count
-}
-
-fn is_same_step([old, new]: [Position; 2]) -> bool {
-    old.0 == new.0 || is_last(old) && is_last(new)
-}
-
-fn are_alike([old_ns, new_ns]: [i64; 2]) -> bool {
-    old_ns.max(new_ns) < ALIKE * old_ns.min(new_ns)
-}
-
-/// The share of something long that comes once in each run. In a last step it may also grow with the
-/// run, as a history does. If its lengths are more like that, only their fixed part counts.
-fn fixed_shares(ns: [i64; 2], positions: [Position; 2]) -> [f64; 2] {
-    let (ns, steps) = (ns.map(|it| it as f64), positions.map(|it| it.1 as f64));
-    let (growth, all) = (factor(ns) * factor(steps).signum(), factor(steps).abs());
-    if !positions.into_iter().all(is_last) || growth < all / 2. || growth > all + GROWTH_SHARE {
-        return [1.; 2];
-    }
-    let fixed_ns = (ns[OLD] * steps[NEW] - ns[NEW] * steps[OLD]) / (steps[NEW] - steps[OLD]);
-    ns.map(|own_ns| (fixed_ns / own_ns).max(0.))
-}
-
-/// A step in which a series' median rank has far more than usual.
-#[derive(Clone, Copy, PartialEq)]
-struct Peak {
-    position: Position,
-    ns: i64,
-    pieces: u64,
-}
-
-fn peaks(numberings: &[Vec<u32>], steps: &[StepTime], least_ns: i64) -> Vec<Peak> {
-    let is_usual = numberings.iter().any(|it| it.len() == steps.len())
-        || numberings.first().is_some_and(|all| 2 * steps.len() > all.len());
-    let usual = steps.iter().filter(|_| is_usual);
-    let usual_ns = median(usual.clone().map(|it| it.ns as f64));
-    let scatter_ns = median(usual.clone().map(|it| (it.ns as f64 - usual_ns).abs()));
-    let usual_pieces = median(usual.map(|it| it.pieces as f64)) as u64;
-    let least_ns = least_ns.max((2. * RANK_ERRORS * scatter_ns) as i64);
-    let all = steps.iter().filter_map(|step| {
-        let ns = Some(step.ns - usual_ns as i64).filter(|&ns| ns > least_ns)?;
-        let position = position(numberings, steps, step.step)?;
-        Some(Peak { position, ns, pieces: step.pieces.saturating_sub(usual_pieces) })
-    });
-    all.collect()
-}
-
-/// The peaks that both runs have in the same step.
-fn twins(all: &[Vec<Peak>; 2]) -> Vec<[Peak; 2]> {
-    let twin = |own: &Peak| {
-        let last = all[NEW].last().filter(|it| is_last(it.position) && is_last(own.position));
-        let same = all[NEW].binary_search_by_key(&own.position.0, |it| it.position.0).ok();
-        let is_at_an_end = own.position.0 == 0 || last.is_some();
-        let twin = last.or(same.map(|at| &all[NEW][at]))?;
-        (is_at_an_end || are_alike([own.ns, twin.ns])).then_some([*own, *twin])
-    };
-    let pairs =
-        all[OLD].iter().rev().filter_map(twin).unique_by(|pair| pair[NEW].position).collect_vec();
-    let steps = pairs.iter().flatten().map(|it| it.position.1).min().unwrap_or(0);
-    if pairs.len() > (steps / STEP_PARTS).max(1) { Vec::new() } else { pairs }
-}
-
-/// Those of them that neither run has more of.
-fn single(all: &[Vec<Peak>; 2]) -> Vec<[Peak; 2]> {
-    let pairs = twins(all);
-    let recurs = |pair: &[Peak; 2]| {
-        SIDES.into_iter().any(|side| {
-            let mut alike = all[side].iter().filter(|it| are_alike([it.ns, pair[side].ns]));
-            alike.any(|it| pairs.iter().all(|pair| pair[side] != *it))
-        })
-    };
-    pairs.iter().copied().filter(|pair| !recurs(pair)).collect()
-}
-
-fn by_run(pairs: impl IntoIterator<Item = [Peak; 2]>) -> [Vec<Peak>; 2] {
-    pairs.into_iter().map(<(_, _)>::from).unzip().into()
-}
 
 /// So many equal delays would have the same sum and variance.
 fn delay_count(time: &RankTime) -> f64 {
@@ -175,15 +82,175 @@ fn shorten(run: &mut TraceSummary, taken_ns: &Taken, share: f64) -> i64 {
     run.set_aside_ns
 }
 
-/// The steps that are far longer than usual.
-fn long_steps(run: &TraceSummary, least_ns: i64) -> Vec<Peak> {
-    let steps = (0..).zip(&run.steps_ns).map(|(step, &ns)| StepTime {
-        step,
-        ns,
-        pieces: 1,
-        longest_ns: ns,
-    });
-    peaks(&[(0..run.steps_ns.len() as u32).collect()], &steps.collect_vec(), least_ns)
+/// Takes so much out of the delays of a series' rank, of which all ranks had `all_ns`.
+fn take_delay(series: &mut Series, at: usize, out_ns: i64, all_ns: i64) {
+    let Series { ranks, once, .. } = series;
+    let RankTime { delay_ns, delay_error_ns, stretch_ns, steady_ns, .. } = &mut ranks[at];
+    let share = out_ns as f64 / *delay_ns as f64;
+    once.steady = once.steady.max(*delay_ns as f64 / (*delay_ns + *steady_ns) as f64);
+    once.delays += out_ns as f64 / all_ns as f64;
+    for ns in [delay_ns, delay_error_ns, stretch_ns] {
+        *ns -= part(*ns, share);
+    }
+}
+
+fn delays_ns(series: &Series) -> i64 {
+    series.ranks.iter().map(|it| it.delay_ns).sum()
+}
+
+/// The series that both runs have.
+fn paired(runs: &mut [TraceSummary; 2]) -> impl Iterator<Item = [&mut Series; 2]> {
+    let [old, new] = runs.each_mut().map(|run| run.series.iter_mut());
+    let both = old.merge_join_by(new, |a, b| (&a.region, a.kind).cmp(&(&b.region, b.kind)));
+    both.filter_map(|it| it.both()).map(<[_; 2]>::from)
+}
+
+/// The places of the ranks that a series has in both runs.
+fn common_ranks(both: &[&mut Series; 2]) -> Vec<[usize; 2]> {
+    let place = |(at, own): (usize, &RankTime)| {
+        Some([at, both[NEW].ranks.binary_search_by_key(&own.rank, |it| it.rank).ok()?])
+    };
+    both[OLD].ranks.iter().enumerate().filter_map(place).collect()
+}
+
+struct Spreader {
+    least_ns: i64,
+    /// How much of what is fixed each run gives up.
+    shares: [f64; 2],
+    numberings: [Vec<Vec<u32>>; 2],
+    /// The long steps that both runs have.
+    long: [Vec<Peak>; 2],
+    /// What was found to come once, and the part of that which was taken out.
+    found_ns: Taken,
+    taken_ns: [Taken; 2],
+    growth: Growth,
+}
+
+impl Spreader {
+    fn shorter(&self) -> usize {
+        usize::from(self.shares[NEW] > 0.)
+    }
+
+    /// How much of something that comes once is to be taken out of each run.
+    fn out_ns(&mut self, region: &str, ns: [i64; 2], positions: [Position; 2]) -> [i64; 2] {
+        let fixed = self.growth.fixed_shares(region, ns, positions, self.least_ns);
+        SIDES.map(|side| part(ns[side], self.shares[side] * fixed[side]))
+    }
+
+    /// The ranks all of whose delays in a series come in the same steps of both runs.
+    fn spread_delays(&mut self, both: &mut [&mut Series; 2]) {
+        let (mut found_ns, mut taken_ns) = (Taken::new(), [Taken::new(), Taken::new()]);
+        let all_ns = SIDES.map(|it| delays_ns(both[it]));
+        for places in common_ranks(both) {
+            let times = SIDES.map(|it| both[it].ranks[places[it]]);
+            let steps = SIDES.map(|it| {
+                let largest =
+                    position(&self.numberings[it], &both[it].steps, times[it].delay_step?)?;
+                steps_of_delays(largest, &times[it], &self.long[it])
+            });
+            let lengths_ns = times.map(|time| time.delay_ns);
+            if let [Some(old), Some(new)] = steps
+                && old.len() == new.len()
+                && is_same_step([old[0], new[0]])
+                && lengths_ns[OLD] > self.least_ns
+                && are_alike(lengths_ns)
+                && (delay_count(&times[OLD]) - delay_count(&times[NEW])).abs() < 0.5
+                && !self.has_more_delays(times, [&old, &new])
+            {
+                let out_ns = self.out_ns(&both[NEW].region, lengths_ns, [old[0], new[0]]);
+                let most_ns = found_ns.entry(old.clone()).or_default();
+                *most_ns = lengths_ns[OLD].max(*most_ns);
+                for (side, steps) in [(OLD, old), (NEW, new)] {
+                    let most_ns = taken_ns[side].entry(steps).or_default();
+                    *most_ns = out_ns[side].max(*most_ns);
+                    take_delay(both[side], places[side], out_ns[side], all_ns[side]);
+                }
+            }
+        }
+        let sums = self.taken_ns.iter_mut().chain([&mut self.found_ns]);
+        for (sums, own) in sums.zip(taken_ns.into_iter().chain([found_ns])) {
+            own.into_iter().for_each(|(steps, ns)| *sums.entry(steps).or_default() += ns);
+        }
+    }
+
+    /// Whether a rank's delays come to more than the long steps that would hold them, and a longer run has
+    /// more of them. Smaller ones then recur beside the largest.
+    fn has_more_delays(&self, times: [RankTime; 2], steps: [&[Position]; 2]) -> bool {
+        let longer = 1 - self.shorter();
+        let long = self.long[longer].iter().filter(|it| steps[longer].contains(&it.position));
+        let room_ns = long.map(|it| it.ns).sum::<i64>();
+        room_ns > 0
+            && times[longer].delay_ns > room_ns + room_ns / 8
+            && delay_count(&times[longer]) > delay_count(&times[1 - longer]) + 0.05
+    }
+
+    /// The steps in which a series' median rank takes long.
+    fn spread_peaks(&mut self, both: &mut [&mut Series; 2]) {
+        let all = SIDES.map(|it| peaks(&self.numberings[it], &both[it].steps, self.least_ns));
+        let single = by_run(single(&all).into_iter().map(|pair| {
+            *self.found_ns.entry(vec![pair[OLD].position]).or_default() += pair[OLD].ns;
+            let (ns, positions) = (pair.map(|it| it.ns), pair.map(|it| it.position));
+            let fixed = self.growth.fixed_shares(&both[NEW].region, ns, positions, self.least_ns);
+            SIDES.map(|side| Peak { ns: part(pair[side].ns, fixed[side]), ..pair[side] })
+        }));
+        for (side, peaks) in single.iter().enumerate().filter(|it| !it.1.is_empty()) {
+            for (peak, ns) in peaks.iter().zip(take_out(both[side], peaks, self.shares[side])) {
+                *self.taken_ns[side].entry(vec![peak.position]).or_default() += ns;
+            }
+        }
+    }
+
+    /// What only a few ranks do, such as output, is all delay in a run that is too short to show its rhythm.
+    /// The other run shows that it is their work, and how many of its pieces come once.
+    fn take_for_work(&self, both: &mut [&mut Series; 2]) {
+        let (shorter, share) = (self.shorter(), self.shares[self.shorter()]);
+        for places in common_ranks(both) {
+            let other = both[1 - shorter].ranks[places[1 - shorter]];
+            let Series { ranks, once, .. } = &mut *both[shorter];
+            let own = &mut ranks[places[shorter]];
+            if own.steady_ns == 0 && other.steady_ns > 0 && other.pieces > own.pieces {
+                let RankTime { rank, pieces, delay_ns: steady_ns, outside, .. } = *own;
+                *own = RankTime { rank, pieces, steady_ns, outside, ..RankTime::default() };
+                if once.delays > 0. {
+                    once.steady = once.delays;
+                    once.pieces = (1. - (1. - share) * other.pieces as f64 / pieces as f64).max(0.);
+                }
+            }
+        }
+    }
+
+    /// A long first or last step that no series was found to hold. It lies among delays that recur, of which
+    /// a summary has only sums: in those whose rest then weighs most alike in the two runs' steps.
+    fn spread_among_delays(&mut self, runs: &mut [TraceSummary; 2], pair: [Peak; 2]) {
+        let (ns, positions) = (pair.map(|it| it.ns), pair.map(|it| it.position));
+        let found = self.found_ns.iter().filter(|it| it.0.contains(&positions[OLD]));
+        if !is_at_an_end(positions[OLD]) || 2 * found.map(|it| it.1).sum::<i64>() >= ns[OLD] {
+            return;
+        }
+        let shorter = self.shorter();
+        let holders = paired(runs).filter_map(|both| {
+            let mut ranks = common_ranks(&both);
+            let rests_ns = |places: &[usize; 2]| {
+                SIDES.map(|side| {
+                    let RankTime { delay_ns, steady_ns, .. } = both[side].ranks[places[side]];
+                    let is_work = both[shorter].ranks[places[shorter]].steady_ns == 0;
+                    delay_ns + if is_work { steady_ns } else { 0 } - ns[side]
+                })
+            };
+            ranks.retain(|places| rests_ns(places).iter().all(|&ns| ns > self.least_ns));
+            let [old_ns, new_ns] = rests_ns(ranks.first()?);
+            let gap_ns =
+                (old_ns / positions[OLD].1 as i64 - new_ns / positions[NEW].1 as i64).abs();
+            Some((gap_ns, both, ranks))
+        });
+        let Some((_, both, ranks)) = holders.min_by_key(|it| it.0) else { return };
+        let out_ns = self.out_ns(&both[NEW].region, ns, positions);
+        for (side, series) in both.into_iter().enumerate() {
+            let all_ns = part(delays_ns(series), 1. / (1. - series.once.delays));
+            ranks.iter().for_each(|places| take_delay(series, places[side], out_ns[side], all_ns));
+            *self.taken_ns[side].entry(vec![positions[side]]).or_default() += out_ns[side];
+        }
+    }
 }
 
 pub fn set_aside(runs: &mut [TraceSummary; 2]) {
@@ -193,86 +260,27 @@ pub fn set_aside(runs: &mut [TraceSummary; 2]) {
     let shorter_ns = runs.iter().map(|run| run.steps_ns.iter().sum::<i64>()).min().unwrap_or(0);
     let least_ns = (LISTED_PART_SHARE * shorter_ns as f64) as i64;
     let most_steps = runs[OLD].step_count().max(runs[NEW].step_count());
-    let shares = runs.each_ref().map(|run| 1. - run.step_count() / most_steps);
-    let numberings = runs.each_ref().map(numberings);
-    let long = by_run(twins(&runs.each_ref().map(|run| long_steps(run, least_ns))));
-    let mut grown = BTreeMap::new();
-    let mut fixed = |region: &str, ns: [i64; 2], positions| {
-        let shares = fixed_shares(ns, positions);
-        grown.extend(
-            (shares != [1.; 2] && (ns[NEW] - ns[OLD]).abs() > least_ns)
-                .then(|| (region.to_owned(), ns)),
-        );
-        shares
+    let long = runs.each_ref().map(|run| long_steps(run, least_ns));
+    let mut spreader = Spreader {
+        least_ns,
+        shares: runs.each_ref().map(|run| 1. - run.step_count() / most_steps),
+        numberings: runs.each_ref().map(numberings),
+        long: by_run(twins(&long)),
+        found_ns: Taken::new(),
+        taken_ns: Default::default(),
+        growth: Growth::default(),
     };
-    let mut taken_ns = [Taken::new(), Taken::new()];
-    let [old, new] = runs.each_mut().map(|run| run.series.iter_mut());
-    let both = old.merge_join_by(new, |a, b| (&a.region, a.kind).cmp(&(&b.region, b.kind)));
-    for both in both.filter_map(|it| it.both()).map(<[_; 2]>::from) {
-        let mut delays_ns = [Taken::new(), Taken::new()];
-        let all_delays_ns =
-            SIDES.map(|it| both[it].ranks.iter().map(|it| it.delay_ns).sum::<i64>());
-        for at in 0..both[OLD].ranks.len() {
-            let rank = both[OLD].ranks[at].rank;
-            let Ok(other) = both[NEW].ranks.binary_search_by_key(&rank, |it| it.rank) else {
-                continue;
-            };
-            let times = [both[OLD].ranks[at], both[NEW].ranks[other]];
-            let steps = SIDES.map(|it| {
-                let largest = position(&numberings[it], &both[it].steps, times[it].delay_step?)?;
-                steps_of_delays(largest, &times[it], &long[it])
-            });
-            let lengths_ns = times.map(|time| time.delay_ns);
-            if let [Some(old), Some(new)] = steps
-                && old.len() == new.len()
-                && is_same_step([old[0], new[0]])
-                && lengths_ns[OLD] > least_ns
-                && are_alike(lengths_ns)
-                && (delay_count(&times[OLD]) - delay_count(&times[NEW])).abs() < 0.5
-            {
-                let fixed = fixed(&both[NEW].region, lengths_ns, [old[0], new[0]]);
-                let shares = SIDES.map(|side| shares[side] * fixed[side]);
-                for (side, at, steps) in [(OLD, at, old), (NEW, other, new)] {
-                    let Series { ranks, once, .. } = &mut *both[side];
-                    let RankTime { delay_ns, delay_error_ns, stretch_ns, steady_ns, .. } =
-                        &mut ranks[at];
-                    let out_ns = part(*delay_ns, shares[side]);
-                    let most_ns = delays_ns[side].entry(steps).or_default();
-                    *most_ns = out_ns.max(*most_ns);
-                    once.steady =
-                        once.steady.max(*delay_ns as f64 / (*delay_ns + *steady_ns) as f64);
-                    once.delays += out_ns as f64 / all_delays_ns[side] as f64;
-                    for ns in [delay_ns, delay_error_ns, stretch_ns] {
-                        *ns -= part(*ns, shares[side]);
-                    }
-                }
-            }
-        }
-        let single = single(&SIDES.map(|it| peaks(&numberings[it], &both[it].steps, least_ns)));
-        let single = by_run(single.into_iter().map(|pair| {
-            let fixed = fixed(&both[NEW].region, pair.map(|it| it.ns), pair.map(|it| it.position));
-            SIDES.map(|side| Peak { ns: part(pair[side].ns, fixed[side]), ..pair[side] })
-        }));
-        for (side, delays_ns) in SIDES.into_iter().zip(delays_ns) {
-            let peaks_ns = match &single[side][..] {
-                [] => Vec::new(),
-                peaks => take_out(both[side], peaks, shares[side]),
-            };
-            let peaks = single[side].iter().map(|peak| vec![peak.position]).zip(peaks_ns);
-            for (steps, ns) in peaks.chain(delays_ns) {
-                *taken_ns[side].entry(steps).or_default() += ns;
-            }
-        }
+    for mut both in paired(runs) {
+        spreader.spread_delays(&mut both);
+        spreader.spread_peaks(&mut both);
     }
+    single(&long).into_iter().for_each(|pair| spreader.spread_among_delays(runs, pair));
+    paired(runs).for_each(|mut both| spreader.take_for_work(&mut both));
+    let Spreader { shares, taken_ns, growth, .. } = spreader;
     let out_ns =
         SIDES.map(|it| shorten(&mut runs[it], &taken_ns[it], shares[it])).into_iter().sum();
-    for (region, ns) in grown {
-        let [old, new] = ns.map(|it| time(Nanos(it)));
-        runs[NEW].notes.push(format!(
-            "In the last step, {region} took {new} against {old}. Either it grows with the number of steps, \
-             as it is taken to here, or its pace has changed."
-        ));
-    }
+    runs[NEW].notes.extend(growth.notes());
+    runs[NEW].growth = growth;
     if out_ns > 0 {
         runs[NEW].notes.push(format!(
             "What both runs do equally often, such as a long first or last step, is spread over as many \

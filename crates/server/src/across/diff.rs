@@ -115,7 +115,15 @@ pub(crate) async fn diff(
     drop(memory);
     let [faster, slower] = plan.replays().map(|replays| gains_ns(&server, runs, replays));
     let gains_ns = try_join!(faster, slower)?.into();
-    Ok(Json(server.compute(move || plan.answer(&gains_ns, &sources, max_slowdown_percent)).await))
+    let diff = server.compute(move || plan.answer(&gains_ns, &sources, max_slowdown_percent)).await;
+    if max_slowdown_percent.is_some() && diff.over_limit.is_none() {
+        let said =
+            format!("only one reading is over the limit. {}", diff.answer.trim_end_matches('.'));
+        return Err(ApiError::invalid(said)
+            .cure("compare runs with as many steps, or leave the limit out")
+            .into());
+    }
+    Ok(Json(diff))
 }
 
 async fn routes(server: &Arc<Server>, run: Option<RunId>) -> Result<Vec<Route>, ApiError> {
