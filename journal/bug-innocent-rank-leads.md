@@ -15,8 +15,8 @@
 
 The last two came from later seeds. Asking only that late polls keep to the same ranks lost the real network of 45000521.
 
-**Open.** Two models that mark the same steps and never meet can be one step group. `why` then says that a step waited for a rank of the slower one, which nobody waits for
-(seed 120000111, and `tests/known_issues/explanations/innocent-rank-leads.apart.py`). In the killed job of 122000429, ordinary work comes before the culprit. No fix was tried.
+Two models that mark the same steps and never meet can be one step group, whose step ends with the slower one. `why` said that the time went to waiting for that one's work. It now says only that it went to that work
+(`denials::a_model_is_not_said_to_wait_...`).
 
 **Tests.** `judged::no_innocent_rank_leads`, and the seeds of `judged::costly_faults_...` and `judged::seeds_that_are_undecided_...`.
 

@@ -1,4 +1,4 @@
-# "No fault was found" beside a large loss (partly fixed)
+# "No fault was found" beside a large loss
 
 **Found by** testers of the answers (models) that had not written the code, and by the judge. `diagnose` said that under 1% was lost where 32 to 85% was.
 
@@ -23,9 +23,8 @@ finding has `judged_cost_ns` besides. Mending only the server's pieces that lie 
 
 **Twins.** A job that is slow from before its eighth step has the rows of one with a few light opening steps, and `diagnose` gives both readings in place of "no fault", with the two lengths in `notes`. `denials::a_light_opening_...` builds both.
 
-**Open.** A call that only some steps have, and that turns slower before its eighth time, passes for the job's rhythm, and "under 1%" is still printed (seed 122000386, and
-`tests/known_issues/explanations/no-fault-beside-a-loss.coupling.py`). It needs the twins' two readings for each call's own first times. No fix was tried.
-A tester (a model) also showed that the two readings are missing if two long warm-up steps come before the quick ones (`no-fault-beside-a-loss.warm.py`).
+The same holds after a warm-up, which a tester (a model) showed to be missing, and for the first times of what only some steps have, such as a coupling. There the quick ones must never come back, or they are a rhythm.
+A first attempt called that a slower network, and a tester (a model) showed it false of a coupling whose messages grow. `denials::a_rare_call_...` builds both.
 
 **Tests.** `denials::` in `crates/blame`, and the judge's marks `Denied` and `Counted`. `judged::` has the seeds.
 

@@ -4,8 +4,4 @@
 
 **Cause.** Only a finding of the kind `slow` counted as slower work, and this one is `recurring`.
 
-**Fix.** So does one whose spells last three steps on average.
-
-**Test.** `several::a_host_that_throttles_in_spells_is_excluded`.
-
-**Cost.** None.
+**Fix.** One whose spells last three steps on average counted too. That [excluded sound hosts](bug-periodic-duty-excludes-host.md), whose ranks give the same rows, so a note now names the host with both readings. The test is there.

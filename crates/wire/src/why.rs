@@ -266,7 +266,7 @@ pub enum CauseKind {
     AlwaysSlow,
     /// The rank has more to do than its peers in this step.
     Imbalance,
-    /// Most ranks wait for the ordinary work of a few, such as an output server.
+    /// The ordinary work of a few ranks with another role, such as an output server or a slower model.
     Bottleneck,
     /// The same work took longer on most ranks alike.
     AllRanks,

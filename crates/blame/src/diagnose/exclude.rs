@@ -9,6 +9,7 @@ use ripplecast_trace::{RankId, host};
 
 use super::candidate::Candidate;
 use super::case::Case;
+use super::price::Priced;
 use super::thresholds::{DENSE_SHARE, FEWEST, SICK_NODE};
 use crate::Result;
 use crate::answer::{FindingKind, OffCpuCause};
@@ -47,6 +48,7 @@ impl Case<'_> {
     fn sick_ranks(
         &self,
         Candidate { finding, mend, line, .. }: &Candidate,
+        counts_spells: bool,
     ) -> Result<Vec<Vec<RankId>>> {
         if matches!(finding.cause, Some(OffCpuCause::Preempted | OffCpuCause::PageFaults)) {
             return Ok(finding.ranks.iter().map(|&rank| vec![rank]).collect());
@@ -56,7 +58,8 @@ impl Case<'_> {
             selected.levels.iter().map(|(it, _)| (it.rank, it.column, it.excess_ns, it.spent.ns));
         // A host that throttles does so in spells, where stalls come singly.
         let lasts = finding.kind == FindingKind::Slow
-            || line.as_ref().is_some_and(|it| it.steps as usize >= FEWEST * it.phases().len());
+            || counts_spells
+                && line.as_ref().is_some_and(|it| it.steps as usize >= FEWEST * it.phases().len());
         let delays = selected.delays.iter().filter(|(it, _)| it.is_even() && lasts);
         // A region that is long in only a few of the finding's steps has stalled, and is not slower.
         let pieces = delays.clone().map(|(it, _)| ((it.rank, it.column), it.spent.pieces));
@@ -106,15 +109,29 @@ impl Case<'_> {
         nodes.into_keys().collect()
     }
 
-    pub fn sick_hosts<'c>(
-        &self,
-        listed: impl Iterator<Item = &'c Candidate>,
-    ) -> Result<Vec<String>> {
+    /// The hosts to exclude, and a note on those whose ranks were only slower in spells. A host that throttles
+    /// has the rows of ranks with a duty in some steps.
+    pub fn hosts_to_exclude(&self, listed: &[Priced]) -> Result<(Vec<String>, Option<String>)> {
+        let (sick, mut doubtful) =
+            (self.sick_hosts(listed, false)?, self.sick_hosts(listed, true)?);
+        doubtful.retain(|host| !sick.contains(host));
+        let note = (!doubtful.is_empty()).then(|| {
+            format!(
+                "The ranks of {} were slower in spells. Either they have more work in those steps, or their \
+                 host throttles, and the next job should avoid it. One job cannot tell, so it is not in \
+                 `exclude`. `nodes` can, from jobs that put other ranks there.",
+                doubtful.join(",")
+            )
+        });
+        Ok((sick, note))
+    }
+
+    fn sick_hosts(&self, listed: &[Priced], counts_spells: bool) -> Result<Vec<String>> {
         let mut sick = Vec::new();
-        for candidate in listed
+        for candidate in (listed.iter().map(|it| &it.candidate))
             .filter(|it| matches!(it.finding.kind, FindingKind::Slow | FindingKind::Recurring))
         {
-            sick.extend(self.sick_ranks(candidate)?);
+            sick.extend(self.sick_ranks(candidate, counts_spells)?);
         }
         // The loss of a row that goes on into a part of another node follows the ranks.
         let whole = self.whole_nodes(&sick);

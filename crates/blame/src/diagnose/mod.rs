@@ -13,6 +13,7 @@ mod farm;
 mod judged;
 mod lines;
 mod majority;
+mod opening;
 mod overheads;
 mod paces;
 mod price;
@@ -264,6 +265,8 @@ impl Case<'_> {
         for finding in &mut findings {
             self.run.add_sources(finding)?;
         }
+        let (exclude, spells) = self.hosts_to_exclude(&listed)?;
+        notes.extend(spells);
         let mut diagnosis = Diagnosis {
             answer: String::new(),
             total_ns: self.run.summary.outline.total(),
@@ -277,7 +280,7 @@ impl Case<'_> {
             unexplained_ns: Nanos(unexplained_ns),
             gain_ns: Nanos(gain_ns),
             scenario: self.arguments(&mend),
-            exclude: self.sick_hosts(listed.iter().map(|it| &it.candidate))?,
+            exclude,
             more_work: self.more_work(),
             findings,
             peers: self.table.peers.iter().map(evidence::ranks_of).collect(),
@@ -298,9 +301,9 @@ impl Case<'_> {
         };
         let has_long_steps = lead.is_none() && self.has_long_steps()?;
         let opening = self.quick_opening();
-        diagnosis.answer =
-            words::answer(&diagnosis, (mended, lead), [has_long_steps, opening.is_some()]);
-        diagnosis.notes.extend(opening);
+        let readings = opening.as_ref().map(|it| &*it.readings);
+        diagnosis.answer = words::answer(&diagnosis, (mended, lead), has_long_steps, readings);
+        diagnosis.notes.extend(opening.map(|it| it.note));
         Ok(diagnosis)
     }
 }

@@ -8,13 +8,12 @@ use std::cmp::Reverse;
 use itertools::Itertools;
 use ripplecast_sim::loss::TimeKind;
 use ripplecast_tile::{Phase, RegionId};
-use ripplecast_trace::words::time;
-use ripplecast_trace::{Nanos, RankId};
+use ripplecast_trace::RankId;
 
 use super::candidate::Candidate;
 use super::case::Case;
 use super::lines::{Line, Span, spells};
-use super::thresholds::{FEWEST, LATE_PARTS, LEAST_PARTS};
+use super::thresholds::{FEWEST, LEAST_PARTS};
 use super::words;
 use crate::answer::{Cause, CauseKind, FindingKind};
 use crate::incident::{Entry, by_rank};
@@ -101,35 +100,8 @@ impl Case<'_> {
         each_ns.process_results(|mut all| all.any(|ns| ns >= least_ns))
     }
 
-    /// On first steps that are too few to be the usual ones, and far shorter than those. A job that turned slow
-    /// so early has the rows of one that begins with less work.
-    pub fn quick_opening(&self) -> Option<String> {
-        self.judged_groups().find_map(|Run { summary, .. }| {
-            let (lengths, group) = (&summary.lengths, summary.group());
-            let busy_ns = |step: usize| {
-                let all = self.table.references_in(self.plan, group.phase_at(step));
-                all.map(|it| (it.peers, it.median.ns)).into_grouping_map().sum().into_values().max()
-            };
-            let (usual_busy_ns, least_ns) =
-                (busy_ns(lengths.usual_step?)?, lengths.scatter_ns.max(lengths.usual_ns / LATE_PARTS));
-            let is_quick = |&step: &usize| {
-                -lengths.excess_ns(step) > least_ns
-                    && busy_ns(step).is_some_and(|ns| 2 * (usual_busy_ns - ns) > least_ns)
-            };
-            let last = (1..group.steps.len() - 1).take_while(is_quick).last()?;
-            self.judged(&(group.phase_at(last + 1)..=group.shut_down()))?;
-            Some(format!(
-                "Step {} took {}, and the usual step after it {}. Either the steps up to it have less work, or \
-                 the job turned slow then.",
-                group.steps[last],
-                time(Nanos(lengths.value_ns(last))),
-                time(Nanos(lengths.usual_ns))
-            ))
-        })
-    }
-
     /// The run, as each step group that has a usual step sees it.
-    fn judged_groups(&self) -> impl Iterator<Item = Run> {
+    pub fn judged_groups(&self) -> impl Iterator<Item = Run> {
         let groups = self.plan.groups.iter().zip(&self.phases);
         let judged =
             groups.positions(|(group, phases)| phases.is_some() && group.steps.len() >= FEWEST);

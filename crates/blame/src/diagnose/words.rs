@@ -285,7 +285,8 @@ fn capitalised(text: &str) -> String {
 pub(super) fn answer(
     diagnosis: &Diagnosis,
     (mended, lead): (usize, Option<usize>),
-    [has_long_steps, opens_quicker]: [bool; 2],
+    has_long_steps: bool,
+    opening: Option<&str>,
 ) -> String {
     let Diagnosis { total_ns, judged_ns, lost_ns, gain_ns, unexplained_ns, findings, .. } =
         diagnosis;
@@ -337,10 +338,11 @@ pub(super) fn answer(
                 "{took}, and lost time in steps that were longer than usual. No finding explains that, and \
                  `stalls` lists them.{more}{largest}"
             ),
-            false if opens_quicker => format!(
-                "{took}.{more}{largest} The job's first few steps were shorter than its usual one: they have \
-                 less work, or it turned slow after them. Beyond that, under 1% was lost{scatter}."
-            ),
+            false if let Some(readings) = opening => {
+                format!(
+                    "{took}.{more}{largest} {readings} Beyond that, under 1% was lost{scatter}."
+                )
+            }
             false => format!(
                 "{took}.{more}{largest} No {other}fault was found, and under 1% of it was lost to ranks that \
                  were slower than their peers or to steps that were slower than usual{scatter}."

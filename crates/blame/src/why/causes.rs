@@ -324,7 +324,8 @@ impl<'a> Search<'a> {
         is_worker || self.peers().is_none_or(|peers| peers.ranks.binary_search(&rank).is_ok())
     }
 
-    /// The ordinary work of ranks with another role, if most of the time went to waiting for it.
+    /// The ordinary work of ranks with another role, if it fills most of the path. A step ends with its last
+    /// rank, so nobody need have waited for them.
     pub fn bottleneck(&self) -> Option<Cause> {
         let (mut all, duration_ns) = (BTreeMap::new(), self.target.duration_ns());
         let theirs =

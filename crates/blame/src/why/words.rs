@@ -374,7 +374,7 @@ fn cause(cause: &Cause) -> String {
         }
         CauseKind::AllRanks => format!("{excess} was lost{region} on most ranks alike"),
         CauseKind::Bottleneck => {
-            format!("{excess} went to waiting for the ordinary work of rank {}{region}", cause.rank)
+            format!("{excess} went to the ordinary work of rank {}{region}", cause.rank)
         }
         CauseKind::Polling => format!(
             "{excess} went to polling{region} after a message was sent, in pauses or while it travelled"

@@ -130,6 +130,63 @@ fn a_light_opening_and_a_very_early_slowdown_get_one_answer_that_is_true_of_both
 }
 
 #[test]
+fn quick_steps_after_a_warm_up_get_both_readings_unless_they_are_a_rhythm() {
+    for (warm_up, load) in [(2, 2.5), (4, 6.), (3, 2.)] {
+        let found = loaded([8, 200], |_, step| match step {
+            _ if step < warm_up => load,
+            ..7 => 1.,
+            _ => 2.,
+        });
+        assert!(!found.answer.contains("No fault"), "{found:?}");
+        assert!(found.notes[0].starts_with("Step 6 took 10."), "{found:?}");
+    }
+    let periodic = loaded([8, 200], |_, step| if step % 20 == 4 { 1. } else { 2. });
+    assert!(periodic.notes.is_empty(), "{periodic:?}");
+}
+
+#[test]
+fn a_rare_call_that_turns_slower_early_gets_one_answer_that_is_true_of_more_data_too() {
+    let coupled = |every: u32, call_ns: &dyn Fn(u32) -> i64| {
+        Built::new(&Job::run(4, 200, |job| {
+            job.work("work", &[]);
+            if job.step % every == 1 {
+                let end_ns = job.now(0) + call_ns(job.step / every);
+                (0..4).for_each(|rank| _ = job.rank(rank).region("couple").allreduce(end_ns));
+            }
+        }))
+    };
+    for (every, quick) in [(2, 5), (5, 2), (3, 4)] {
+        let grown = diagnosis(&coupled(every, &|time| if time < quick { MS } else { 5 * MS }));
+        let sound = coupled(every, &|_| MS);
+        let slower = sound.under(&[("slow-comm", &format!("step={}..,by=400%", quick * every))]);
+        for found in [grown, slower.run.diagnose().unwrap()] {
+            let step = (quick - 1) * every + 1;
+            let said = format!("in couple took longer after step {step}: there was more to do, or");
+            assert!(
+                found.answer.contains(&said) && !found.answer.contains("No fault"),
+                "{found:?}"
+            );
+        }
+        assert!(diagnosis(&sound).answer.contains("No fault"));
+    }
+    let periodic = diagnosis(&coupled(2, &|time| if time % 4 == 3 { 5 * MS } else { MS }));
+    assert!(periodic.notes.is_empty(), "{periodic:?}");
+}
+
+#[test]
+fn a_model_is_not_said_to_wait_for_one_that_it_never_meets() {
+    let built = Built::new(&Job::run(9, 12, |job| {
+        for (comm, ranks, region, ms) in [(1, 0..6, "air", 4), (2, 6..9, "sea", 10)] {
+            ranks.clone().for_each(|rank| _ = job.rank(rank).region(region).compute(ms * MS));
+            job.allreduce_of(comm, &Vec::from_iter(ranks));
+        }
+    }));
+    for answer in [built.why(6).answer, diagnosis(&built).answer] {
+        assert!(!answer.contains("wait"), "{answer}");
+    }
+}
+
+#[test]
 fn a_rank_that_turns_slow_early_is_not_slow_throughout() {
     let built = lockstep([8, 400], |rank, step| {
         vec![("work", if rank == 5 && step >= 30 { 15. } else { 10. })]

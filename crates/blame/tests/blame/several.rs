@@ -183,12 +183,24 @@ fn a_stall_of_a_rank_that_has_recovered_is_priced_in_full() {
 }
 
 #[test]
-fn a_host_that_throttles_in_spells_is_excluded() {
-    let found = diagnosis(&lockstep([32, 160], |rank, step| {
-        let pace = if rank / 4 == 6 && step % 40 >= 10 { 1.5 } else { 1. };
-        vec![("dyn", 20. * pace), ("phys", 30. * pace)]
-    }));
-    assert_eq!(found.exclude, ["cn6"]);
+fn a_host_that_throttles_and_ranks_with_a_duty_in_spells_get_one_answer_that_is_true_of_both() {
+    for regions in [&["dyn"][..], &["dyn", "phys"]] {
+        let job = |heavier: f64| {
+            lockstep([32, 160], |rank, step| {
+                let load = if rank / 4 == 6 && step % 40 >= 10 { heavier } else { 1. };
+                regions.iter().map(|&region| (region, 20. * load)).collect()
+            })
+        };
+        let spells = [10, 50, 90, 130].map(|at| format!("node=6,step={at}..{},by=50%", at + 29));
+        let throttled = job(1.).under(&spells.each_ref().map(|it| ("slow-compute", &**it)));
+        for found in [diagnosis(&job(1.5)), throttled.run.diagnose().unwrap()] {
+            assert_eq!(found.findings[0].ranks, [24, 25, 26, 27].map(RankId));
+            assert_near(found.findings[0].gain_ns.0, regions.len() as i64 * 1_200 * MS, 50 * MS);
+            assert!(found.exclude.is_empty(), "{found:?}");
+            let said = ["cn6", "more work", "host throttles"];
+            assert!(said.iter().all(|it| found.notes[0].contains(it)), "{found:?}");
+        }
+    }
 }
 
 /// Two models that meet only after a second, if at all. The first stalls for 200 ms in its step 30.

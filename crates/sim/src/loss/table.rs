@@ -596,6 +596,22 @@ impl LossTable {
         self.medians.iter().filter(|it| it.0.1.kind == TimeKind::Compute).map(of_series)
     }
 
+    /// The columns that only some of a group's steps have, once for each group of peers, with the index of
+    /// each such step and its median's time.
+    pub fn rare_columns(
+        &self,
+        plan: &GraphPlan,
+        group: usize,
+    ) -> impl Iterator<Item = (Column, Vec<(usize, i64)>)> {
+        let count = plan.groups[group].steps.len();
+        let own = self.medians.iter().filter(move |it| self.peers[it.0.0 as usize].group == group);
+        own.filter_map(move |(&(_, column), series)| {
+            let steps = &series[in_steps(series, count)];
+            let each = steps.iter().map(|step| (step.row as usize - 1, step.amount.ns));
+            (1..count).contains(&steps.len()).then(|| (column, each.collect()))
+        })
+    }
+
     /// For each group of peers and region, the compute in some phases that comes from more pieces than
     /// the usual step has. It is more work, and no loss.
     pub fn more_work_ns(

@@ -1,0 +1,123 @@
+//! First steps, or first times of a call, that are quicker than the usual ones and too few to be usual themselves.
+//!
+//! A job that turned slow so early has the rows of one that begins with less to do, so both readings are given.
+
+use std::ops::RangeInclusive;
+
+use itertools::Itertools;
+use ripplecast_sim::loss::TimeKind;
+use ripplecast_sim::loss::thresholds::USUAL_PARTS;
+use ripplecast_trace::Nanos;
+use ripplecast_trace::words::time;
+
+use super::case::Case;
+use super::thresholds::{FEWEST, LATE_PARTS, LEAST_PARTS};
+use crate::rhythm::Rhythm;
+use crate::why::words::in_region;
+use crate::{Run, Summary};
+
+pub(super) struct Opening {
+    /// For the answer.
+    pub readings: String,
+    /// With the figures.
+    pub note: String,
+}
+
+/// The quick ones that begin `count` lengths. `agrees` takes a place, and by how much it must be quicker.
+fn quick_start(
+    lengths: &Rhythm,
+    count: usize,
+    agrees: impl Fn(usize, i64) -> bool,
+) -> Option<RangeInclusive<usize>> {
+    let least_ns = lengths.scatter_ns.max(lengths.usual_ns / LATE_PARTS);
+    let is_quick = |&at: &usize| -lengths.excess_ns(at) > least_ns && agrees(at, least_ns);
+    // The first and the last are unlike the others.
+    let first = (1..count - 1).take(USUAL_PARTS).find(is_quick)?;
+    let quick = first..=(first..count - 1).take_while(is_quick).last()?;
+    let follows_warm_up =
+        quick.clone().count() >= FEWEST || lengths.excess_ns(first - 1) > least_ns;
+    (first == 1 || follows_warm_up && never_returns(lengths, count, &quick)).then_some(quick)
+}
+
+/// Whether all that follow the `quick` ones are nearer to the usual length, which a rhythm's would not be.
+fn never_returns(lengths: &Rhythm, count: usize, quick: &RangeInclusive<usize>) -> bool {
+    let nearest_ns = quick.clone().map(|at| lengths.excess_ns(at)).fold(i64::MIN, i64::max);
+    let mut later = quick.end() + 1..count - 1;
+    later.len() >= FEWEST && later.all(|at| 2 * lengths.excess_ns(at) > nearest_ns)
+}
+
+impl Case<'_> {
+    fn quick_steps(&self, summary: &Summary) -> Option<Opening> {
+        let (lengths, group) = (&summary.lengths, summary.group());
+        let busy_ns = |step: usize| {
+            let all = self.table.references_in(self.plan, group.phase_at(step));
+            all.map(|it| (it.peers, it.median.ns)).into_grouping_map().sum().into_values().max()
+        };
+        let usual_busy_ns = busy_ns(lengths.usual_step?)?;
+        let (first, last) = quick_start(lengths, group.steps.len(), |step, least_ns| {
+            busy_ns(step).is_some_and(|ns| 2 * (usual_busy_ns - ns) > least_ns)
+        })?
+        .into_inner();
+        self.judged(&(group.phase_at(last + 1)..=group.shut_down()))?;
+        let (which, from) = match first {
+            1 => ("The job's first few steps", String::new()),
+            _ => ("Some of the job's first steps", format!(" from {}", group.steps[first])),
+        };
+        Some(Opening {
+            readings: format!(
+                "{which} were shorter than its usual one: they have less work, or it turned slow after them."
+            ),
+            note: format!(
+                "Step {} took {}, and the usual step after it {}. Either the steps{from} up to it have less \
+                 work, or the job turned slow then.",
+                group.steps[last],
+                time(Nanos(lengths.value_ns(last))),
+                time(Nanos(lengths.usual_ns))
+            ),
+        })
+    }
+
+    /// The same for what only some steps have, such as a coupling, which would pass for the job's rhythm.
+    fn quick_times(&self, summary: &Summary) -> Option<Opening> {
+        let group = summary.group();
+        let openings = self.table.rare_columns(self.plan, summary.group_index);
+        let openings = openings.filter_map(|(column, times)| {
+            let lengths = Rhythm::new(times.iter().map(|it| it.1).collect());
+            let quick = quick_start(&lengths, times.len(), |_, _| true)
+                .filter(|quick| never_returns(&lengths, times.len(), quick))?;
+            let (step, quick_ns) = times[*quick.end()];
+            let later = times[quick.end() + 1..].iter();
+            let judged = later.filter(|it| self.judges(group.phase_at(it.0).0)).count() as i64;
+            Some((
+                judged * (lengths.usual_ns - quick_ns),
+                column,
+                step,
+                [quick_ns, lengths.usual_ns],
+            ))
+        });
+        let (_, column, step, lengths_ns) =
+            openings.max().filter(|it| it.0 * LEAST_PARTS >= self.judged_ns.max(1))?;
+        let what = match column.kind {
+            TimeKind::Compute => "work",
+            TimeKind::Files => "file calls",
+            _ => "calls",
+        };
+        let (place, step) = (in_region(summary.region_name(column.region)), group.steps[step]);
+        let [quick, usual] = lengths_ns.map(|ns| time(Nanos(ns)));
+        Some(Opening {
+            readings: format!(
+                "The {what}{place} took longer after step {step}: there was more to do, or something turned slow."
+            ),
+            note: format!(
+                "The {what}{place}, which only some steps have, took {quick} in step {step}, and usually \
+                 {usual} after it. Either there was more to do from then on, or something turned slow."
+            ),
+        })
+    }
+
+    pub fn quick_opening(&self) -> Option<Opening> {
+        self.judged_groups().find_map(|Run { summary, .. }| {
+            self.quick_steps(&summary).or_else(|| self.quick_times(&summary))
+        })
+    }
+}
