@@ -18,6 +18,9 @@ The last two came from later seeds. Asking only that late polls keep to the same
 Two models that mark the same steps and never meet can be one step group, whose step ends with the slower one. `why` said that the time went to waiting for that one's work. It now says only that it went to that work
 (`denials::a_model_is_not_said_to_wait_...`).
 
+**Open.** In a coupled job, that ordinary work can still come first, since it is most of the step's path. It hides a slightly slower network in seed 120000111, and comes before the culprit in the killed job of 122000429.
+`judged::another_models_ordinary_work_does_not_lead` is the expected failure.
+
 **Tests.** `judged::no_innocent_rank_leads`, and the seeds of `judged::costly_faults_...` and `judged::seeds_that_are_undecided_...`.
 
 **Cost.** Not measured. A slower network of a few links, in a job that already oversleeps, may pass for that. A real delay of four to five deviations that leaves its step at the usual length is no longer in `stalls`.

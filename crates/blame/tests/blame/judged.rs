@@ -208,6 +208,15 @@ fn no_innocent_rank_leads() {
     assert_outcomes(LED_WITH_INNOCENT, |all| all.iter().all(|it| it.1 == Outcome::Right));
 }
 
+/// The open part of innocent-rank-leads.
+#[test]
+#[should_panic(expected = "a wrong rank leads")]
+fn another_models_ordinary_work_does_not_lead() {
+    for seed in [120000111, 122000429] {
+        assert_ne!(score(seed).0, Outcome::WrongRank, "a wrong rank leads");
+    }
+}
+
 #[test]
 fn delays_that_a_replay_of_the_step_does_not_show_are_named() {
     assert_outcomes(MISSED_BY_REPLAY_ALONE, |all| all.iter().all(|it| it.1 == Outcome::Right));
