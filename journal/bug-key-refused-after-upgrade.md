@@ -8,8 +8,6 @@
 
 **Fix.** The server finds the run of either kind of key, and compares its stored request with the new one, by meaning.
 
-**Left.** A request with `remove_stalls` is compared by the changes that `why` finds, which a new release may find otherwise.
-
 **Test.** `a_submit_that_is_repeated_after_an_upgrade_finds_its_run` in `crates/server`.
 
 **Cost.** None.

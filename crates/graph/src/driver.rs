@@ -47,6 +47,9 @@ pub struct Input {
     /// Names this build's checkpoints.
     pub id: u64,
     pub accepted: Accepted,
+    /// Whether a release before 0.5 built these events. They are then built as a whole, and their clocks are
+    /// set as they were, since their runs give detail only if their digests stay.
+    pub is_of_old_release: bool,
     pub tuning: Tuning,
 }
 
@@ -278,7 +281,7 @@ pub(crate) fn first_spec(input: &Input) -> SurveySpec {
             partial,
             rule,
             is_running: input.is_running(),
-            was_accepted: input.accepted != Accepted::Nothing,
+            was_accepted: input.is_of_old_release,
             library: Library::of(&input.header),
             ..Reading::default()
         },
@@ -300,7 +303,7 @@ pub(crate) async fn settle_end(
     let is_running = input.is_running();
     let choice = input.steps.as_ref().unwrap_or(&StepChoice::Pattern);
     let mut survey = workers.look(&spec).await?;
-    let mut findings = Findings::new(input.accepted != Accepted::Nothing);
+    let mut findings = Findings::new(input.accepted != Accepted::Nothing, input.is_of_old_release);
     if is_running {
         trim::refuse_silence(&survey, input)?;
     }

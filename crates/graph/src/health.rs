@@ -133,11 +133,13 @@ pub(crate) struct Findings {
     polled_work: Waits,
     /// Whether an earlier release has built these events.
     pub was_accepted: bool,
+    /// Whether one before 0.5 has.
+    pub is_of_old_release: bool,
 }
 
 impl Findings {
-    pub fn new(was_accepted: bool) -> Self {
-        Self { was_accepted, ..Self::default() }
+    pub fn new(was_accepted: bool, is_of_old_release: bool) -> Self {
+        Self { was_accepted, is_of_old_release, ..Self::default() }
     }
 
     /// Every rule that refuses a trace which could be built goes through here. A rule may grow
@@ -328,7 +330,12 @@ impl Findings {
              under another name.",
             words::counted(survey.unsized_shares, "call")
         );
-        self.add("unknown_sizes", survey.unsized_shares * u64::from(self.was_accepted), true, text);
+        self.add(
+            "unknown_sizes",
+            survey.unsized_shares * u64::from(self.is_of_old_release),
+            true,
+            text,
+        );
         let text =
             format!("{} merged into waits.", words::counted(survey.polling_loops, "polling loop"));
         self.add("polling_loops", survey.polling_loops, false, text);

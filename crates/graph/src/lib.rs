@@ -39,7 +39,7 @@ pub use driver::{Accepted, Built, Input, Tuning, Workers, build};
 pub use error::BuildError;
 pub use forward::Progress;
 pub use health::{Finding, Report};
-pub use memory::{Effort, MemoryGraph, MemoryJob, build_as, build_snapshot};
+pub use memory::{Effort, MemoryGraph, MemoryJob, build_as, build_as_old, build_snapshot};
 pub use memory::{build_in_memory, build_in_memory_with, build_with_effort, build_with_steps};
 pub use read::Chunks;
 pub use recipe::{BUILD_BYTES, Groups, Recipe, Reuse};

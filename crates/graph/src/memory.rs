@@ -107,6 +107,15 @@ pub fn build_as(
     Ok(build(trace, Input { steps, accepted, ..Input::default() })?.0)
 }
 
+/// As an upgrade from before 0.5 builds it.
+pub fn build_as_old(trace: &MemoryTrace) -> Result<MemoryGraph, BuildError> {
+    Ok(build(
+        trace,
+        Input { accepted: Accepted::Whole, is_of_old_release: true, ..Input::default() },
+    )?
+    .0)
+}
+
 fn build(trace: &MemoryTrace, wishes: Input) -> Result<(MemoryGraph, Effort), BuildError> {
     build_on(&mut MemoryJob::default(), trace, wishes)
 }

@@ -31,7 +31,7 @@ pub(crate) fn needs_repair(
         return Ok(true);
     }
     // An earlier release's reading stays.
-    if findings.was_accepted && doubt.was_repaired {
+    if findings.is_of_old_release && doubt.was_repaired {
         findings.would_refuse(&doubt.readings, "The clocks are taken to be wrong");
         return Ok(true);
     }

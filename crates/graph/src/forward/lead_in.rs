@@ -6,7 +6,7 @@ use std::collections::btree_map::Entry;
 use ripplecast_trace::{ChunkBody, RankId, Step};
 use serde::{Deserialize, Serialize};
 
-use crate::{Accepted, BuildError, Chunks, Input};
+use crate::{BuildError, Chunks, Input};
 
 /// A lead-in lasts this long times a power of [`GROWTH`].
 const SHORTEST_NS: i64 = 5_000_000_000;
@@ -36,10 +36,9 @@ pub(super) struct LeadIns {
 }
 
 impl LeadIns {
-    /// Whether it is worth reading any chunk to find some. What an earlier release built as a whole
-    /// is built so again, since its runs give detail only if their digests stay.
+    /// Whether it is worth reading any chunk to find some.
     pub fn may_exist(input: &Input) -> bool {
-        input.accepted == Accepted::Nothing
+        !input.is_of_old_release
             && (input.tuning.lead_in_ns.is_some() || input.events >= 2 * FEWEST_EVENTS.0)
     }
 

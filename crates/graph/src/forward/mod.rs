@@ -58,8 +58,12 @@ pub(crate) async fn build(
                 tracing::info!(reason, "building from the job's start");
             }
             Err(Stop::Failed(BuildError::Refused { .. })) if earlier.is_some() => {}
-            // An earlier release may have accepted it with other steps.
-            Err(Stop::Failed(BuildError::Refused { .. })) if input.steps.is_some() => break,
+            // An earlier release may have accepted it as a whole, or with other steps.
+            Err(Stop::Failed(BuildError::Refused { .. }))
+                if input.steps.is_some() || input.accepted != crate::Accepted::Nothing =>
+            {
+                break;
+            }
             Err(Stop::Failed(error)) => return Err(error),
             Err(Stop::Whole(reason)) => {
                 tracing::debug!(reason, "building the trace as a whole");

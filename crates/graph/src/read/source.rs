@@ -52,7 +52,7 @@ pub(crate) struct Reading {
     pub remnants: FxHashMap<u32, i64>,
     /// Whether the job goes on, so that members which a collective lacks are only late.
     pub is_running: bool,
-    /// Whether an earlier release has built these events. Their clocks are then set as they were.
+    /// Whether a release before 0.5 has built these events. Their clocks are then set as they were.
     pub was_accepted: bool,
     /// For channels whose sides differ in length, how many of their halves have partners.
     pub limits: FxHashMap<u64, u32>,

@@ -1,6 +1,8 @@
 //! Builds that go on from an earlier snapshot's.
 
-use ripplecast_graph::{Accepted, Effort, MemoryJob, Tuning, build_as, build_in_memory_with};
+use ripplecast_graph::{
+    Accepted, Effort, MemoryJob, Tuning, build_as, build_as_old, build_in_memory_with,
+};
 use ripplecast_synth::{Pattern, Spec};
 use ripplecast_trace::{
     ChunkBody, ChunkSink, ClockSample, MemoryTrace, Nanos, RankId, RankWriter, Step, TraceBuilder,
@@ -230,10 +232,12 @@ fn a_job_that_changes_its_messages_gets_a_later_lead_in() {
 }
 
 #[test]
-fn a_long_trace_of_an_earlier_release_is_built_as_a_whole() {
+fn a_long_trace_of_an_earlier_release_is_built_as_that_built_it() {
     let trace = Spec::new(Pattern::Ocean, 96, 800, 3).in_memory();
     let never = Tuning { lead_in_ns: Some(i64::MAX / 8), ..Tuning::default() };
     let whole = build_in_memory_with(&trace, never).unwrap();
-    assert!(build_as(&trace, None, Accepted::Whole).unwrap() == whole);
-    assert!(build_as(&trace, None, Accepted::Nothing).unwrap().plan != whole.plan);
+    assert!(build_as_old(&trace).unwrap() == whole);
+    let forward = build_as(&trace, None, Accepted::Nothing).unwrap();
+    assert!(forward.plan != whole.plan);
+    assert!(build_as(&trace, None, Accepted::Whole).unwrap() == forward);
 }

@@ -65,8 +65,7 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     room::check(&server, Input::least_bytes(trace.header.ranks)).map_err(api_error)?;
     let sealed = server.open_trace(&trace).await?;
     let (input, seal) = (input(&sealed, &trace).await?, *sealed.seal());
-    let mut input =
-        Input { accepted: upgrade::accepted(&server.control.catalogue(), &trace), ..input };
+    let mut input = upgrade::as_built_before(&server.control.catalogue(), &trace, input);
     input.tuning.window_events =
         server.config.window_rank_calls.map(|calls| calls * u64::from(trace.header.ranks));
     (input.id, input.tuning.lead_in_ns) = (trace.id.0, server.config.lead_in_ns);

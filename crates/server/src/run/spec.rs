@@ -98,12 +98,19 @@ impl Spec {
         (bytes <= MAX_VALUE_BYTES).then_some(bytes).ok_or_else(refusal)
     }
 
-    /// Whether it asks for the same timelines and rows, in the same way.
-    fn says_the_same(&self, other: &Self) -> bool {
+    /// Whether it asks for the same timelines and rows as a `stored` one, in the same way.
+    fn says_the_same(mut self, stored: &Self) -> bool {
+        // Each release finds the origins of removed stalls for itself. Release 0.5 kept only those, among the changes.
+        let origins =
+            std::mem::replace(&mut self.scenario.origins, stored.scenario.origins.clone());
+        if let Some(origins) = origins.filter(|_| stored.scenario.origins.is_none()) {
+            self.scenario.remove_stall.clear();
+            self.scenario = self.scenario.and(&origins.scenario());
+        }
         let is_alike =
-            || self.scenario.identity().is_ok_and(|it| other.scenario.identity() == Ok(it));
-        (self.partitions, self.protocol()) == (other.partitions, other.protocol())
-            && (self.scenario == other.scenario || is_alike())
+            || self.scenario.identity().is_ok_and(|it| stored.scenario.identity() == Ok(it));
+        (self.partitions, self.protocol()) == (stored.partitions, stored.protocol())
+            && (self.scenario == stored.scenario || is_alike())
     }
 
     /// `identity` is the scenario's, and `variants` has those of each pass.

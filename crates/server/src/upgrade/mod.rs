@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use ripplecast_api::{ApiError, ErrorKind, RunId, RunState, TraceState};
 use ripplecast_control::{Caller, Catalogue, Command, JobId, Trace};
-use ripplecast_graph::Accepted;
+use ripplecast_graph::{Accepted, Input};
 
 pub(crate) use self::steps::check_same_steps;
 pub(crate) use self::successor::{answering_run, make_successor};
@@ -28,6 +28,8 @@ use crate::{Server, build, collect, run};
 
 /// Shorter than a client's timeout for a silent connection.
 const LONGEST_WAIT: Duration = Duration::from_secs(240);
+/// The graphs of release 0.5, which was the first to build long traces forward.
+const FORWARD_VERSION: u8 = 5;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const REFUSED_HERE: &str =
     concat!("release ", env!("CARGO_PKG_VERSION"), " cannot build what an earlier one accepted");
@@ -41,12 +43,26 @@ pub(crate) fn register(server: &Arc<Server>) {
             build::forget_tiles(&own, trace.id).await;
         }
         if !own.config.embedded {
+            // An empty cluster may yet be given an earlier release's backup.
+            own.control
+                .until(|all| (!all.is_restoring() && !all.traces.is_empty()).then_some(()))
+                .await;
             rebuild_all(&own).await;
         }
     });
 }
 
-pub(crate) fn accepted(catalogue: &Catalogue, trace: &Trace) -> Accepted {
+/// Tells a build what earlier releases made of the trace's events.
+pub(crate) fn as_built_before(catalogue: &Catalogue, trace: &Trace, input: Input) -> Input {
+    let is_old = |it: &Trace| {
+        let mut graphs = it.former.iter().map(|former| &former.graph).chain([&it.graph]);
+        graphs.any(|graph| graph.first().is_some_and(|&version| version < FORWARD_VERSION))
+    };
+    let is_of_old_release = catalogue.traces.family(trace.chunks_of).any(|it| is_old(it));
+    Input { accepted: accepted(catalogue, trace), is_of_old_release, ..input }
+}
+
+fn accepted(catalogue: &Catalogue, trace: &Trace) -> Accepted {
     let is_earlier = |it: &Trace| it.generation() > 0 || build::is_outdated(it);
     if trace.generation() > 0 {
         Accepted::Whole

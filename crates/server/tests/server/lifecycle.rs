@@ -164,5 +164,20 @@ async fn a_submit_that_is_repeated_after_an_upgrade_finds_its_run() {
     assert_eq!(server.control.propose(command).await.unwrap().run(), first);
     let request = RunRequest { key, ..RunRequest::default() };
     assert_eq!(run::submit(&server, Caller::admin(), &trace, request).await, Ok(first));
+
+    // And for a removed stall, of which release 0.5 stored only the origin.
+    let (key, origin) =
+        (Some("stall".to_owned()), r#"{"shorten": [{"rank": "1", "event": "2", "by": "1ns"}]}"#);
+    let (spec, identity) = (format!(r#"{{"scenario": {origin}}}"#), "of a stall".into());
+    let submission = Submission { spec, identity, key: key.clone(), ..Submission::default() };
+    let command = Command::Submit { by: Caller::admin(), trace: trace.id, submission };
+    let stored = server.control.propose(command).await.unwrap().run();
+    let scenario = format!(r#"{{"remove_stall": "step=1", "origins": {origin}}}"#);
+    let request = RunRequest {
+        key,
+        scenario: serde_json::from_str(&scenario).unwrap(),
+        ..RunRequest::default()
+    };
+    assert_eq!(run::submit(&server, Caller::admin(), &trace, request).await, Ok(stored));
     server.stop().await;
 }

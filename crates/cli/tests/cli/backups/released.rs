@@ -9,7 +9,7 @@ use std::process::Command;
 use serde_json::Value;
 
 use super::restore;
-use crate::support::{Site, succeeded};
+use crate::support::{Site, eventually, succeeded};
 
 const RELEASES: [&str; 1] = ["0.5.0"];
 
@@ -19,16 +19,34 @@ fn assert_same(now: &Value, then: &Value, fields: &str) {
     }
 }
 
+/// Gives what the release said of it.
+fn restore_released(site: &Site, release: &str) -> Value {
+    let archive = format!("{}/tests/data/backups/{release}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    let tar = Command::new("tar").args(["-xJf", &archive, "-C"]).arg(site.path("")).status();
+    assert!(tar.unwrap().success());
+    let said: Value =
+        serde_json::from_slice(&std::fs::read(site.path("said.json")).unwrap()).unwrap();
+    restore(site, &site.path("backup"));
+    said
+}
+
+#[test]
+fn a_cluster_rebuilds_the_traces_of_a_released_backup_by_itself() {
+    let site = Site::cluster(2);
+    let said = restore_released(&site, RELEASES[0]);
+    let then = said["traces"].as_array().unwrap().iter().find(|it| it["trace"] == "sea").unwrap();
+    assert!(then["run"].is_string());
+    eventually("sea has a new as-recorded run", || {
+        let run = &site.json("traces sea")["run"];
+        !run.is_null() && *run != then["run"]
+    });
+}
+
 #[test]
 fn a_released_backup_is_restored_whole() {
     for release in RELEASES {
         let site = Site::embedded();
-        let archive = format!("{}/tests/data/backups/{release}.tar.xz", env!("CARGO_MANIFEST_DIR"));
-        let tar = Command::new("tar").args(["-xJf", &archive, "-C"]).arg(site.path("")).status();
-        assert!(tar.unwrap().success());
-        let said: Value =
-            serde_json::from_slice(&std::fs::read(site.path("said.json")).unwrap()).unwrap();
-        restore(&site, &site.path("backup"));
+        let said = restore_released(&site, release);
 
         for then in said["traces"].as_array().unwrap() {
             let now = site.json(&format!("traces {}", then["trace"].as_str().unwrap()));
