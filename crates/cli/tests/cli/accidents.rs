@@ -162,13 +162,19 @@ fn a_home_on_a_full_disk_answers_refuses_and_deletes() {
 }
 
 #[test]
-fn nodes_refuses_rather_than_leave_out_a_job_that_it_cannot_summarise() {
-    // A copy gets its summary only when that is needed.
+fn every_read_answers_on_a_full_disk_and_nodes_leaves_out_no_job() {
+    // A copy gets its summary only when that is needed, and `only` is all that is left of its job.
     let script = format!(
         "mkdir home; mount -t tmpfs -o size=64m tmpfs home
+        fill() {{ cat /dev/zero >>home/fill || true; }}
         ripplecast {GENERATE}; ripplecast restep t --name copy
-        cat /dev/zero >>home/fill || true; refused disk nodes
-        rm home/fill; ripplecast nodes | grep 'In 1 job'"
+        ripplecast generate ring --name u --ranks 4 --steps 3; ripplecast restep u --name only
+        ripplecast delete u
+        fill; ripplecast nodes >full; grep 'In 2 jobs' full
+        for read in traces runs 'diagnose copy' 'stalls copy' 'steps copy' 'waits copy' 'diff t copy' \\
+            'compare t t' 'report copy --output r.html' 'export copy --output e.csv' 'backup saved'
+        do fill; ripplecast $read; done
+        rm home/fill; ripplecast nodes | cmp - full"
     );
     in_namespace(&Site::embedded(), &script);
 }

@@ -9,11 +9,11 @@ use axum::extract::{Query, State};
 use futures::{StreamExt, stream};
 use ripplecast_api::queries::{Nodes, NodesQuery};
 use ripplecast_api::{ApiError, Timestamp};
-use ripplecast_control::{Catalogue, KeptSummary, Trace};
+use ripplecast_control::{Catalogue, Trace};
 use ripplecast_diff::{Fingerprint, HostTally, JobHosts, Jobs, StepEnds, TraceSummary, Unreadable};
 use ripplecast_trace::words::{counted, shorten};
 
-use super::summary;
+use super::summary::{self, JobSummary};
 use crate::auth::{Auth, Caller};
 use crate::http::Answer;
 use crate::memory::{self, Holder};
@@ -28,7 +28,7 @@ const BYTES_PER_JOB: u64 = 1024;
 /// How many traces a note names.
 const NAMED: usize = 3;
 
-type Summarised = (Arc<Trace>, KeptSummary);
+type Summarised = (Arc<Trace>, JobSummary);
 
 /// For each upload its own trace, or else its latest snapshot, and the `restep` copies of that.
 fn latest_traces(catalogue: &Catalogue, by: &Caller) -> Vec<Arc<Trace>> {
@@ -55,12 +55,12 @@ async fn step_ends(
     server: &Arc<Server>,
     (trace, kept): &Summarised,
 ) -> Result<Option<StepEnds>, ApiError> {
-    let bytes = match server.store.get(&kept.blob).await {
+    let bytes = match kept.bytes(server).await {
         Err(_) if server.control.catalogue().trace_is_deleted(trace.id) => return Ok(None),
         bytes => bytes?,
     };
     let fingerprint = kept.fingerprint.clone();
-    let room = summary::room_to_open(server, kept.blob.bytes).await;
+    let room = summary::room_to_open(server, bytes.len() as u64).await;
     let ends = server.compute(move || {
         let _memory = room;
         Ok(Some(StepEnds::new(&Fingerprint::decode(&fingerprint)?, &TraceSummary::decode(&bytes)?)))
@@ -150,9 +150,9 @@ async fn summarise(
     server: &Arc<Server>,
     by: &Caller,
     trace: &Trace,
-) -> Result<KeptSummary, ApiError> {
+) -> Result<JobSummary, ApiError> {
     upgrade::catalogue_for(server, by, &trace.name).await?;
-    let summary = summary::ensure(server, trace.id).await;
+    let summary = summary::read(server, trace.id).await;
     if summary.is_err() {
         // Another server may know of the trace's deletion before this one.
         server.control.read().await?;
@@ -188,7 +188,7 @@ pub(super) async fn nodes(
         // One from before the period only tells which later traces are copies of it.
         let is_early = trace.recorded_at() < since;
         match if is_early { trace.summary.clone() } else { summary::current(&catalogue, &trace) } {
-            Some(summary) => known.push((trace, summary)),
+            Some(summary) => known.push((trace, JobSummary::from(summary))),
             None if is_early => {}
             None => missing.push(trace),
         }

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use ripplecast_api::queries::DiagnosisQuery;
 use ripplecast_api::{ApiError, RunId, TraceId};
 use ripplecast_control::{Catalogue, Command, KeptSummary, Trace};
 use ripplecast_diff::{JobHosts, TraceSummary};
-use ripplecast_store::Owner;
+use ripplecast_store::{BlobRef, Owner};
 
 use super::fingerprint::TakeFingerprint;
 use super::questions::{Summarise, ask};
@@ -35,12 +36,14 @@ pub(super) fn current(catalogue: &Catalogue, trace: &Trace) -> Option<KeptSummar
     trace.summary.clone().filter(|it| it.fingerprint.ends_with(&stamp(trace)) || !can_be_made())
 }
 
+fn stored(server: &Server, id: TraceId) -> Result<Option<KeptSummary>, ApiError> {
+    let catalogue = server.control.catalogue();
+    Ok(current(&catalogue, catalogue.trace(id)?))
+}
+
 /// Gives a trace a [`current`] summary, unless it has one. Its recording must have been published.
 pub(crate) async fn ensure(server: &Arc<Server>, id: TraceId) -> Result<KeptSummary, ApiError> {
-    let catalogue = server.control.catalogue();
-    let known = current(&catalogue, catalogue.trace(id)?);
-    drop(catalogue);
-    match known {
+    match stored(server, id)? {
         Some(summary) => Ok(summary),
         None => make(server, id).await,
     }
@@ -61,31 +64,94 @@ pub(crate) async fn follow_recording(server: &Arc<Server>, run: RunId) -> Result
     Ok(())
 }
 
+/// What `nodes` needs of a summary, whether or not that is stored.
+pub(super) struct JobSummary {
+    pub hosts: Bytes,
+    pub fingerprint: Bytes,
+    source: Source,
+}
+
+enum Source {
+    Stored(BlobRef),
+    Recording(RunId),
+}
+
+impl From<KeptSummary> for JobSummary {
+    fn from(KeptSummary { blob, hosts, fingerprint }: KeptSummary) -> Self {
+        Self { hosts, fingerprint, source: Source::Stored(blob) }
+    }
+}
+
+impl JobSummary {
+    /// The encoded [`TraceSummary`].
+    pub async fn bytes(&self, server: &Arc<Server>) -> Result<Bytes, ApiError> {
+        match &self.source {
+            Source::Stored(blob) => Ok(server.store.get(blob).await?),
+            Source::Recording(run) => ask(server, *run, Summarise).await?.bytes(),
+        }
+    }
+}
+
+/// As [`ensure`] for a question, which is answered even if the summary cannot be stored.
+pub(super) async fn read(server: &Arc<Server>, id: TraceId) -> Result<JobSummary, ApiError> {
+    if let Some(kept) = stored(server, id)? {
+        return Ok(kept.into());
+    }
+    let draft = Draft::new(server, id).await?;
+    Ok(draft.keep(server).await.map(JobSummary::from).unwrap_or_else(|error| {
+        tracing::debug!(%error, "a summary could not be stored");
+        let Draft { run, hosts, fingerprint, .. } = draft;
+        JobSummary { hosts, fingerprint, source: Source::Recording(run) }
+    }))
+}
+
 async fn make(server: &Arc<Server>, id: TraceId) -> Result<KeptSummary, ApiError> {
-    let trace = server.control.catalogue().trace(id)?.clone();
-    let not_ready = || ApiError::conflict(format!("the trace {:?} is not ready yet", trace.name));
-    let run = trace.recorded_run.ok_or_else(not_ready)?;
-    let owner = Owner::Summary(id.0);
-    let store = async {
-        let bytes = ask(server, run, Summarise).await?.bytes()?;
-        let held = memory::reserve_now(server, User::Holding, bytes.len() as u64);
-        let fingerprint = ask(server, run, TakeFingerprint).await?.encode();
-        let fingerprint = [fingerprint, stamp(&trace)].concat().into();
-        Ok((server.store.put(owner, bytes.clone()).await?, bytes, fingerprint, held))
-    };
-    let ((blob, bytes, fingerprint, held), diagnosis) =
-        tokio::try_join!(store, ask(server, run, DiagnosisQuery::default()))?;
-    let room = room_to_open(server, blob.bytes).await;
-    let hosts = server.compute(move || {
-        let _memory = (held, room);
-        TraceSummary::decode(&bytes).map(|summary| JobHosts::new(&summary, &diagnosis).encode())
-    });
-    let hosts = hosts.await.map_err(ApiError::internal)?.into();
-    let summary = KeptSummary { blob, hosts, fingerprint };
-    let generation = trace.generation();
-    let command = Command::KeepSummary { trace: id, generation, summary: summary.clone() };
-    server.control.propose(command).await?;
-    Ok(summary)
+    Draft::new(server, id).await?.keep(server).await
+}
+
+/// A summary that is only in memory.
+struct Draft {
+    trace: Arc<Trace>,
+    run: RunId,
+    bytes: Bytes,
+    hosts: Bytes,
+    fingerprint: Bytes,
+    _memory: Reservation,
+}
+
+impl Draft {
+    async fn new(server: &Arc<Server>, id: TraceId) -> Result<Self, ApiError> {
+        let trace = server.control.catalogue().trace(id)?.clone();
+        let not_ready =
+            || ApiError::conflict(format!("the trace {:?} is not ready yet", trace.name));
+        let run = trace.recorded_run.ok_or_else(not_ready)?;
+        let summarise = async {
+            let bytes = ask(server, run, Summarise).await?.bytes()?;
+            let held = memory::reserve_now(server, User::Holding, bytes.len() as u64);
+            let fingerprint = ask(server, run, TakeFingerprint).await?.encode();
+            Ok((bytes, [fingerprint, stamp(&trace)].concat().into(), held))
+        };
+        let ((bytes, fingerprint, _memory), diagnosis) =
+            tokio::try_join!(summarise, ask(server, run, DiagnosisQuery::default()))?;
+        let (room, encoded) = (room_to_open(server, bytes.len() as u64).await, bytes.clone());
+        let hosts = server.compute(move || {
+            let _memory = room;
+            TraceSummary::decode(&encoded)
+                .map(|summary| JobHosts::new(&summary, &diagnosis).encode())
+        });
+        let hosts = hosts.await.map_err(ApiError::internal)?.into();
+        Ok(Self { trace, run, bytes, hosts, fingerprint, _memory })
+    }
+
+    async fn keep(&self, server: &Server) -> Result<KeptSummary, ApiError> {
+        let (trace, generation) = (self.trace.id, self.trace.generation());
+        let blob = server.store.put(Owner::Summary(trace.0), self.bytes.clone()).await?;
+        let summary =
+            KeptSummary { blob, hosts: self.hosts.clone(), fingerprint: self.fingerprint.clone() };
+        let command = Command::KeepSummary { trace, generation, summary: summary.clone() };
+        server.control.propose(command).await?;
+        Ok(summary)
+    }
 }
 
 #[cfg(test)]
