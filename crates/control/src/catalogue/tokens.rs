@@ -133,6 +133,11 @@ impl Caller {
             return Err(ApiError::forbidden("an upload token can have only groups that yours has")
                 .cure("leave out --group, or ask an admin"));
         }
+        self.check_outlasts(grant)
+    }
+
+    /// Refuses a token that would still work when the caller's own has expired.
+    pub fn check_outlasts(&self, grant: &Grant) -> Result<(), ApiError> {
         match self.expires_at.filter(|&own| grant.expired_by(own).is_none()) {
             Some(own) => {
                 Err(ApiError::forbidden(format!("your own token expires earlier, at {own}"))

@@ -87,7 +87,8 @@ async fn make(
         (false, None) => Role::User,
         (false, Some(trace)) => check_trace_name(&trace).map(|()| Role::Upload { trace })?,
     };
-    let expires_at = expires_at.or(by.expires_at.filter(|_| by.role != Role::Admin));
+    let is_own_upload = matches!(role, Role::Upload { .. }) && user == by.user;
+    let expires_at = expires_at.or(by.expires_at.filter(|_| is_own_upload));
     let made = Token {
         token: random_text(),
         user: user.clone(),
@@ -95,6 +96,9 @@ async fn make(
         expires_at,
     };
     let (hash, grant) = (hash_token(&made.token), Grant { user, role, groups, expires_at });
+    if is_own_upload {
+        by.check_outlasts(&grant)?;
+    }
     server.control.propose(Command::IssueToken { by, hash, grant }).await?;
     Ok(Json(made))
 }

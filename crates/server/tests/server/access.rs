@@ -400,3 +400,29 @@ async fn a_batch_that_was_let_in_before_its_tokens_revocation_is_not_stored_afte
     assert!(!matches!(store.read_back(owner, Default::default(), 1, None).await, Ok(Some(_))));
     futures::future::join_all(servers.iter().map(|server| server.stop())).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_admins_own_upload_token_expires_with_the_token_that_made_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let servers = crate::common::cluster(folder.path(), 2).await;
+    block_in_place(|| {
+        let request = |user: &str, expires: Option<&str>, upload: Option<&str>| TokenRequest {
+            user: Some(user.into()),
+            admin: upload.is_none(),
+            expires: expires.map(Into::into),
+            upload: upload.map(Into::into),
+            ..TokenRequest::default()
+        };
+        let admin = crate::collect::client(&servers);
+        let ana: Token = admin.post("/v1/tokens", &request("ana", Some("1h"), None)).unwrap();
+        let as_ana = Client::new(&ClientConfig::new(servers[0].url(), Some(ana.token))).unwrap();
+        let end = |request| as_ana.post("/v1/tokens", &request).map(|it: Token| it.expires_at);
+        assert_eq!(end(request("ana", None, Some("t"))), Ok(ana.expires_at));
+        assert_eq!(
+            end(request("ana", Some("2h"), Some("t"))).unwrap_err().kind,
+            ErrorKind::Forbidden
+        );
+        assert_eq!(end(request("bo", None, None)), Ok(None));
+    });
+    futures::future::join_all(servers.iter().map(|server| server.stop())).await;
+}
