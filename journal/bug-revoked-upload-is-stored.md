@@ -11,7 +11,7 @@ Each check goes by a word from the leader that is under 0.25 s old, and `revoke`
 
 **Rejected.** Taking a write back afterwards: the same bytes may have been acknowledged to another token. Nor may a holder that refuses drop its claim, since another may have written.
 
-**Limits.** A write that a holder has begun still ends, however long its disk takes. Until all servers are of 0.6, only the collector checks.
+**Limits.** A write that waited for its disk [was fenced later](bug-revoked-upload-waits-for-disk.md). Until all servers are of 0.6, only the collector checks.
 
 **Tests.** `warrants.rs` in `crates/store`, and `a_batch_that_was_let_in_before_…` in `crates/server`.
 

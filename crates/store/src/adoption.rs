@@ -91,7 +91,7 @@ impl Store {
             });
             let imports = futures::future::try_join_all(imports).await?.concat();
             if !imports.is_empty() {
-                self.0.packs.write(owner, imports).await?;
+                self.0.packs.write(owner, imports, None).await?;
             }
         }
         Ok(())

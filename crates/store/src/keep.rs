@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use crate::cache::reserve_bytes;
 use crate::record::{Entry, Key, Record};
+use crate::warrant::TokenHash;
 use crate::{Owner, Store, StoreError};
 
 /// How many servers are assumed to be filling one file system at the same pace.
@@ -42,6 +43,7 @@ impl Store {
         owner: Owner,
         records: Vec<Record>,
         purpose: Purpose,
+        token: Option<TokenHash>,
     ) -> Result<(), StoreError> {
         let entries: Vec<_> = records.iter().map(Record::entry).collect();
         let find_room = |sets_aside: bool| {
@@ -59,8 +61,9 @@ impl Store {
         };
         let _room = find_room(purpose != Purpose::Repair).await?;
         self.check_takes_data()?;
-        let written = self.0.packs.write(owner, records).await;
-        if !self.is_deleted(owner) {
+        let written = self.0.packs.write(owner, records, self.token_check(token)).await;
+        // A token's refusal says nothing of the disk.
+        if !self.is_deleted(owner) && !matches!(written, Err(StoreError::Unavailable(_))) {
             self.note_write(&written);
         }
         if let Err(mut error) = written {

@@ -79,7 +79,7 @@ impl Store {
         });
         let records: Vec<_> = records.collect();
         let count = records.len();
-        self.keep(group.owner, records, Purpose::Write).await?;
+        self.keep(group.owner, records, Purpose::Write, None).await?;
         if count < ids.len() {
             return Err(StoreError::Unavailable(format!("server {from} no longer has a copy")));
         }

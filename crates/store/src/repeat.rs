@@ -13,6 +13,7 @@ use crate::inventory::Selection;
 use crate::keep::Purpose;
 use crate::record::{Key, Record};
 use crate::vote::{FINAL, groups, vote};
+use crate::warrant::TokenHash;
 use crate::write::{Admission, Fence};
 use crate::{Owner, Store, StoreError};
 
@@ -69,8 +70,9 @@ impl Store {
         &self,
         owner: Owner,
         records: Vec<Record>,
+        token: Option<TokenHash>,
     ) -> Result<(), StoreError> {
-        let kept = self.keep(owner, records.clone(), Purpose::Repeat).await;
+        let kept = self.keep(owner, records.clone(), Purpose::Repeat, token).await;
         if !lacks_room(&kept) {
             return kept;
         }

@@ -90,7 +90,7 @@ pub(crate) struct Shared {
     is_importing: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
     pub is_adopted: AtomicBool,
     pub sealed: OnceLock<Box<dyn Seals>>,
-    pub token_check: OnceLock<Box<crate::warrant::Check>>,
+    pub token_check: OnceLock<Arc<crate::warrant::Check>>,
     pub census: tokio::sync::Mutex<Census>,
     /// Bytes of uploads from clients.
     pub uploads: FairQueue,

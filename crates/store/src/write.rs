@@ -94,15 +94,15 @@ impl<const SMALL: bool> Write<SMALL> {
         }
         let records: Vec<_> = self.records.into_iter().map(|(record, _)| record).collect();
         let (Fence::Terms(epoch) | Fence::Repeat(epoch)) = self.fence else {
-            return store.keep(self.owner, records, Purpose::Write).await;
+            return store.keep(self.owner, records, Purpose::Write, token).await;
         };
         let ids: Vec<_> = records.iter().map(|record| record.id).collect();
         let numbers = groups(ids.iter().copied());
         store.check_terms(self.owner, &numbers, epoch).await?;
         store.check_token(token).await?;
         match matches!(self.fence, Fence::Repeat(_)) || store.layout().has_unmarked_repeats {
-            true => store.keep_repeat(self.owner, records).await?,
-            false => store.keep(self.owner, records, Purpose::Write).await?,
+            true => store.keep_repeat(self.owner, records, token).await?,
+            false => store.keep(self.owner, records, Purpose::Write, token).await?,
         }
         store.fulfil_claims(self.owner, &ids);
         store.check_terms(self.owner, &numbers, epoch).await

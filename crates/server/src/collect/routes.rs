@@ -190,6 +190,10 @@ async fn upload_chunks(
     let saved = server.store.unless_cut_off(Owner::Trace(trace.id.0), ranks, save).await;
     server.control.catalogue().check_token(&by, server.control.time().earliest)?;
     saved?;
+    if let Some(token) = by.token {
+        // A sealed trace takes a repeat with no word from the leader, so this catalogue may be old.
+        super::warrant::check(server.control.clone(), token).await?;
+    }
     Ok(Json(reply))
 }
 

@@ -26,7 +26,7 @@ pub(super) fn register(server: &Server) {
     });
 }
 
-async fn check(control: Control, token: TokenHash) -> Result<(), ApiError> {
+pub(super) async fn check(control: Control, token: TokenHash) -> Result<(), ApiError> {
     let works = || control.catalogue().caller(token, control.time().earliest).map(drop);
     // One that is not known may have been made a moment ago.
     if !control.lags_less_than(WORD_LASTS) || works().is_err() {

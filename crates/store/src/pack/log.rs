@@ -15,7 +15,7 @@ use super::format::frame_head;
 use super::index::{Index, Place, State};
 use super::recovery::Reading;
 use super::tally::OwnerTally;
-use super::{EXTENSION, Folder, Queue};
+use super::{EXTENSION, Folder, Queue, Write, check_tokens};
 use crate::cache::reserve_bytes;
 use crate::disk::DiskFile;
 use crate::record::{Entry, Id, Record};
@@ -175,13 +175,21 @@ impl Log {
     }
 
     /// Stores several callers' records under one fsync, but for those that are here already.
-    pub(super) fn commit(&self, mut records: Vec<Record>) -> io::Result<()> {
+    /// Those that it takes out of `writes` are refused, and have been told so.
+    pub(super) fn commit(&self, writes: &mut Vec<Write>) -> io::Result<()> {
         let mut tail = self.tail.lock();
-        let (mut taken, mut open) = (BTreeSet::new(), None);
-        // Reading the old copy keeps a damaged one from standing in for this one.
-        let mut is_stored = |id| self.read_one(id, &mut open).is_ok() && self.index.read().has(id);
-        records.retain(|record| taken.insert(record.id) && !is_stored(record.id));
-        self.append(&mut tail, &records)?;
+        check_tokens(writes);
+        loop {
+            let (mut taken, mut open) = (BTreeSet::new(), None);
+            // Reading the old copy keeps a damaged one from standing in for this one.
+            let mut is_stored =
+                |id| self.read_one(id, &mut open).is_ok() && self.index.read().has(id);
+            let mut records = Vec::from_iter(writes.iter().flat_map(|it| &it.records).cloned());
+            records.retain(|record| taken.insert(record.id) && !is_stored(record.id));
+            if self.append_if(&mut tail, &records, || check_tokens(writes))? {
+                break;
+            }
+        }
         // The sweep tries again.
         self.strike_shrunk().ok();
         Ok(())
@@ -238,9 +246,19 @@ impl Log {
 
     /// Writes one frame, makes it durable, and only then indexes it.
     pub(super) fn append(&self, tail: &mut Tail, records: &[Record]) -> io::Result<()> {
+        self.append_if(tail, records, || true).map(drop)
+    }
+
+    /// The same, but it cuts the frame off and gives false unless that `is_wanted` once it is durable.
+    fn append_if(
+        &self,
+        tail: &mut Tail,
+        records: &[Record],
+        is_wanted: impl FnOnce() -> bool,
+    ) -> io::Result<bool> {
         self.check_is_kept(tail)?;
         if records.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
         let disk = &self.folder.disk;
         let (pack, start, file) = match tail.open.take() {
@@ -272,6 +290,9 @@ impl Log {
             file.truncate(start).ok();
             return Err(error);
         }
+        if !is_wanted() {
+            return file.truncate(start).and_then(|()| file.sync()).map(|()| false);
+        }
 
         let offset = self.index_frame(pack, start + head.len() as u64, entries);
         self.folder.roll.add(self.owner, pack, records.len());
@@ -281,6 +302,6 @@ impl Log {
         if file.append(&[&marker]).is_ok() && offset < limit_bytes() {
             tail.open = Some((pack, offset + marker.len() as u64));
         }
-        Ok(())
+        Ok(true)
     }
 }

@@ -12,7 +12,7 @@ mod roll;
 mod tally;
 mod upkeep;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::RangeFrom;
 use std::sync::Arc;
@@ -31,6 +31,7 @@ use self::tally::{OwnerTally, blob_mark};
 use crate::disk::{Disk, offload};
 use crate::record::{Entry, Group, Id, Key, Only, Record};
 use crate::spare::SpareDisk;
+use crate::warrant::TokenCheck;
 use crate::{Owner, Settings, StoreError};
 
 const EXTENSION: &str = "pack";
@@ -69,10 +70,16 @@ impl Folder {
     }
 }
 
+/// One caller's records.
+struct Write {
+    records: Vec<Record>,
+    check: Option<TokenCheck>,
+    waiter: oneshot::Sender<Result<(), StoreError>>,
+}
+
 #[derive(Default)]
 struct Queue {
-    writes: Vec<Record>,
-    waiters: Vec<oneshot::Sender<Result<(), StoreError>>>,
+    writes: Vec<Write>,
     committing: bool,
 }
 
@@ -384,12 +391,16 @@ impl Packs {
     }
 
     /// Returns once the records are durable.
-    pub async fn write(&self, owner: Owner, records: Vec<Record>) -> Result<(), StoreError> {
+    pub(crate) async fn write(
+        &self,
+        owner: Owner,
+        records: Vec<Record>,
+        check: Option<TokenCheck>,
+    ) -> Result<(), StoreError> {
         let (log, (waiter, outcome)) = (self.log_or_new(owner), oneshot::channel());
         {
             let mut queue = log.queue.lock();
-            queue.writes.extend(records);
-            queue.waiters.push(waiter);
+            queue.writes.push(Write { records, check, waiter });
             if !std::mem::replace(&mut queue.committing, true) {
                 tokio::spawn(commit_queue(log.clone()));
             }
@@ -400,20 +411,33 @@ impl Packs {
 
 async fn commit_queue(log: Arc<Log>) {
     loop {
-        let Queue { writes, waiters, .. } = {
+        let Queue { mut writes, .. } = {
             let mut queue = log.queue.lock();
-            let committing = !queue.waiters.is_empty();
+            let committing = !queue.writes.is_empty();
             std::mem::replace(&mut *queue, Queue { committing, ..Queue::default() })
         };
-        if waiters.is_empty() {
+        if writes.is_empty() {
             return;
         }
         let target = log.clone();
-        let outcome = offload(&log.folder.disk, move || target.commit(writes)).await;
-        let outcome = outcome.map_err(StoreError::from);
-        for waiter in waiters {
+        let commit = move || (target.commit(&mut writes).map_err(StoreError::from), writes);
+        let (outcome, writes) = offload(&log.folder.disk, commit).await;
+        for write in writes {
             // The caller may have stopped waiting.
-            waiter.send(outcome.clone()).ok();
+            write.waiter.send(outcome.clone()).ok();
         }
     }
+}
+
+/// Refuses and takes out the writes whose tokens do not pass, and says whether all did. It blocks.
+fn check_tokens(writes: &mut Vec<Write>) -> bool {
+    let (count, mut verdicts) = (writes.len(), BTreeMap::new());
+    for write in std::mem::take(writes) {
+        let check = write.check.as_ref();
+        match check.map(|check| verdicts.entry(check.token()).or_insert_with(|| check.run())) {
+            Some(Err(refusal)) => _ = write.waiter.send(Err(refusal.clone())),
+            _ => writes.push(write),
+        }
+    }
+    writes.len() == count
 }
