@@ -6,6 +6,7 @@ use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
@@ -22,6 +23,7 @@ use tokio_util::task::TaskTracker;
 use crate::access::{Access, random};
 use crate::auth::OwnUser;
 use crate::config::{host_name, kernel};
+use crate::http::reply::Hangup;
 use crate::pools::Pools;
 use crate::{Config, Folder, Server};
 
@@ -300,16 +302,20 @@ pub(crate) fn lower_priority(by: i32) {
 async fn serve_client(client: Stream, router: axum::Router, leaving: CancellationToken) {
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
-    let connection = http.serve_connection(TokioIo::new(client), TowerToHyperService::new(router));
-    let mut connection = std::pin::pin!(connection);
-    let ended = match leaving.run_until_cancelled(connection.as_mut()).await {
-        Some(ended) => ended,
-        None => {
-            connection.as_mut().graceful_shutdown();
-            connection.await
+    let (hangup, router) = (Hangup::default(), TowerToHyperService::new(router));
+    let serve = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
+        request.extensions_mut().insert(hangup.clone());
+        router.call(request)
+    });
+    let mut connection = std::pin::pin!(http.serve_connection(TokioIo::new(client), serve));
+    let ended = async {
+        if let Some(ended) = leaving.run_until_cancelled(connection.as_mut()).await {
+            return ended;
         }
+        connection.as_mut().graceful_shutdown();
+        connection.await
     };
-    if let Err(error) = ended {
+    if let Some(Err(error)) = hangup.0.run_until_cancelled(ended).await {
         tracing::debug!(%error, "a client's connection ended");
     }
 }

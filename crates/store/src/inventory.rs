@@ -171,6 +171,13 @@ pub(crate) fn changing() -> StoreError {
     StoreError::Unavailable("the cluster's membership is changing".into())
 }
 
+/// A chunk that a server has just listed.
+pub struct FoundChunk {
+    owner: Owner,
+    id: Id,
+    pub size_bytes: usize,
+}
+
 impl Store {
     pub(crate) fn serve_inventory(&self) {
         self.serve_proxy::<Holdings>();
@@ -401,6 +408,20 @@ impl Store {
         number: u32,
         hash: Option<ChunkHash>,
     ) -> Result<Option<Bytes>, StoreError> {
+        match self.find_chunk(owner, rank, number, hash).await? {
+            Some(found) => self.read_found(found).await,
+            None => Ok(None),
+        }
+    }
+
+    /// The first half of [`Self::read_back`], for a caller that needs the size before the bytes.
+    pub async fn find_chunk(
+        &self,
+        owner: Owner,
+        rank: RankId,
+        number: u32,
+        hash: Option<ChunkHash>,
+    ) -> Result<Option<FoundChunk>, StoreError> {
         let (key, group) =
             (Key::Chunk { rank, number }, Group { owner, number: rank.0 / GROUP_RANKS });
         let choose = |sightings: &Sightings| {
@@ -438,6 +459,11 @@ impl Store {
         let Some((id, size_bytes)) = found else {
             return if self.is_deleted(owner) { Err(StoreError::Deleted(owner)) } else { Ok(None) };
         };
+        Ok(Some(FoundChunk { owner, id, size_bytes }))
+    }
+
+    pub async fn read_found(&self, found: FoundChunk) -> Result<Option<Bytes>, StoreError> {
+        let FoundChunk { owner, id, size_bytes } = found;
         Ok(self.read_sighted(Wanted { owner, ids: &[id], size_bytes }).await?.pop())
     }
 

@@ -91,6 +91,7 @@ pub use cache::{Cache, CacheKey};
 pub use copysets::{Copyset, Era};
 pub use error::StoreError;
 pub use health::Health;
+pub use inventory::FoundChunk;
 pub use lapse::{Lapse, Note};
 pub use layout::{COPIES, Member, Membership, Moment, Relabelling, Standing};
 pub use names::{BlobRef, ChunkInfo, Owner, RankManifest, Seal};

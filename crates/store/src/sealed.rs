@@ -230,6 +230,11 @@ impl SealedTrace {
         batches.map_ok(read).try_buffered(RANKS_AHEAD).try_flatten().boxed()
     }
 
+    /// Of what [`Self::read`] gives.
+    pub async fn size_bytes(&self, rank: RankId, numbers: Range<u32>) -> Result<u64, StoreError> {
+        Ok(self.plan(&[rank], numbers).await?.iter().map(|&(.., bytes)| bytes as u64).sum())
+    }
+
     async fn plan(&self, ranks: &[RankId], numbers: Range<u32>) -> Result<Vec<Listed>, StoreError> {
         let mut wanted = Vec::new();
         for &rank in ranks {

@@ -5,6 +5,8 @@ use std::net::TcpStream;
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
+use ripplecast_api::upload::Uploader;
+use ripplecast_trace::{Chunk, ChunkSink, RankId, TraceHeader};
 use serde_json::{Value, json};
 
 use crate::support::{Site, eventually, int};
@@ -150,6 +152,37 @@ fn clients_that_stop_reading_their_exports_do_not_block_others() {
         false
     };
     assert!(stalled.iter_mut().any(is_cut_short));
+}
+
+/// Has so many clients ask at once, and read nothing.
+fn ask_and_stall(server: &Served, path: &str, clients: usize) -> Vec<TcpStream> {
+    let ask = |_| {
+        let mut socket = TcpStream::connect(&server.1).unwrap();
+        write!(socket, "GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+        socket.set_nonblocking(true).map(|()| socket).unwrap()
+    };
+    Vec::from_iter((0..clients).map(ask))
+}
+
+#[test]
+fn replies_that_nobody_reads_stay_within_memory() {
+    let mut site = Site::embedded();
+    let servers = serve(&mut site, "256MiB", &[]);
+    let uploader = Uploader::new(site.client(), "open");
+    uploader.begin(&TraceHeader { ranks: 1, ..TraceHeader::default() }).unwrap();
+    uploader.chunk(Chunk { rank: RankId(0), number: 0, bytes: vec![7; 15 << 20].into() }).unwrap();
+    uploader.flush().unwrap();
+    let path = format!("/v1/uploads/{}/chunks/0/0", site.json("traces open")["id"]);
+    let stalled = ask_and_stall(&servers[0], &path, 40);
+    // Two fit at once, so this takes one that is cut off.
+    let answered = || stalled.iter().filter(|it| it.peek(&mut [0]).is_ok()).count();
+    eventually("a third reply begins", || answered() > 2);
+    site.json("generate ring --name t --ranks 4 --steps 3");
+    assert!(peak_mib(&servers) < 256, "{} MiB", peak_mib(&servers));
+    drop(stalled);
+    let mut bytes = Vec::new();
+    site.client().download(&path, &(), &mut bytes).unwrap();
+    assert!(bytes == vec![7; 15 << 20]);
 }
 
 /// The most that any of them has held, in MiB.

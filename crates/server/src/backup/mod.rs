@@ -9,13 +9,14 @@ mod restore;
 use std::sync::Arc;
 
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
+use axum::response::Response;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use ripplecast_api::ApiError;
 use ripplecast_api::backup::another_cluster;
 use ripplecast_api::upload::MAX_BATCH_BYTES;
 use ripplecast_store::Owner;
-use ripplecast_store::backup::{Item, SMALL_OWNERS};
+use ripplecast_store::backup::{Item, SMALL_OWNER_BYTES, SMALL_OWNERS};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
@@ -24,7 +25,7 @@ use utoipa_axum::routes;
 pub use self::needs::BackupContents;
 use crate::Server;
 use crate::auth::Auth;
-use crate::http::{Failure, Routes};
+use crate::http::{Failure, Routes, reply};
 
 const OWNERS_AT_ONCE: usize = 16;
 
@@ -107,14 +108,15 @@ async fn read_bundle(
     Auth(by): Auth,
     Path(owner): Path<String>,
     body: Bytes,
-) -> Result<Bytes, Failure> {
+) -> Result<Response, Failure> {
     by.may_administer()?;
     let (owner, items) = (parse_owner(&owner)?, decode::<Vec<Item>>(&body)?);
     if Item::batches(&items).len() > 1 {
         return Err(ApiError::invalid("that is more than one transfer may read").into());
     }
+    let holding = reply::hold(&server, Item::size_bytes(&items)).await?;
     let _admission = server.store.admit(2 * Item::size_bytes(&items)).await?;
-    Ok(server.store.read_bundle(owner, &items).await?)
+    Ok(reply::held(server.store.read_bundle(owner, &items).await?, holding))
 }
 
 /// For `backup` alone: those of up to 128 owners that are small, each with all its records.
@@ -125,7 +127,7 @@ async fn read_small_owners(
     State(server): State<Arc<Server>>,
     Auth(by): Auth,
     body: Bytes,
-) -> Result<Bytes, Failure> {
+) -> Result<Response, Failure> {
     by.may_administer()?;
     let names = decode::<Vec<String>>(&body)?;
     if names.len() > SMALL_OWNERS {
@@ -140,10 +142,12 @@ async fn read_small_owners(
     };
     let owners: Vec<_> = stream::iter(owners).map(expect).buffered(OWNERS_AT_ONCE).collect().await;
     let owners = Vec::from_iter(owners.into_iter().flatten());
+    // The records, and as much for their names.
+    let holding = reply::hold(server, 2 * SMALL_OWNER_BYTES * owners.len() as u64).await?;
     let bundles = server.store.read_small(&owners).await?;
     let named = owners
         .iter()
         .zip(bundles)
         .filter_map(|(it, bundle)| Some((it.0.name_in_backups(), bundle?)));
-    Ok(encode(&Vec::from_iter(named)))
+    Ok(reply::held(encode(&Vec::from_iter(named)), holding))
 }

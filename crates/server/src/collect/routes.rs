@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::{Body, HttpBody};
+use axum::response::Response;
 
 use axum::extract::{Path, Query, State};
 use bytes::Bytes;
@@ -29,8 +30,8 @@ use utoipa_axum::routes;
 
 use crate::Server;
 use crate::auth::{Auth, Caller, LocalAuth};
-use crate::http::{Answer, Failure, Routes};
-use crate::memory::{self, User};
+use crate::http::{Answer, Failure, Routes, reply};
+use crate::memory::{self, Holding, User};
 
 const COLLECTORS: usize = 8;
 /// A client that sends less than this in so long has stalled, and gives its admission back.
@@ -252,7 +253,7 @@ async fn read_chunk(
     Auth(by): Auth,
     Path((id, rank, number)): Path<(u64, u32, u32)>,
     Query(variant): Query<Variant>,
-) -> Result<Bytes, Failure> {
+) -> Result<Response, Failure> {
     let hash = variant.hash.as_deref().map(parse_hash).transpose()?;
     by.may_read()?;
     let mut trace = find(&server, &by, id).await?;
@@ -263,25 +264,30 @@ async fn read_chunk(
     let read = stored_chunk(&server, &trace, RankId(rank), number, hash);
     let found = server.store.unless_cut_off(Owner::Trace(trace.id.0), [RankId(rank)], read).await?;
     let absent = || ApiError::not_found(format!("rank {rank} has no such chunk {number}"));
-    Ok(found.ok_or_else(absent)?)
+    let (bytes, holding) = found.ok_or_else(absent)?;
+    Ok(reply::held(bytes, holding))
 }
 
 async fn stored_chunk(
-    server: &Server,
+    server: &Arc<Server>,
     trace: &Trace,
     rank: RankId,
     number: u32,
     hash: Option<ChunkHash>,
-) -> Result<Option<Bytes>, ApiError> {
+) -> Result<Option<(Bytes, Holding)>, ApiError> {
     if trace.state != TraceState::Uploading && rank.0 < trace.header.ranks {
-        let sealed = server.open_trace(trace).await?;
-        if let Some(chunk) = sealed.read(rank, number..number.saturating_add(1)).await?.pop()
+        let (sealed, numbers) = (server.open_trace(trace).await?, number..number.saturating_add(1));
+        let holding = reply::hold(server, sealed.size_bytes(rank, numbers.clone()).await?).await?;
+        if let Some(chunk) = sealed.read(rank, numbers).await?.pop()
             && hash.is_none_or(|hash| hash == ChunkHash::of(&chunk.bytes))
         {
-            return Ok(Some(chunk.bytes));
+            return Ok(Some((chunk.bytes, holding)));
         }
     }
-    Ok(server.store.read_back(Owner::Trace(trace.id.0), rank, number, hash).await?)
+    let found = server.store.find_chunk(Owner::Trace(trace.id.0), rank, number, hash).await?;
+    let Some(found) = found else { return Ok(None) };
+    let holding = reply::hold(server, found.size_bytes as u64).await?;
+    Ok(server.store.read_found(found).await?.map(|bytes| (bytes, holding)))
 }
 
 pub(crate) fn parse_hash(text: &str) -> Result<ChunkHash, ApiError> {

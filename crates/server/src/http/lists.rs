@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Query, State};
 use axum::http::header::CONTENT_TYPE;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use utoipa_axum::routes;
 
 use super::failure::Failure;
+use super::reply::Buffered;
 use super::{Routes, describe};
 use crate::Server;
 use crate::auth::Auth;
@@ -66,12 +68,15 @@ async fn reply<T: Serialize, F: Future<Output = Vec<T>> + Send + 'static>(
     });
     let [start, end] =
         [format!("{{\"{field}\":["), format!("],\"earlier\":{}}}", serde_json::json!(earlier))];
-    let pieces = stream::iter([start]).chain(entries).chain(stream::iter([end])).boxed();
-    let body = match ids.len() <= ENTRIES_AT_ONCE {
-        true => Body::from(pieces.collect::<String>().await),
-        false => Body::from_stream(pieces.map(Ok::<_, ApiError>)),
-    };
-    ([(CONTENT_TYPE, "application/json")], body).into_response()
+    let (first, rest) = entries.boxed().into_future().await;
+    let first = start + &first.unwrap_or_default();
+    let about = [(CONTENT_TYPE, "application/json")];
+    if ids.len() <= ENTRIES_AT_ONCE {
+        return (about, first + &end).into_response();
+    }
+    let buffered = Extension(Buffered { bytes: (size_of_val(&ids[..]) + first.len()) as u64 });
+    let pieces = stream::iter([first]).chain(rest).chain(stream::iter([end]));
+    (about, buffered, Body::from_stream(pieces.map(Ok::<_, ApiError>))).into_response()
 }
 
 /// Lists the traces, oldest first.

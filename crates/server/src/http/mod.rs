@@ -76,6 +76,7 @@ pub fn router(server: Arc<Server>) -> Router {
         .merge(crate::web::pages())
         .layer(middleware::from_fn_with_state(server.clone(), cut_off::refuse))
         .layer(middleware::from_fn(failure::word_failures))
+        .layer(middleware::from_fn_with_state(server.clone(), reply::count))
         .layer(middleware::from_fn_with_state(server.clone(), arrival::stamp))
         .layer(middleware::from_fn_with_state(server.clone(), addressee::stamp))
         .layer(middleware::from_fn_with_state(server.clone(), forward::to_working_release))

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE, REFRESH, RETRY_AFTER};
@@ -58,7 +59,7 @@ async fn answer(
         false => named_run(server, caller, name).await?,
     };
     let holding = query::hold_answers(server, run, &question, 1).await?;
-    Ok(reply::json(server, query::answer(server, run, question).await?, holding))
+    Ok(reply::json(query::answer(server, run, question).await?, holding))
 }
 
 /// Gives each [`Question`] its address and its description. `as` names one that takes another's parameters.
@@ -128,7 +129,7 @@ async fn compare(
     caller.may_read()?;
     let (compared, holding) = compared(&server, &caller, &name, query).await?;
     let json = server.compute(move || serde_json::to_vec(&compared)).await;
-    Ok(reply::json(&server, json.map_err(ApiError::internal)?.into(), holding))
+    Ok(reply::json(json.map_err(ApiError::internal)?.into(), holding))
 }
 
 pub(crate) async fn compared(
@@ -222,7 +223,8 @@ async fn export(
     let pieces = query::export(&server, run, query).await?;
     let file = format!("attachment; filename=\"{run}.{extension}\"");
     let about = [(CONTENT_TYPE, content_type), (CONTENT_DISPOSITION, &file)];
-    Ok((about, length, Body::from_stream(pieces)).into_response())
+    let buffered = Extension(reply::Buffered { bytes: query::AHEAD_BYTES });
+    Ok((about, length, buffered, Body::from_stream(pieces)).into_response())
 }
 
 /// Proxies commonly give up after 30 or 60 s.

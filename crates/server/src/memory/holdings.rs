@@ -29,6 +29,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(120);
 /// Each waits only for those after it, on any server, so no two wait for each other.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Holder {
+    /// A reply whose route did not wait for its memory as a [`Self::Client`].
+    Reply,
     /// A client's call.
     Client,
     /// Whoever reads the reports of all of a job's ranks.
@@ -87,12 +89,12 @@ impl Pool {
 
 fn pool(server: &Server, holder: Holder) -> Arc<Pool> {
     let new = |part: u64| Arc::new(Pool::new(server.config.memory_bytes / part));
-    let pools = server.state::<OnceLock<[Arc<Pool>; 3]>>();
-    pools.get_or_init(|| [8, 16, 16].map(new))[holder as usize].clone()
+    let pools = server.state::<OnceLock<[Arc<Pool>; 4]>>();
+    pools.get_or_init(|| [8, 8, 16, 16].map(new))[holder as usize].clone()
 }
 
 /// Gives its memory back when it is dropped.
-pub(crate) struct Holding(Option<(Reservation, Permit)>);
+pub(crate) struct Holding(Option<(Reservation, Permit, Arc<Pool>)>);
 
 /// Waits for its turn, or refuses with a time to retry. It refuses `what` for good if the server will never have the room.
 pub(crate) async fn hold(
@@ -104,17 +106,23 @@ pub(crate) async fn hold(
     if bytes < SMALL_BYTES {
         return Ok(Holding(None));
     }
-    check_fits(server, what, bytes)?;
-    let permit = pool(server, holder).turn(holder, bytes).await?;
+    if holder != Holder::Reply {
+        check_fits(server, what, bytes)?;
+    }
+    let pool = pool(server, holder);
+    let permit = pool.turn(holder, bytes).await?;
     // A listener may be part of a question that has its memory, and no build may delay the news of a hang.
-    let reservation = match holder == Holder::Listener || may_overdraw(server, bytes) {
+    // Nor may it delay a list or a backup.
+    let is_urgent = matches!(holder, Holder::Listener | Holder::Reply);
+    let reservation = match is_urgent || may_overdraw(server, bytes) {
         true => reserve_now(server, User::Holding, bytes),
         false => reserve_within(server, User::Holding, bytes, QUESTION_WAIT).await?,
     };
-    Ok(Holding(Some((reservation, permit))))
+    Ok(Holding(Some((reservation, permit, pool))))
 }
 
 /// Whether a client's call is waiting for what others hold.
+#[cfg(test)]
 pub(crate) fn is_awaited_by_client(server: &Server) -> bool {
     pool(server, Holder::Client).queue.has_waiting()
 }
@@ -124,23 +132,39 @@ impl Holding {
         self.0.is_none()
     }
 
-    /// The same bytes, which keep as much of this holding as they need until their last copy is dropped.
-    pub fn tie_to(mut self, bytes: Bytes) -> Bytes {
-        struct Tied {
-            bytes: Bytes,
-            _holding: Holding,
-        }
-        impl AsRef<[u8]> for Tied {
-            fn as_ref(&self) -> &[u8] {
-                &self.bytes
-            }
-        }
-        if let Some((reservation, permit)) = &mut self.0 {
-            reservation.shrink_to(bytes.len() as u64);
-            permit.shrink_to(bytes.len() as u64);
-        }
-        Bytes::from_owner(Tied { bytes, _holding: self })
+    pub fn covers(&self, bytes: u64) -> bool {
+        self.0.as_ref().is_some_and(|(reservation, ..)| reservation.bytes() >= bytes)
     }
+
+    /// Whether another call is waiting for the memory that this is a part of.
+    pub fn is_awaited(&self) -> bool {
+        self.0.as_ref().is_some_and(|(.., pool)| pool.queue.has_waiting())
+    }
+
+    pub fn shrunk_to(mut self, bytes: u64) -> Self {
+        if let Some((reservation, permit, _)) = &mut self.0 {
+            reservation.shrink_to(bytes);
+            permit.shrink_to(bytes);
+        }
+        self
+    }
+
+    /// The same bytes, which keep as much of this holding as they need until their last copy is dropped.
+    pub fn tie_to(self, bytes: Bytes) -> Bytes {
+        let holding = self.shrunk_to(bytes.len() as u64);
+        tie(bytes, holding)
+    }
+}
+
+/// The same bytes, which keep `kept` until their last copy is dropped.
+pub(crate) fn tie(bytes: Bytes, kept: impl Send + 'static) -> Bytes {
+    struct Tied<T>(Bytes, T);
+    impl<T> AsRef<[u8]> for Tied<T> {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+    Bytes::from_owner(Tied(bytes, kept))
 }
 
 #[cfg(test)]

@@ -148,6 +148,10 @@ impl Reservation {
         book.send_if_modified(|book| allows(book).then(|| self.set(book, bytes)).is_some())
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     pub fn shrink_to(&mut self, bytes: u64) {
         self.set_if(bytes.min(self.bytes), |_| true);
     }

@@ -14,7 +14,9 @@ use std::time::Duration;
 use ripplecast_api::{ApiError, Refusal};
 
 pub(crate) use self::elsewhere::{or_elsewhere, passing};
-pub(crate) use self::holdings::{Holder, Holding, hold, is_awaited_by_client};
+#[cfg(test)]
+pub(crate) use self::holdings::is_awaited_by_client;
+pub(crate) use self::holdings::{Holder, Holding, hold, tie};
 pub(crate) use self::ledger::{
     Reservation, User, free_bytes, held_bytes, is_wanted, reserve, reserve_if_free, reserve_now,
     reserve_spare, shortage,

@@ -41,7 +41,7 @@ pub(crate) use self::desk::{Work, drop_cache, was_asked_within};
 pub use self::export::export;
 pub use self::lengths::export_length;
 pub use self::opened::Opened;
-pub(crate) use self::pipe::{CLIENT_PATIENCE, CROWDED_PATIENCE, PIECE_BYTES};
+pub(crate) use self::pipe::{AHEAD_BYTES, CLIENT_PATIENCE, PIECE_BYTES};
 pub use self::questions::Question;
 pub(crate) use self::route::accept;
 pub use self::route::answer;

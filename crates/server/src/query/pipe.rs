@@ -22,8 +22,10 @@ use crate::{Server, memory};
 
 const PIECES_AHEAD: usize = 8;
 pub(crate) const PIECE_BYTES: usize = 256 << 10;
+/// What may still wait for the client when the work has ended, and given up its own memory.
+pub(crate) const AHEAD_BYTES: u64 = (PIECES_AHEAD * PIECE_BYTES) as u64;
 /// How long a client may read nothing while others wait, and how long at all.
-pub(crate) const CROWDED_PATIENCE: Duration = Duration::from_secs(3);
+const CROWDED_PATIENCE: Duration = Duration::from_secs(3);
 pub(crate) const CLIENT_PATIENCE: Duration = Duration::from_secs(120);
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
 const FAILURE_KEPT: Duration = Duration::from_secs(10);

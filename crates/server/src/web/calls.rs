@@ -205,7 +205,7 @@ async fn names(
     let body = Names { nodes, regions: paths.filter(|path| !path.is_empty()).collect() };
     let partial = build::summary(trace).and_then(|summary| summary.partial);
     let json = serde_json::to_vec(&Reply { run: id, trace: trace.name.clone(), partial, body });
-    Ok(reply::json(&server, json.map_err(ApiError::internal)?.into(), holding))
+    Ok(reply::json(json.map_err(ApiError::internal)?.into(), holding))
 }
 
 #[derive(Serialize, ToSchema)]

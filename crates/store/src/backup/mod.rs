@@ -17,7 +17,7 @@ use ripplecast_net::Payload;
 use ripplecast_trace::{ChunkHash, RankId};
 use serde::{Deserialize, Serialize};
 
-pub use self::small::SMALL_OWNERS;
+pub use self::small::{SMALL_OWNER_BYTES, SMALL_OWNERS};
 pub use crate::blob::pieces;
 use crate::inventory::{Selection, Sightings, Sources, changing};
 use crate::read::Wanted;

@@ -19,7 +19,7 @@ use crate::{Owner, Store, StoreError};
 
 /// So many fit into one transfer.
 pub const SMALL_OWNERS: usize = 128;
-const MOST_BYTES: u64 = 128 << 10;
+pub const SMALL_OWNER_BYTES: u64 = 128 << 10;
 const MOST_RECORDS: usize = 512;
 
 /// Asks for all that a server has of these owners.
@@ -75,7 +75,7 @@ impl Store {
                 }
             }
         }
-        let _admission = self.admit(2 * owners.len() as u64 * MOST_BYTES).await?;
+        let _admission = self.admit(2 * owners.len() as u64 * SMALL_OWNER_BYTES).await?;
         let reads = owners
             .iter()
             .zip(all)
@@ -96,7 +96,7 @@ impl Store {
         }
         let is_plain = seen.contested().is_empty() && ids.iter().all(|id| seen.0.contains_key(id));
         let mut items = items(seen);
-        if !is_plain || Item::size_bytes(&items) > MOST_BYTES {
+        if !is_plain || Item::size_bytes(&items) > SMALL_OWNER_BYTES {
             return None;
         }
         items.sort_by_key(|item| item.id.group());

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use axum::extract::{Path, Query, State};
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use ripplecast_api::ApiError;
 use ripplecast_api::queries::ReportQuery;
 use serde_json::Value;
@@ -18,9 +18,11 @@ use serde_json::Value;
 use self::content::Reporter;
 use crate::Server;
 use crate::auth::Auth;
-use crate::http::Failure;
+use crate::http::{Failure, reply};
 
 const MAX_BYTES: usize = 2_000_000;
+/// The file, and the values from which it is made.
+const WORKING_BYTES: u64 = 4 * MAX_BYTES as u64;
 
 /// The size of the pictures, and the longest text.
 #[derive(Clone, Copy)]
@@ -50,6 +52,8 @@ pub(super) async fn report(
     Path(name): Path<String>,
     Query(ReportQuery { against }): Query<ReportQuery>,
 ) -> Result<Response, Failure> {
+    caller.may_read()?;
+    let holding = reply::hold(&server, WORKING_BYTES).await?;
     let reporter = Reporter { server, caller };
     for detail in DETAILS {
         let mut data = match &against {
@@ -68,7 +72,7 @@ pub(super) async fn report(
                 (CONTENT_DISPOSITION, "attachment; filename=\"report.html\""),
                 (CONTENT_SECURITY_POLICY, "sandbox allow-scripts"),
             ];
-            return Ok((headers, html).into_response());
+            return Ok(reply::held((headers, html), holding));
         }
     }
     Err(ApiError::internal("even the plainest report is past 2 MB").into())
