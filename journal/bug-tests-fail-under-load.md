@@ -28,7 +28,7 @@ The suite then used up to 5,300 of 32,768 process ids a second. That this hit th
 
 **Three tests of recording failed once each** at a load of about 190. One demanded that `srun` print nothing, though it tells of a busy node. One never saw its Slurm node come up, probably since a connection had taken its port,
 so those ports now lie below the system's own. The third showed [a real bug](bug-gap-loses-clock-offset.md). It also called a step lost when all its calls were there.
-It now allows a step more where the trace says that its ranks end at different steps. That they do so in a job of one model was seen once, and not traced.
+Its ranks once ended at different steps, as [a late stall made them](bug-late-stall-splits-one-model.md). The test allows no step for that.
 
 **Tests lost the ports that they had picked.** The S3 server's eight came from the system's own range, where any connection could take one before the server listened: 6 of 321 starts under load failed so.
 MPICH's launcher once aborted with "cannot find proxy", probably since it had been given the port of another test's closed address, and took that test's call for its own. That cause is inferred.

@@ -387,6 +387,11 @@ pub(crate) async fn settle_end(
         });
         survey = list_uneven_channels(workers, &spec, survey, false).await?;
     }
+    if let Some(label) = findings.partial.as_mut().filter(|_| !spec.reading.trims.is_empty())
+        && let Some(readings) = steps::two_readings(&survey)
+    {
+        *label += &format!(". {readings}");
+    }
     spec.reading.limits = findings.count_unmatched(&survey, spec.reading.is_running)?;
     Ok((spec, survey, findings))
 }

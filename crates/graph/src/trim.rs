@@ -2,7 +2,9 @@
 //!
 //! Each rank of a running job has uploaded up to some moment of its own. A snapshot keeps the steps
 //! that all ranks have finished, so a rank that lags never looks as if it had stopped. Models of a
-//! coupled job count different steps, so there each step group ends at about the same time.
+//! coupled job count different steps, so there each ends with a step of its own, at about the same time.
+
+use std::cmp::Reverse;
 
 use ripplecast_trace::{ChunkBody, Op, RankId, Shape, Step};
 use serde::{Deserialize, Serialize};
@@ -81,21 +83,31 @@ pub(crate) async fn to_one_time(
     refuse_lagging(all, input)?;
     // The slowest group's last step before the earliest end of any rank's upload.
     let going = || all.ranks.iter().filter(|rank| !has_ended(rank, input));
-    let horizon_ns = going().filter_map(heard_until_ns).min().unwrap_or(i64::MAX);
+    let models = steps::models(all);
+    let in_steps = going().filter(|rank| !rank.left_last_step);
+    let ends_ns = last_ends_ns(&models, in_steps.filter_map(|it| Some((it.rank, it.finished?))));
+    // A rank that waits for one that lags has no later events, but all those of that one's steps.
+    let known_until_ns = |rank: &RankSurvey| {
+        let model_ns = ends_ns[models[rank.rank as usize] as usize];
+        heard_until_ns(rank).max(model_ns.filter(|_| !rank.left_last_step))
+    };
+    let horizon_ns = going().filter_map(known_until_ns).min().unwrap_or(i64::MAX);
     spec.reading.trims = vec![Trim::Time(horizon_ns); all.ranks.len()];
     let heard = workers.look(spec).await?;
     let stepping = going().filter(|rank| rank.last_step.is_some());
     let passages = stepping.filter_map(|rank| {
         let own = &heard.ranks[rank.rank as usize];
         let is_heard = |&(_, end_ns): &(Step, i64)| end_ns <= horizon_ns;
-        (!own.left_last_step).then(|| rank.finished.filter(is_heard).or(own.finished))
+        let passage = rank.finished.filter(is_heard).or(own.finished);
+        (!own.left_last_step).then(|| passage.map(|it| (rank.rank, it)))
     });
     let Some(passages) = passages.collect::<Option<Vec<_>>>() else {
         let first = going().min_by_key(|rank| heard_until_ns(rank));
         let first = name(&Vec::from_iter(first));
         return Err(too_early(&format!("{first} not known to have got that far")));
     };
-    let end_ns = passages.iter().map(|&(_, end_ns)| end_ns).min().unwrap_or(horizon_ns);
+    let ends_ns = last_ends_ns(&models, passages.into_iter());
+    let end_ns = ends_ns.into_iter().flatten().min().unwrap_or(horizon_ns);
     spec.reading.trims.fill(Trim::Time(end_ns));
     let begun = workers.look(spec).await?;
 
@@ -108,6 +120,25 @@ pub(crate) async fn to_one_time(
         let last = &mut last_steps[usize::from(group)];
         *last = own.unwrap_or(Step::NONE).min(*last);
     }
+    let are_found = spec.reading.rule.is_some();
+    let is_in_loop = |rank: &RankSurvey| {
+        let own = &begun.ranks[rank.rank as usize];
+        // Found steps are all whole, so the one in which a rank is cut off lies outside them.
+        let is_due =
+            |((_, left_ns), step_ns): ((Step, i64), i64)| (end_ns - left_ns) / 2 <= step_ns;
+        !has_ended(rank, input)
+            && (!own.left_last_step
+                || are_found && own.finished.zip(own.pace.median_ns()).is_some_and(is_due))
+    };
+    // Ranks that lag are a group of their own at any one time, but not at one step.
+    let places = || models.iter().zip(&rank_group).map(|(&a, &b)| (a as usize, usize::from(b)));
+    let mut model_steps = vec![Step::NONE; models.len()];
+    for ((model, group), _) in places().zip(&all.ranks).filter(|(_, rank)| is_in_loop(rank)) {
+        model_steps[model] = model_steps[model].min(last_steps[group]);
+    }
+    for (model, group) in places() {
+        last_steps[group] = last_steps[group].min(model_steps[model]);
+    }
     // Polls that have found nothing yet would wait for nobody, and so fix the time at which a run ends.
     let to_last_exchange =
         |rank: &RankSurvey| Trim::Time(rank.exchanged_ns.unwrap_or(rank.start_ns));
@@ -117,6 +148,19 @@ pub(crate) async fn to_one_time(
     };
     spec.reading.trims = rank_group.iter().zip(&begun.ranks).map(trim).collect();
     workers.look(spec).await
+}
+
+/// By model, when the ranks that lag most left their last step. `passages` has ranks' last steps and their ends.
+fn last_ends_ns(
+    models: &[u32],
+    passages: impl Iterator<Item = (u32, (Step, i64))>,
+) -> Vec<Option<i64>> {
+    let mut ends = vec![None; models.len()];
+    for (rank, (step, end_ns)) in passages {
+        let end = &mut ends[models[rank as usize] as usize];
+        *end = Some((Reverse(step), end_ns)).max(*end);
+    }
+    ends.into_iter().map(|end| Some(end?.1)).collect()
 }
 
 fn finished(rank: &RankSurvey, input: &Input) -> Option<(Step, i64)> {

@@ -49,6 +49,11 @@ impl Shape {
         self.has_message && self.evenness >= EVEN && self.steadiness >= STEADY
     }
 
+    /// Whether they hold unlike amounts of work.
+    pub fn is_uneven(&self) -> bool {
+        self.evenness < EVEN
+    }
+
     /// Whether they are far from alike in either.
     pub fn is_irregular(&self) -> bool {
         self.evenness < ROUGHLY_EVEN && self.steadiness < ROUGHLY_STEADY

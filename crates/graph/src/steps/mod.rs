@@ -9,6 +9,7 @@ mod finder;
 mod groups;
 mod level;
 mod marks;
+mod models;
 mod period;
 mod recurrences;
 mod rule;
@@ -17,6 +18,7 @@ mod unfinished;
 mod visits;
 
 pub(crate) use groups::{Pace, PaceMeter, StepLists, describe_groups, groups};
+pub(crate) use models::{models, two_readings};
 pub(crate) use rule::{Clues, Labeller, Rule, Seeker};
 pub(crate) use running::{computed_at_ns, so_far};
 pub(crate) use unfinished::choose_for_part;

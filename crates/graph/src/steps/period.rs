@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ripplecast_trace::{Nanos, Op};
 use serde::{Deserialize, Serialize};
 
+use super::level::START_UP_PERIODS;
 use super::marks::{LONGEST_RUN, is_collective, may_wait};
 use super::recurrences::{Place, Recurrences, is_broken};
 use crate::table::mix;
@@ -142,6 +143,16 @@ impl RankPattern {
                 period.shape.span -= period.shape.calls / 100;
             }
         }
+        // No other rank's count shows that a block of compute also comes in start-up, as the loop's calls do not.
+        let loops = Vec::from_iter(self.periods.iter().copied().filter(|it| it.shape.is_regular()));
+        self.periods.retain(|Period { shape, cut, .. }| {
+            let precedes = |it: &Period| {
+                (shape.gaps == it.shape.gaps && shape.evenness < it.shape.evenness)
+                    && (1..=START_UP_PERIODS).contains(&shape.count.saturating_sub(it.shape.count))
+                    && cut.first_event < it.cut.start_event
+            };
+            shape.has_message || !loops.iter().any(precedes)
+        });
     }
 }
 

@@ -329,8 +329,14 @@ fn way_of(
     each: u32,
 ) -> Option<(Way, u32)> {
     let Shape { count, length, .. } = level.shape;
+    let is_piece = |own: &Shape| {
+        let is_round = |it: &Shape| it.is_regular() && 3 * own.calls <= 2 * it.calls;
+        own.is_uneven() && pattern.periods.iter().any(|it| is_round(&it.shape))
+    };
     let fits = |period: &&Period| match ragged {
         _ if period.shape.sits_out(&level.shape) => false,
+        // On a rank that stalled or lags, pieces of the loop may be as long as the others' steps.
+        true if level.shape.is_regular() && is_piece(&period.shape) => false,
         // A stall after one rank's end lengthens only the others' mean step.
         true => {
             4 * (period.shape.length - length).0.abs() <= length.0

@@ -4,6 +4,7 @@
 //! trace's length only through a few numbers for each window.
 
 mod blocks;
+mod contacts;
 mod debts;
 mod forward;
 mod holding;
@@ -19,6 +20,7 @@ use ripplecast_tile::Blocks;
 use ripplecast_trace::{ClockSample, Collective, RankId, RegionKey, Step, StepChoice};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::contacts::{Contact, Traffic};
 use self::debts::Owing;
 pub(crate) use self::debts::{Debt, Debts};
 pub use self::forward::CheckpointId;
@@ -100,6 +102,8 @@ pub(crate) struct RankSurvey {
     pub settled_ns: i64,
     /// Ranks that it sends to, and how often.
     pub peers: Vec<(u32, u32)>,
+    /// Only if the trace may lack the job's end.
+    pub contacts: Vec<(Traffic, Contact)>,
     /// Its communicators, and its collectives on each.
     pub comms: Vec<(u64, u32)>,
     /// Those of them that it has started, and not waited for.

@@ -8,6 +8,7 @@ use ripplecast_trace::{ChunkBody, Collective, Doing, MAX_TIME, Op, Part, RegionK
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::blocks::BlockFinder;
+use super::contacts::Contacts;
 use super::debts::Debtor;
 use super::forward::size_bit;
 use super::holding::{Follower, Holding};
@@ -93,6 +94,7 @@ pub(super) struct Surveyor<'a> {
     ends: Ends,
     follower: Follower,
     blocks: BlockFinder,
+    contacts: Contacts,
     /// By communicator, in a forward survey.
     meetings: FxHashMap<u64, u32>,
     is_sampled: bool,
@@ -122,6 +124,7 @@ impl<'a> Surveyor<'a> {
             ends: Ends::default(),
             follower: Follower::default(),
             blocks: BlockFinder::default(),
+            contacts: Contacts::default(),
             meetings: FxHashMap::default(),
             is_sampled: spec.forward.as_ref().is_none_or(|own| own.sampled_ns.is_some()),
             rank,
@@ -137,7 +140,7 @@ impl<'a> Surveyor<'a> {
             (&found.steps, &found.counters, &found.orders, found.polling_loops, found.balance),
             (found.unsized_shares, &found.sizes),
             (&self.rank, self.step, &self.meter, self.end_ns, self.next_mark, self.open_requests),
-            (self.ends.most_closes, &self.blocks, &self.meetings),
+            (self.ends.most_closes, &self.blocks, &self.contacts, &self.meetings),
         );
         postcard::to_extend(&state, bytes).expect("a surveyor is plain data")
     }
@@ -150,7 +153,7 @@ impl<'a> Surveyor<'a> {
             (found.steps, found.counters, found.orders, found.polling_loops, found.balance),
             (found.unsized_shares, found.sizes),
             (self.rank, self.step, self.meter, self.end_ns, self.next_mark, self.open_requests),
-            (self.ends.most_closes, self.blocks, self.meetings),
+            (self.ends.most_closes, self.blocks, self.contacts, self.meetings),
         ) = postcard::from_bytes(saved).ok()?;
         for &Counter { role, channel, posted, probed, unended, .. } in &reader.counters {
             if self.spec.census.lists(channel) {
@@ -282,6 +285,9 @@ impl<'a> Surveyor<'a> {
     fn read_calls(&mut self, batch: &Batch) {
         let (kinds, sums) = (batch.kinds.items.as_slice(), self.ends.count(batch));
         self.rank.events += batch.kind.len() as u64;
+        if self.spec.reading.is_running || self.spec.reading.partial {
+            self.contacts.read(self.rank.rank, batch, &self.ends.all);
+        }
         let exchanges = |&kind: &u32| kinds[kind as usize].opens + kinds[kind as usize].closes > 0;
         let last = batch.kind.iter().rposition(exchanges);
         self.rank.exchanged_ns = last.map(|at| batch.end[at].0).or(self.rank.exchanged_ns);
@@ -410,6 +416,7 @@ impl<'a> Surveyor<'a> {
     pub fn finish(mut self, reader: &Reader) -> Survey {
         self.rank.most_closes = self.ends.most_closes;
         self.rank.most_let_go = reader.most_let_go;
+        self.rank.contacts = self.contacts.finish();
         let blocks = self.blocks.finish();
         self.rank.blocks = FxBuildHasher.hash_one(&blocks);
         self.found.blocks.insert(self.rank.blocks, blocks);

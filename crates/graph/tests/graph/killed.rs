@@ -2,7 +2,7 @@
 
 use ripplecast_graph::{MemoryGraph, Tuning, build_snapshot, build_with_steps};
 use ripplecast_trace::{
-    ChunkSink, MemoryTrace, Nanos, Step, StepChoice, TraceBuilder, TraceHeader,
+    ChunkBody, ChunkSink, MemoryTrace, Nanos, RankId, Step, StepChoice, TraceBuilder, TraceHeader,
 };
 
 use crate::replay::{as_recorded, build, rewritten_by_rank};
@@ -115,4 +115,144 @@ fn a_short_last_step_is_told_though_a_server_has_made_all_its_calls_in_it() {
     }
     let findings = build(&job.finish(), None).report.findings;
     assert!(findings.iter().any(|it| it.name == "last_step_is_short" && it.affects_answers));
+}
+
+/// How ranks deal with each other in a step.
+#[derive(Clone, Copy, Debug)]
+enum Dealings {
+    /// Each sends to its neighbours in a row, and then receives from them.
+    Halos,
+    /// Each receives from the rank before, and then sends to the next.
+    Pipeline,
+    /// So many ranks in a row have a sum, in one of so many steps.
+    Sums { ranks: u32, every: u32 },
+}
+
+/// Six ranks make 120 steps, in which they work for as long as `work_ms` says of a rank and a step.
+fn stepping(dealings: Dealings, work_ms: impl Fn(u32, u32) -> i64) -> MemoryTrace {
+    marked_by(|step| step, dealings, work_ms)
+}
+
+fn marked_by(
+    mark: fn(u32) -> u32,
+    dealings: Dealings,
+    work_ms: impl Fn(u32, u32) -> i64,
+) -> MemoryTrace {
+    let mut job = TraceBuilder::new(6);
+    for (turn, rank) in (1..=2).flat_map(|turn| (0..6).map(move |rank| (turn, rank))) {
+        job.rank(rank).step(Step::NONE.0).region("work").compute(500).allreduce(turn * HOP_NS);
+    }
+    for step in 1..=120 {
+        for rank in 0..6 {
+            job.rank(rank)
+                .step(mark(step))
+                .bytes(8)
+                .region("work")
+                .compute(work_ms(rank, step) * MS);
+        }
+        let send = |job: &mut TraceBuilder, from, to| {
+            let end_ns = job.rank(from).now_ns() + 500;
+            job.rank(from).send(to, end_ns);
+            (from, to, end_ns)
+        };
+        let receive = |job: &mut TraceBuilder, (from, to, sent_ns): (u32, u32, i64)| {
+            let end_ns = job.rank(to).compute(500).now_ns().max(sent_ns) + HOP_NS;
+            job.rank(to).recv(from, end_ns);
+        };
+        match dealings {
+            Dealings::Halos => {
+                let pairs = (0..5).flat_map(|rank| [(rank, rank + 1), (rank + 1, rank)]);
+                let sent = Vec::from_iter(pairs.map(|(from, to)| send(&mut job, from, to)));
+                sent.into_iter().for_each(|message| receive(&mut job, message));
+            }
+            Dealings::Pipeline => (0..5).for_each(|rank| {
+                let message = send(&mut job, rank, rank + 1);
+                receive(&mut job, message);
+            }),
+            Dealings::Sums { ranks, every } => {
+                for first in (0..6).step_by(ranks as usize).filter(|_| step % every == 0) {
+                    let members = first..first + ranks;
+                    let last_ns =
+                        members.clone().map(|rank| job.rank(rank).now_ns()).max().unwrap();
+                    for rank in members {
+                        job.rank(rank).comm(1 + u64::from(first)).allreduce(last_ns + HOP_NS);
+                    }
+                }
+            }
+        }
+    }
+    job.finish()
+}
+
+/// The job as it is killed at that time, and a snapshot then.
+fn cut_at(whole: &MemoryTrace, time_ms: i64) -> [MemoryGraph; 2] {
+    let (whole, part) = (whole.saved_every(Nanos(MS)), MemoryTrace::default());
+    part.begin(&TraceHeader { partial: true, ..whole.header() }).unwrap();
+    for chunk in (0..whole.header().ranks).flat_map(|rank| whole.chunks(RankId(rank))) {
+        if ChunkBody::decode(&chunk.bytes)
+            .unwrap()
+            .end
+            .last()
+            .is_some_and(|it| it.0 <= time_ms * MS)
+        {
+            part.chunk(chunk).unwrap();
+        }
+    }
+    [build(&part, None), build_snapshot(&part, Tuning::default()).unwrap()]
+}
+
+fn last_steps(graph: MemoryGraph) -> Vec<u32> {
+    let last = |&group: &u8| graph.plan.groups[usize::from(group)].steps.last().unwrap().0;
+    graph.plan.rank_group.iter().map(last).collect()
+}
+
+#[test]
+fn a_stall_whose_wave_has_not_reached_all_ranks_is_kept() {
+    let job =
+        stepping(Dealings::Halos, |rank, step| if (rank, step) == (0, 50) { 1010 } else { 10 });
+    for (time_ms, step) in [(1515, 50), (1525, 51), (1535, 52)] {
+        assert_eq!(cut_at(&job, time_ms).map(last_steps), [[step; 6]; 2]);
+    }
+}
+
+#[test]
+fn a_rank_or_an_ensembles_member_that_lags_ends_with_the_same_step_as_the_others() {
+    let sums =
+        [(6, 40), (2, 1), (1, 1), (6, 999)].map(|(ranks, every)| Dealings::Sums { ranks, every });
+    for dealings in sums.into_iter().chain([Dealings::Pipeline]) {
+        let slow = stepping(dealings, |rank, _| if rank == 5 { 20 } else { 10 });
+        assert_eq!(cut_at(&slow, 1105).map(last_steps), [[54; 6]; 2], "{dealings:?}");
+        let stalled =
+            stepping(dealings, |rank, step| if (rank, step) == (5, 45) { 510 } else { 10 });
+        assert_eq!(cut_at(&stalled, 1105).map(last_steps), [[59; 6]; 2], "{dealings:?}");
+    }
+}
+
+#[test]
+fn two_members_that_have_not_met_keep_their_own_steps_and_get_both_readings() {
+    for (ranks, fast_ranks) in [(3, 3), (2, 2)] {
+        let work_ms = |rank, _| if rank < fast_ranks { 10 } else { 40 };
+        for graph in cut_at(&stepping(Dealings::Sums { ranks, every: 1 }, work_ms), 1005) {
+            assert!(
+                ranks == 2
+                    || graph.report.partial.as_ref().unwrap().contains("Either the first are slow")
+            );
+            let steps = last_steps(graph);
+            assert_eq!([steps[0], steps[5]], [95, 24]);
+        }
+    }
+}
+
+#[test]
+fn a_rank_that_stalls_or_lags_gets_the_steps_of_the_others_without_marks_too() {
+    let unmarked = |_| Step::NONE.0;
+    let stalls = |rank, step| if (rank, step) == (0, 50) { 510 } else { 10 };
+    let lags = |rank, _| if rank == 5 { 20 } else { 10 };
+    for (job, steps) in [
+        (marked_by(unmarked, Dealings::Halos, stalls), 60),
+        (marked_by(unmarked, Dealings::Sums { ranks: 2, every: 1 }, lags), 54),
+    ] {
+        let [killed, _] = cut_at(&job, 1105).map(last_steps);
+        assert_eq!(killed, [steps; 6]);
+    }
 }

@@ -1,0 +1,16 @@
+# A cut ensemble hid its slow member
+
+**Found by** a tester (a model) that had not written the code. Its script was lost, so the case was rebuilt from its name, with real MPI jobs.
+
+**It showed** in killed jobs whose members never meet. A member of one rank that took twice as long was no fault. In a member of two, it gained 3 ms of 3 s, and a stall of 1.5 s gained 6 ms.
+
+**Cause.** The member that lagged became a step group of its own, and the others' later steps fixed the run's end.
+
+**Fix.** Members with the same regions are an ensemble if most have one pace, within a tenth. Those and the slower ones end with one step (`graph/src/steps/models.rs`). The gains are now 1.48 and 1.50 s.
+
+**Two truths.** Until the job ends, a slow member and another model with fewer, longer steps in the same regions leave the same events. So the label of every answer gives both paces and both readings.
+Without a majority, as with two members, each keeps its own steps and they are not compared.
+
+**Tests.** `killed::a_rank_or_an_ensembles_member_that_lags_ends_with_the_same_step_as_the_others` and `two_members_that_have_not_met_keep_their_own_steps_and_get_both_readings` in `crates/graph`.
+
+**Cost.** The other members' later steps are left out, with any stall in them. No time was measured.
