@@ -93,7 +93,11 @@ impl Search<'_> {
         let mut roots = Vec::from_iter(causes.roots.iter().copied().filter(is_cause));
         let (mut is_known, mut is_work) = (true, false);
         let is_knot = cycles.is_empty() && roots.is_empty() && !causes.knots.is_empty();
-        if is_knot {
+        if cycles.is_empty() && roots.len() > 1 && held.iter().any(|&rank| ranks.listens(rank)) {
+            let sure = self.surely_owing(&roots, is_awaited);
+            is_known = !sure.is_empty();
+            roots = if is_known { sure } else { roots };
+        } else if is_knot {
             (roots, is_known) = (causes.knots.concat(), false);
         } else if cycles.is_empty() && roots.is_empty() {
             roots = self.with_unawaited(causes.roots.clone(), &goes_on);
@@ -145,6 +149,22 @@ impl Search<'_> {
             is_work,
             awaits_silent,
         })
+    }
+
+    /// A wait for any rank does not show which of several `standing` ones owes the message: a farm's
+    /// other workers may have been dismissed. If all stand on one line, they are alike in that too.
+    fn surely_owing(
+        &self,
+        standing: &[RankId],
+        is_awaited: impl Fn(RankId) -> bool,
+    ) -> Vec<RankId> {
+        let ranks = self.ranks;
+        let line = |rank| ranks.report(rank).map(|it| &it.call_path).filter(|it| !it.is_empty());
+        let are_alike =
+            standing.iter().all(|&it| line(it).is_some() && line(it) == line(standing[0]));
+        let is_unable = |rank| ranks.is_frozen(rank) || ranks.has_ended(rank);
+        let is_sure = |&rank: &RankId| are_alike || is_awaited(rank) || is_unable(rank);
+        standing.iter().copied().filter(is_sure).collect()
     }
 
     /// If all ranks that are heard from stand still, any of them that waits for nobody may be why.

@@ -1,4 +1,4 @@
-use ripplecast_trace::{CommId, Counter, Doing, Need, OffCpu, Stride};
+use ripplecast_trace::{CallSite, CommId, Counter, Doing, Need, OffCpu, Stride};
 
 use super::*;
 
@@ -142,6 +142,19 @@ fn a_wildcard_waits_in_vain_only_if_no_rank_can_send() {
     );
     assert_eq!(named([wildcard(), needing([message(0, 1)])]), Some((vec![0], true)));
     assert_eq!(named([in_barrier(), wildcard(), in_barrier()]), Some((vec![1], true)));
+}
+
+#[test]
+fn a_farms_hang_is_not_charged_to_workers_that_may_have_been_dismissed() {
+    let on_line = |line| {
+        let call_path = vec![CallSite { function: "main".into(), file: None, line: Some(line) }];
+        asleep(RankReport { call_path, ..outside(10_000) })
+    };
+    let farm = |last| named([wildcard(), finalized(), on_line(16), last]).unwrap().0;
+    assert!(farm(on_line(19)).is_empty());
+    assert_eq!(farm(finalized()), [2]);
+    assert_eq!(farm(on_line(16)), [2, 3]);
+    assert_eq!(farm(RankReport { off_cpu: Some(OffCpu::Stopped), ..on_line(19) }), [3]);
 }
 
 #[test]
