@@ -13,6 +13,8 @@ use crate::query::hang;
 
 /// Answers that are older lag, and say so.
 const CURRENT: Nanos = Nanos(20_000_000_000);
+const ONE_LAUNCH: &str = "A trace holds one launch. Either the job has ended with it, or its script \
+                          goes on, and any later launch is not followed here.";
 
 #[derive(Default)]
 pub(super) struct Known {
@@ -88,12 +90,17 @@ impl Known {
                 hang::put_first(hang, &summary.plan, &mut status.findings);
             }
         }
-        status.answer = self.answer(&status, verdict);
+        // A job's script may go on after the launch, and start another.
+        let is_launch = job.header.is_recording();
+        let subject = if is_launch { "The recorded MPI launch" } else { "The job" };
+        status.answer = self.answer(&status, verdict, subject);
         status.notes = self.notes(&status, is_open, ended_whole);
+        status.notes.extend((is_launch && state == JobState::Ended).then(|| ONE_LAUNCH.into()));
         status
     }
 
-    fn answer(&self, status: &JobStatus, verdict: &Verdict) -> String {
+    /// `subject` is what has ended, if the state says so.
+    fn answer(&self, status: &JobStatus, verdict: &Verdict, subject: &str) -> String {
         let step = status.step.map_or(String::new(), |step| format!(" after step {step}"));
         let ending = hang::ending(verdict).map(|ending| match &verdict.hang {
             Some(hang) => format!(" {ending} {}.", hang.text),
@@ -111,9 +118,9 @@ impl Known {
                 format!("{what}. {}.", waits.text)
             }
             (JobState::Ended, _) if status.age_ns == Nanos::ZERO => {
-                format!("The job has ended{step}.{ending}")
+                format!("{subject} has ended{step}.{ending}")
             }
-            (JobState::Ended, _) => format!("The job has ended.{ending}"),
+            (JobState::Ended, _) => format!("{subject} has ended.{ending}"),
             (JobState::Silent, _) => silence(status.silent_ns.unwrap_or_default(), &ending),
             _ => match status.step {
                 Some(step) if status.counts_rounds => format!(

@@ -163,3 +163,17 @@ fn a_paced_job_that_died_long_ago_is_silent_at_the_first_look() {
     assert_eq!(look["state"], "silent");
     assert!(int(&look["silent_ns"]).min(int(&look["age_ns"])) > 3590 * SECOND, "{look}");
 }
+
+#[test]
+fn the_end_of_a_scripts_first_launch_is_not_called_the_end_of_the_job() {
+    let site = Site::cluster(2);
+    if !build(&site, "mpich", "overlapping") {
+        return;
+    }
+    let launch = "mpirun.mpich -n 2 ./overlapping 10";
+    let script = format!("{launch}\n\"$RIPPLECAST_AGENT\" watch job > between\n{launch}\n");
+    fs::write(site.path("job.sh"), script).unwrap();
+    assert!(site.error("record --name job --spool s -- sh job.sh").contains("2 MPI jobs"));
+    let said = fs::read_to_string(site.path("between")).unwrap();
+    assert!(said.contains("later launch") && !said.contains("The job has ended"), "{said}");
+}
