@@ -28,6 +28,9 @@ pub struct JobHosts<'a> {
     pub(crate) hurt: Vec<Hurt<'a>>,
     #[serde(skip)]
     pub(crate) addition: Addition<'a>,
+    /// Whether release 0.5 or an earlier one made it. Those merged hosts, and took a program's load for a host's fault.
+    #[serde(skip)]
+    pub is_outdated: bool,
 }
 
 /// What release 0.5 did not store.
@@ -242,7 +245,7 @@ impl<'a> JobHosts<'a> {
             onsets: hurt.keys().map(|whole| onset(run, diagnosis, whole)).collect(),
             domains: hurt.keys().map(|whole| host::split(whole).1).collect(),
         };
-        Self { seen, hurt: hurt.into_values().collect(), addition }
+        Self { seen, hurt: hurt.into_values().collect(), addition, is_outdated: false }
     }
 
     /// That of the host whose first rank this is.
@@ -273,12 +276,11 @@ impl<'a> JobHosts<'a> {
         let (hosts, addition) = stored::decode_with_addition(bytes)?;
         let mut hosts = Self { addition, ..hosts };
         if hosts.addition.ranks == 0 {
-            // Its hosts stand for its size. If it has but one, that may be several whose names were cut alike.
-            let size = hosts.seen.iter().flat_map(|list| &list.ranges).map(|it| it[1]).sum();
+            // If it has but one host, that may be several whose names were cut alike.
+            let size: u32 = hosts.seen.iter().flat_map(|list| &list.ranges).map(|it| it[1]).sum();
             hosts.hurt.retain(|_| size > 1);
-            hosts.addition.ranks = size;
-            hosts.addition.traits =
-                vec![Traits { domain: "", is_judged: size > 1 }; hosts.seen.len()];
+            hosts.is_outdated = true;
+            hosts.addition.traits = vec![Traits { domain: "", is_judged: false }; hosts.seen.len()];
             hosts.addition.onsets = vec![None; hosts.hurt.len()];
             hosts.addition.domains = vec![""; hosts.hurt.len()];
         }

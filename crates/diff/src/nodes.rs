@@ -19,6 +19,7 @@ const WORST_JOBS: usize = 5;
 #[derive(Default)]
 pub struct HostTally<'a> {
     jobs: u32,
+    outdated_jobs: u32,
     kinds_of_job: KindsOfJob,
     edges: FxHashMap<(Family<'a>, Traits<'a>), Vec<Edge>>,
     /// Each with its host's domain.
@@ -67,14 +68,21 @@ impl<'a> HostTally<'a> {
             let edges = list.numbers().flat_map(|it| [(it.start, job, true), (it.end, job, false)]);
             self.edges.entry((list.family, traits)).or_default().extend(edges);
         }
-        for (&hurt, domain, &onset) in izip!(&hosts.hurt, &addition.domains, &addition.onsets) {
-            let spot = hosts.spot(hurt.place.rank);
-            self.incidents.push((Incident { job, trace, hurt, spot, onset }, domain));
-        }
         for size in [None, Some(addition.ranks)] {
             *self.kinds_of_job.entry((addition.program, size)).or_default() += 1;
         }
         self.jobs += 1;
+        self.outdated_jobs += u32::from(hosts.is_outdated);
+        self.add_part(trace, &hosts);
+    }
+
+    /// Adds the losses in one trace to the job that was added last.
+    pub fn add_part(&mut self, trace: &'a str, hosts: &JobHosts<'a>) {
+        let (job, JobHosts { addition, is_outdated, .. }) = (self.jobs - 1, hosts);
+        for (&hurt, domain, &onset) in izip!(&hosts.hurt, &addition.domains, &addition.onsets) {
+            let (spot, is_outdated) = (hosts.spot(hurt.place.rank), *is_outdated);
+            self.incidents.push((Incident { job, trace, hurt, spot, onset, is_outdated }, domain));
+        }
     }
 
     /// Gives each host of each family, with the number of jobs that have it and a bit for each.
@@ -102,7 +110,8 @@ impl<'a> HostTally<'a> {
             *all = all.iter().filter(|it| longer(all, it).next().is_none()).cloned().collect();
         }
         for &(incident, domain) in &self.incidents {
-            let known = &mut hosts.named(incident.hurt.host, domain).incidents;
+            let host = hosts.named(incident.hurt.host, domain);
+            let known = if incident.is_outdated { &mut host.outdated } else { &mut host.incidents };
             match known.last_mut().filter(|last| last.job == incident.job) {
                 Some(last) => last.hurt.lost_ns += incident.hurt.lost_ns,
                 None => known.push(incident),
@@ -132,10 +141,17 @@ impl<'a> HostTally<'a> {
         let mut nodes = named.sorted_by_key(worst_first).collect_vec();
         let exclude = nodes.iter().filter(|it| it.excluded).map(|it| it.host.clone()).sorted();
         let (answer, exclude) = (answer(self.jobs, &nodes), exclude.collect());
-        let notes = Vec::from_iter((!numbered.is_empty()).then(|| {
+        let mut notes = Vec::from_iter((!numbered.is_empty()).then(|| {
             "Some traces only number their nodes. A number is another machine in each job, so those \
              are listed last and never excluded."
                 .to_owned()
+        }));
+        notes.extend((self.outdated_jobs > 0).then(|| {
+            format!(
+                "An earlier release judged {} that cannot be diagnosed again. Such losses are listed, \
+                 but exclude no host, since they may be a program's load or those of a namesake.",
+                counted(self.outdated_jobs, "job")
+            )
         }));
         let numbered = numbered.iter().map(|it| harm(it, || Err("it names no machine".into())));
         nodes.extend(numbered.sorted_by_key(worst_first));
@@ -144,8 +160,13 @@ impl<'a> HostTally<'a> {
 }
 
 fn harm(host: &Host, verdict: impl FnOnce() -> Result<String, String>) -> HostHarm {
-    let incidents = &host.incidents;
-    let verdict = (!incidents.is_empty()).then(verdict);
+    let incidents = [&host.outdated[..], &host.incidents].concat();
+    let verdict = (!incidents.is_empty()).then(|| match (host.incidents.len(), incidents.len()) {
+        (0, _) | (1, 2..) => {
+            Err(format!("an earlier release judged {}", counted(host.outdated.len() as u64, "job")))
+        }
+        _ => verdict(),
+    });
     let worst = incidents.iter().k_smallest_by_key(WORST_JOBS, |it| (-it.hurt.lost_ns, it.job));
     let job = |it: &Incident| HurtJob { trace: it.trace.into(), lost_ns: Nanos(it.hurt.lost_ns) };
     HostHarm {
@@ -182,7 +203,7 @@ fn answer(jobs: u32, named: &[HostHarm]) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::hosts::{Hurt, Place, lists};
+    use crate::hosts::{Addition, Hurt, Place, lists};
 
     /// A job's hosts, and the one that hurt it with its first rank and whether it was sick.
     type Job = (Vec<u32>, Option<(u32, u32, bool)>);
@@ -194,8 +215,10 @@ mod tests {
                 let place = Place { rank, region: "ice" };
                 Hurt { host: &names[host as usize], lost_ns: 9, is_sick, place }
             });
-            let (seen, _) = lists(hosts.iter().map(|&host| (&*names[host as usize], true)));
-            JobHosts { seen, hurt: Vec::from_iter(hurt), ..JobHosts::default() }.encode()
+            let (seen, traits) = lists(hosts.iter().map(|&host| (&*names[host as usize], true)));
+            let (ranks, domains, onsets) = (hosts.len() as u32, vec![""], vec![None]);
+            let addition = Addition { ranks, traits, domains, onsets, ..Addition::default() };
+            JobHosts { seen, hurt: Vec::from_iter(hurt), addition, is_outdated: false }.encode()
         };
         let (jobs, mut tally) = (jobs.into_iter().map(encode).collect_vec(), HostTally::default());
         jobs.iter().for_each(|job| tally.add("t", JobHosts::decode(job).unwrap()));
@@ -224,6 +247,15 @@ mod tests {
     fn a_host_is_excluded_if_the_fault_follows_it() {
         assert_eq!(excluded([Some((9, 36, false)), Some((9, 40, false))]), ["n9"]);
         assert_eq!(excluded([Some((9, 36, true)), None, Some((9, 36, true))]), ["n9"]);
+    }
+
+    #[test]
+    fn what_release_0_5_found_is_listed_and_excludes_nobody() {
+        let sick = b"\x01\x01\x01n\x02\x01\x08\x03\x01\x03n09\x14\x01\x04\x01r";
+        let mut tally = HostTally::default();
+        (0..3).for_each(|_| tally.add("t", JobHosts::decode(sick).unwrap()));
+        let nodes = tally.finish();
+        assert_eq!((nodes.nodes[0].jobs_hurt, nodes.exclude.len(), nodes.notes.len()), (3, 0, 1));
     }
 
     #[test]

@@ -56,14 +56,14 @@ pub struct Jobs {
     traces: Vec<Fingerprint>,
     /// Longest first, and a recording before a table. Of a job's traces, the earliest here stands for it.
     order: Vec<Index>,
-    /// For each trace, the earliest that shares its chunks.
+    /// For each trace, the earliest that shares its chunks or its launch.
     upload_of: Vec<Index>,
     /// For each trace, another of its job, or else itself.
     joined_to: Vec<Index>,
 }
 
 impl Jobs {
-    /// Joins the traces that have the same times. Those with equal `uploads` share their chunks.
+    /// Joins the traces that have the same times. Those with equal `uploads` share their chunks, or are of one recorded launch.
     pub fn new(traces: Vec<Fingerprint>, uploads: &[u64]) -> Self {
         let mut order = Vec::from_iter(0..traces.len());
         order.sort_by_key(|&at| (Reverse(traces[at].total_ns), traces[at].is_table));
@@ -102,6 +102,27 @@ impl Jobs {
             trace = self.joined_to[trace];
         }
         trace
+    }
+
+    /// For each job, the other traces of its launch that gaps part from its own and from each other.
+    /// `are_parts` says whether two traces are of one launch, and follow different gaps.
+    pub fn beyond_gaps(
+        &self,
+        are_parts: impl Fn(Index, Index) -> bool,
+    ) -> BTreeMap<Index, Vec<Index>> {
+        let mut all = BTreeMap::<Index, Vec<Index>>::new();
+        for &at in self.order.iter().filter(|&&at| self.traces[at].is_recording) {
+            let (job, own) = (self.job_of(at), &self.traces[at]);
+            let is_apart = |&other: &Index| {
+                let Fingerprint { start_ns, total_ns, .. } = self.traces[other];
+                let middle_ns = own.start_ns + own.total_ns / 2;
+                are_parts(at, other) && !(start_ns..=start_ns + total_ns).contains(&middle_ns)
+            };
+            if is_apart(&job) && all.get(&job).is_none_or(|parts| parts.iter().all(is_apart)) {
+                all.entry(job).or_default().push(at);
+            }
+        }
+        all
     }
 
     /// Says that `part` is of the job of `whole`, which is no shorter. Only the first word on an upload counts.
@@ -195,6 +216,17 @@ mod tests {
         let all =
             [job, trace(1, Some(2)), trace(2, Some(1)), elsewhere, other_steps, trace(1, None)];
         assert_eq!(jobs_of(&all), [0, 1, 2, 3, 0, 0]);
+    }
+
+    #[test]
+    fn each_time_of_a_launch_counts_once() {
+        let spans = [(0, 40), (50, 10), (70, 30), (90, 10)];
+        let part = |(start_ns, total_ns)| {
+            let (opening, own) = (None, trace(start_ns as u64, None));
+            Fingerprint { start_ns, total_ns, opening, is_recording: true, ..own }
+        };
+        let jobs = Jobs::new(spans.map(part).to_vec(), &[7; 4]);
+        assert_eq!(jobs.beyond_gaps(|a, b| a != b), [(0, vec![2, 1])].into());
     }
 
     #[test]

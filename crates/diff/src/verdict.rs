@@ -20,6 +20,8 @@ pub struct Incident<'a> {
     pub spot: Spot,
     /// The step in which the host turned slow, if it had kept up until then.
     pub onset: Option<u32>,
+    /// Whether an earlier release judged it. It is then listed, and is no evidence.
+    pub is_outdated: bool,
 }
 
 /// One host, however its jobs spell it.
@@ -32,6 +34,7 @@ pub struct Host<'a> {
     pub clean_jobs: u32,
     /// Oldest first.
     pub incidents: Vec<Incident<'a>>,
+    pub outdated: Vec<Incident<'a>>,
 }
 
 impl<'a> Host<'a> {

@@ -32,6 +32,11 @@ impl TraceHeader {
         self.source.starts_with("recorded under ") && self.source.contains(Self::BEFORE_IDENTITY)
     }
 
+    /// What all traces of one recorded launch have in common, also those that follow a gap.
+    pub fn launch(&self) -> Option<&str> {
+        self.source.rsplit_once(Self::BEFORE_IDENTITY)?.1.split(',').next()
+    }
+
     /// Whether it came from an event table, which may be an export of another trace.
     pub fn is_table(&self) -> bool {
         self.source.starts_with(Self::TABLE)

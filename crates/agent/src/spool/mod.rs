@@ -232,7 +232,7 @@ impl Spool {
 
     /// None if a release before 0.4 has recorded it.
     pub fn identity(&self) -> Option<&str> {
-        Some(self.header.source.rsplit_once(TraceHeader::BEFORE_IDENTITY)?.1)
+        self.header.launch()
     }
 
     /// Gives `sink` all of `part`, and `progress` the number of ranks done and to do. With

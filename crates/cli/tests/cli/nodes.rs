@@ -73,3 +73,15 @@ fn a_spool_counts_with_its_exports_although_their_clocks_differ() {
         assert_eq!(jobs(&site), number);
     }
 }
+
+#[test]
+fn jobs_that_an_earlier_release_judged_are_judged_again() {
+    let (site, _) = crate::upgrade::stored("0.5.0", "home");
+    let first = site.json("nodes");
+    for trace in site.json("traces")["traces"].as_array().unwrap() {
+        // Not all of them can answer.
+        site.command(&format!("diagnose {}", trace["trace"].as_str().unwrap())).output().unwrap();
+    }
+    assert!(!first.to_string().contains("earlier release"), "{first}");
+    assert_eq!(first, site.json("nodes"));
+}

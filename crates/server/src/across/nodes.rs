@@ -74,7 +74,11 @@ async fn sort_into_jobs(server: &Arc<Server>, traces: Arc<[Summarised]>) -> Resu
         let decode = |(trace, kept): &Summarised| {
             Fingerprint::decode(&kept.fingerprint).map_err(unreadable(trace))
         };
-        let uploads = Vec::from_iter(all.iter().map(|(trace, _)| trace.chunks_of.0));
+        let mut launches = BTreeMap::new();
+        let uploads = Vec::from_iter(all.iter().map(|(trace, _)| match trace.header.launch() {
+            Some(launch) => *launches.entry(launch).or_insert(trace.chunks_of.0),
+            None => trace.chunks_of.0,
+        }));
         let jobs = Jobs::new(Result::from_iter(all.iter().map(decode))?, &uploads);
         Ok::<_, ApiError>((jobs.possible_parts(), jobs))
     });
@@ -118,11 +122,20 @@ fn tally(traces: &[Summarised], jobs: &Jobs, since: Timestamp) -> Result<Nodes, 
     let mut in_order = Vec::from_iter(times.iter().map(|(&at, &time)| (time, at)));
     in_order.sort_unstable();
     let (mut tally, mut left_out) = (HostTally::default(), Vec::new());
+    let parts = jobs.beyond_gaps(|a, b| {
+        let [a, b] = [a, b].map(|at| &traces[at].0.header);
+        a.source != b.source && a.launch() == b.launch()
+    });
     for (_, at) in in_order {
         let (trace, own) = (&*traces[at].0, hosts(at)?);
         match jobs.possible_sources(at).find(|&it| hosts(it).is_ok_and(|it| it.covers(&own))) {
             Some(source) => left_out.push([trace, &*traces[source].0]),
-            None => tally.add(&trace.name, own),
+            None => {
+                tally.add(&trace.name, own);
+                for &part in parts.get(&at).into_iter().flatten() {
+                    tally.add_part(&traces[part].0.name, &hosts(part)?);
+                }
+            }
         }
     }
     let pairs = (0..traces.len()).map(|at| [at, jobs.job_of(at)]);
@@ -137,7 +150,11 @@ fn tally(traces: &[Summarised], jobs: &Jobs, since: Timestamp) -> Result<Nodes, 
             let (jobs, name) = (counted(partial.len() as u64, "job"), &traces[at].0.name);
             format!("Of {jobs}, such as {name}, there is only a partial trace.")
         }),
-        note("Counted once, since they have the same times on the same hosts", "with", &copies),
+        note(
+            "Counted once, since they are of one launch, or have the same times on the same hosts",
+            "with",
+            &copies,
+        ),
         note("Left out, as tables that lack ranks", "may be a part of", &left_out),
     ];
     let mut nodes = tally.finish();
@@ -187,7 +204,10 @@ pub(super) async fn nodes(
     for trace in server.compute(move || latest_traces(&all, &by)).await {
         // One from before the period only tells which later traces are copies of it.
         let is_early = trace.recorded_at() < since;
+        let hosts = trace.summary.as_ref().and_then(|it| JobHosts::decode(&it.hosts).ok());
+        let is_due = trace.has_events() && hosts.is_some_and(|it| it.is_outdated);
         match if is_early { trace.summary.clone() } else { summary::current(&catalogue, &trace) } {
+            _ if !is_early && is_due => missing.push(trace),
             Some(summary) => known.push((trace, JobSummary::from(summary))),
             None if is_early => {}
             None => missing.push(trace),

@@ -90,13 +90,10 @@ fn the_steps_before_between_and_after_gaps_all_answer() {
         ("slurm-7.0-after-gap-2", [after(1), STEPS]),
     ] {
         // A step that a chunk begins or ends with is not known to be whole.
-        let mut found = first_and_last_step(&site, name);
-        // Ranks whose paces differ may each end at a step of their own, and then one has a step more.
-        let partial = site.json(&format!("traces {name}"))["partial"].to_string();
-        found[1] -= i64::from(found[1] > last && partial.contains("its complete steps"));
+        let found = first_and_last_step(&site, name);
         assert!(
             [found[0] - first, last - found[1]].iter().all(|it| (0..=2).contains(it)),
-            "{name}: {found:?} for {first}..{last}, {partial}"
+            "{name}: {found:?} for {first}..{last}"
         );
     }
     let rest = site.json("traces slurm-7.0-after-gap-2");
@@ -104,6 +101,8 @@ fn the_steps_before_between_and_after_gaps_all_answer() {
     assert_eq!(int(&rest["health"]["messages"]), 4 * (int(&rest["steps"]) - 1), "{rest}");
     assert_eq!(rest["health"]["unmatched"], 0, "{rest}");
     assert_eq!(stall(&site, "slurm-7.0-after-gap-2"), stall(&site, "whole"));
+    site.text("delete whole");
+    assert_eq!(site.json("nodes")["jobs"], 1);
 }
 
 #[test]
