@@ -26,6 +26,8 @@ use crate::startup::Obstacle;
 use crate::transfer::{self};
 use crate::{Catalogue, Command, Fence, Kernel, Outcome, Profile, follow, life};
 
+/// Longer than a server without a majority takes to say so again.
+const ANSWER_HOLDS: Duration = Duration::from_secs(10);
 const NEWCOMERS_AT_ONCE: usize = 8;
 const UNPACED_MEMBERS: usize = 16;
 const PACE_PER_MEMBER: Duration = Duration::from_micros(250);
@@ -221,7 +223,12 @@ impl Control {
         let known = self.0.known.lock();
         let address = &self.0.contact.address;
         Err(match (folder_origin, &known.obstacle, trouble) {
-            (FolderOrigin::Empty, ..) => ApiError::unfounded(),
+            (FolderOrigin::Empty, ..) => match &known.without_majority {
+                Some((other, heard)) if heard.elapsed() < ANSWER_HOLDS => {
+                    Obstacle::NoMajorityAt(other.clone()).explain(address)
+                }
+                _ => ApiError::unfounded(),
+            },
             (FolderOrigin::Renamed, _, Some(NetError::OtherCluster(other))) => {
                 Obstacle::Rival(other).explain(address)
             }

@@ -50,6 +50,10 @@ pub(crate) struct Known {
     pub stand_ins: BTreeSet<String>,
     /// The addresses of its cluster's servers that have called before it had joined.
     pub visitors: BTreeSet<String>,
+    /// The address of the last peer without a vote that has called. No catalogue may list it.
+    pub bystander: Option<String>,
+    /// While it looks for a cluster: the last server whose own had no majority, and when.
+    pub without_majority: Option<(String, Instant)>,
     /// Why this server has not joined, as far as it knows.
     pub obstacle: Option<Obstacle>,
 }
@@ -57,7 +61,18 @@ pub(crate) struct Known {
 impl Known {
     pub fn new(identity: Identity) -> Self {
         let (callers, hints, stand_ins, visitors) = Default::default();
-        Self { identity, joined_at: None, callers, hints, stand_ins, visitors, obstacle: None }
+        let (joined_at, bystander, without_majority, obstacle) = Default::default();
+        Self {
+            identity,
+            joined_at,
+            callers,
+            hints,
+            stand_ins,
+            visitors,
+            bystander,
+            without_majority,
+            obstacle,
+        }
     }
 }
 
@@ -130,6 +145,10 @@ impl Node {
         let is_peer = is_peer && !has_parted;
         if is_peer {
             self.check_start(&from).await?;
+            let mut known = self.known.lock();
+            if known.identity.voters.iter().all(|voter| voter.id != from.contact.id) {
+                known.bystander = Some(from.contact.address.clone());
+            }
         } else if own.folder_origin == FolderOrigin::Empty && places.contains(&self.contact.place) {
             // A cluster is looking for the member whose disk this server has lost.
             self.known.lock().callers.insert(from.contact.id, from.contact.clone());

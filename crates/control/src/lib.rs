@@ -37,6 +37,7 @@ pub use founding::{Founded, Plan, Salter};
 pub use identity::{ClusterId, FolderOrigin, Identity};
 pub use jobs::Attempt;
 pub use losses::LostChunks;
+pub use startup::NO_MAJORITY_CURE;
 
 /// For tests: what a server keeps in its folder, beyond what it also sends.
 #[inline]

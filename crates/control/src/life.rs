@@ -13,7 +13,7 @@ use ripplecast_common::{ApiError, ErrorKind};
 use ripplecast_net::Lane;
 use ripplecast_schedule::Backoff;
 use ripplecast_store::disk::{is_full, offload};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::control::until;
 use crate::discovery::{Purpose, TWIN, View};
@@ -104,8 +104,12 @@ async fn find_cluster(node: &Node) -> View {
             while let Some(view) = calls.next().await {
                 let is_own =
                     |view: &View| node.cluster().is_none_or(|it| view.card.cluster == Some(it));
-                if let Some(view) = view.filter(|view| view.has_majority && is_own(view)) {
+                let Some(view) = view.filter(is_own) else { continue };
+                if view.has_majority {
                     return view;
+                } else if view.card.cluster.is_some() {
+                    node.known.lock().without_majority =
+                        Some((view.card.contact.address, Instant::now()));
                 }
             }
             std::future::pending().await

@@ -211,6 +211,6 @@ impl Node {
                 .cure("try again later; if that lasts, start fewer jobs at once, or give the voters more cores");
         }
         ApiError::unavailable("this server cannot reach a majority of the cluster's voters")
-        .cure("start the other servers; if most voters are gone for good, run `ripplecast cluster recover`")
+            .cure(crate::NO_MAJORITY_CURE)
     }
 }

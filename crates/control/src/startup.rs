@@ -17,6 +17,10 @@ use crate::discovery::{TWIN, View};
 use crate::identity::{ClusterId, Contact, FolderOrigin};
 use crate::raft::{Standing, Vote, fence_above};
 
+/// For a cluster without a majority, where the cause is not known.
+pub const NO_MAJORITY_CURE: &str = "start any server that is down; if half of the voters or more are \
+    gone for good or have lost their folders, run `ripplecast cluster recover`";
+
 /// What is known of a voter's log. Where several servers speak for one voter, the last kind counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Testimony {
@@ -46,6 +50,8 @@ pub(crate) enum Obstacle {
     RolledBack(String),
     /// The server at this address has gone on in another cluster or history.
     Rival(String),
+    /// Its own folder is empty, and the cluster of the server at this address cannot let it in.
+    NoMajorityAt(String),
     /// The leader has refused its join.
     Refused(ApiError),
 }
@@ -262,7 +268,14 @@ impl Obstacle {
             ),
             Self::Lost => (
                 "half of the voters or more have lost their folders, or run under other names".into(),
-                format!("mount any volume that is missing; if they are gone for good, run {RECOVER}"),
+                format!(
+                    "start any server that is down, mount any volume that is missing, and give a \
+                     moved folder its former --name; if that does not help, run {RECOVER}"
+                ),
+            ),
+            Self::NoMajorityAt(other) => (
+                format!("this server's folder is empty, and the server at {other} reaches no majority that could let it in"),
+                NO_MAJORITY_CURE.into(),
             ),
             Self::OnlyVoter => (
                 "this server was the only voter, and cannot tell its disk from an old copy that was \

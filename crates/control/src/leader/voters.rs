@@ -37,9 +37,13 @@ pub(super) async fn run(node: &Node, raft: &Raft) {
             down_since.entry(id).or_insert_with(Instant::now);
         }
         let overdue = |id| down_since.get(&id).is_some_and(|since| since.elapsed() > GRACE);
+        // A vacant seat agrees to everything and stores nothing, so any other server is better.
+        let vacant = node.vacancy.lock().map(|it| it.lost);
+        let has_successor = |id| catalogue.keepers().filter(|it| it.id != id).count() >= 2;
+        let may_vote = |id| !(Some(id) == vacant && has_successor(id));
         // A change that an earlier leader left half done is finished first.
         let wanted = match configs.len() {
-            1 => choose(&catalogue, &current, node.contact.id, overdue, &failures, |_| true),
+            1 => choose(&catalogue, &current, node.contact.id, overdue, &failures, may_vote),
             _ => current.clone(),
         };
         let idle: BTreeSet<_> = membership

@@ -196,6 +196,7 @@ pub(super) async fn ask_peers(node: &Arc<Node>, own: &Standing, fence: Option<Vo
     if own.membership.voter_ids().count() == 2 {
         // If the other voter is lost, any third server will do.
         bystanders.extend(node.known.lock().visitors.iter().take(WITNESSES).map(Contact::at));
+        bystanders.extend(node.known.lock().bystander.iter().map(Contact::at));
         let catalogue = node.replica.get();
         let members = catalogue.members.values().take(WITNESSES);
         bystanders.extend(members.map(|it| node.latest(catalogue.contact_to_greet(it))));

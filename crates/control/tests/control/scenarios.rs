@@ -9,6 +9,7 @@ mod names;
 mod old_disks;
 mod reach;
 mod returns;
+mod seats;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

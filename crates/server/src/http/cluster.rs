@@ -8,7 +8,7 @@ use axum::extract::{Path, Query, State};
 use futures::FutureExt;
 use futures::future::join_all;
 use ripplecast_api::{ApiError, ClusterStatus, ServerInfo, Wait};
-use ripplecast_control::{Caller, Catalogue, Command, LostChunks, Member};
+use ripplecast_control::{Caller, Catalogue, Command, LostChunks, Member, NO_MAJORITY_CURE};
 use ripplecast_store::{COPIES, Health, StoreError};
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
@@ -29,6 +29,8 @@ const NEEDED: &str = "the servers that are down may hold the only copy of some d
     if their disks are gone for good, give that data up with";
 const DRAIN_WAITS: &str = "a drain waits for a third machine to take its copies, so start the servers \
     that are down or add one; to go on with two copies, run";
+const LOG_WAITS: &str = "no server that is up can take them, so start those that are down or add a \
+    machine; to go on with fewer, run";
 const LOST: &str = "chunks that are lost or damaged on every server";
 const LOST_CURE: &str =
     "if no disk with them can be brought back, delete those traces and import them again";
@@ -154,10 +156,12 @@ async fn status(
     let down = catalogue.members.values().filter(|member| !member.alive).count();
     let mismatch = server.net.mismatch().filter(|it| catalogue.has_address(&it.address));
     let awaited = Vec::from_iter(catalogue.awaited_by_drains().map(|it| it.id.to_string()));
+    let cure = if unready.is_none() { format!("; {NO_MAJORITY_CURE}") } else { String::new() };
     let problems = [
         unready.or(mismatch.map(ApiError::from)).map(|error| error.to_string()),
-        (!confirmed)
-            .then(|| format!("{NO_MAJORITY}, so nothing can change, and this report may be old")),
+        (!confirmed).then(|| {
+            format!("{NO_MAJORITY}, so nothing can change, and this report may be old{cure}")
+        }),
         (machines < 2 && !server.config.embedded)
             .then(|| "uploads are refused until servers on two machines are up".into()),
         (down > 0).then(|| {
@@ -185,8 +189,7 @@ async fn status(
         }),
         (missing_copies > 0 && !are_in_flight)
             .then(|| format!("copies of stored data still to be made: {missing_copies}")),
-        (missing_voters > 0)
-            .then(|| format!("copies of the Raft log still to be made: {missing_voters}")),
+        (missing_voters > 0).then(|| missing_log_copies(&catalogue)),
         (unchecked > 0)
             .then(|| format!("traces that cannot be checked for lost chunks now: {unchecked}")),
     ];
@@ -227,6 +230,18 @@ async fn status(
         queue,
         uploads: uploads(&catalogue, &caller, &stored),
     }))
+}
+
+fn missing_log_copies(catalogue: &Catalogue) -> String {
+    let missing =
+        format!("copies of the Raft log still to be made: {}", catalogue.missing_log_copies());
+    let down = catalogue.members.values().filter(|member| !member.alive);
+    let down = Vec::from_iter(down.map(|member| member.id.to_string()));
+    // One that is needed has a line of its own, which says what forgetting it gives up.
+    if down.is_empty() || catalogue.missing_voters() > 0 || catalogue.needed().next().is_some() {
+        return missing;
+    }
+    format!("{missing}; {LOG_WAITS} `ripplecast cluster forget {}`", down.join(" "))
 }
 
 /// Also says whether all missing copies are those of writes under way, which are no problem.

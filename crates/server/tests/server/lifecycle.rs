@@ -11,6 +11,7 @@ use ripplecast_synth::{Pattern, Spec};
 use tokio::task::block_in_place;
 
 use crate::build::{ended, upload};
+use crate::collect::{client, eventually};
 use crate::common::{cluster, member, start};
 
 async fn create(server: &Server, name: &str) -> TraceId {
@@ -180,4 +181,22 @@ async fn a_submit_that_is_repeated_after_an_upgrade_finds_its_run() {
     };
     assert_eq!(run::submit(&server, Caller::admin(), &trace, request).await, Ok(stored));
     server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_status_names_a_cure_for_a_seat_that_nobody_can_take_and_for_a_lost_majority() {
+    let folder = tempfile::tempdir().unwrap();
+    let servers = cluster(folder.path(), 3).await;
+    let status = || block_in_place(|| client(&servers[..1]).status()).unwrap();
+    let says = |words: &str| status().problems.iter().any(|it| it.contains(words));
+    let (by, server) = (Caller::admin(), servers[2].id);
+    eventually("all vote", async || servers[0].control.catalogue().voters.len() == 3).await;
+    servers[2].stop().await;
+    let cure = format!("to go on with fewer, run `ripplecast cluster forget {server}`");
+    eventually("the cure", async || says(&cure)).await;
+    servers[0].control.propose(Command::DeclareLost { by, server }).await.unwrap();
+    eventually("health", async || status().healthy).await;
+    servers[1].stop().await;
+    assert!(says("cluster recover"));
+    servers[0].stop().await;
 }
