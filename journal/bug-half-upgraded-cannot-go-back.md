@@ -8,8 +8,11 @@
 
 **Fix.** They count, in upgrades from this release on.
 
-**Why not from 0.5.0.** Every server applies that rule to its own catalogue, so those of 0.5.0 give the work up whatever the new ones do. The manual now says so, and that `cluster status` shows whether there is a way back.
+**Why not from 0.5.0.** Every server applies that rule to its own catalogue, and that of 0.5.0 counts `!it.draining && !it.covered`. A new server with another rule would disagree with the old ones about who works.
+With four real servers, one of 0.5.0 reported the new release at work in both orders: when an old server was covered after the second upgrade, and when the second upgrade came after that.
+New servers could only keep those two changes out of the log. They would have to falsify their counts, so that a dead server's loss is never made good, and refuse to join while one is down, which leaves two of four.
+Both are worse than an upgrade that must be finished, and neither was built. The manual says that `cluster status` shows whether there is a way back.
 
-**Test.** `releases::tests::half_of_the_servers_…` in `crates/control`. The rest has no expected failure, since the tests have no build of 0.5.0.
+**Tests.** `releases::tests::half_of_the_servers_…` in `crates/control`. The one `…_from_0_5_0_…` is the expected failure.
 
 **Cost.** A dead server counts for the old release until it is forgotten.

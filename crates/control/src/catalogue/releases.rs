@@ -87,6 +87,31 @@ mod tests {
         assert_eq!(catalogue.working_release, old);
     }
 
+    /// See journal/bug-half-upgraded-cannot-go-back.md.
+    #[test]
+    #[should_panic(expected = "half of the servers have taken the work")]
+    fn half_of_the_servers_do_not_take_the_work_from_0_5_0_while_another_is_down() {
+        let mut catalogue = Catalogue::default();
+        let old = Release { number: [0, 5, 0], oldest_protocol: 5, protocol: 5 };
+        let enter = |id: u64, release: Release| {
+            let (address, machine) = (id.to_string(), id.to_string());
+            let (id, boot) = (ServerId(id), release.protocol.into());
+            let profile = Profile { id, boot, address, machine, ..Profile::default() };
+            Command::Enter(Entrant { profile, release, ..Entrant::default() })
+        };
+        let mut commit = |command| {
+            catalogue.apply_as_agreed(&Change { unix_ms: 0, command }).unwrap();
+            (catalogue.members_version, catalogue.working_release)
+        };
+        (1..=4).for_each(|id| _ = commit(enter(id, old)));
+        (1..=2).for_each(|id| _ = commit(enter(id, Release::this())));
+        let (members_version, working) =
+            commit(Command::SetAlive { server: ServerId(4), boot: 5, alive: false });
+        assert_eq!(working, old);
+        let (_, working) = commit(Command::Cover { members_version });
+        assert_eq!(working, old, "half of the servers have taken the work");
+    }
+
     #[test]
     fn the_work_moves_with_the_majority_and_the_protocol_with_the_last_server() {
         let (mut catalogue, old, new) =
