@@ -1,4 +1,4 @@
-# After an upgrade, a run's unusual steps depend on earlier questions (open)
+# After an upgrade, a run's unusual steps depended on earlier questions
 
 **Found by** the fault harness, once [it knew two models](bug-upgrade-check-knows-one-model.md).
 
@@ -8,6 +8,9 @@
 
 **Failed attempt.** `steps` had the scenario run again too, unless the disks were full. A tester of that fix (a model) made it hang on two full disks of three, where the summaries answer at once. That was worse, so it was undone.
 
-**Way round.** Ask `stalls` of that run first.
+**Fix.** No step is marked by its length alone. `steps` has the scenario run again, but waits at most 10 s, and not at all once a job of the trace is set back, as on full disks.
+Without detail it gives the times, marks nothing, and says why in `unmarked`. That field is new, since clients of 0.5.0 could not read a null `unusual`.
 
-**Expected failure.** `tests/known_issues/cluster/old-run-has-two-lists-of-steps.py`.
+**Test.** `upgrade::the_steps_of_a_released_run_are_marked_…` in `crates/cli`.
+
+**Cost.** That wait, and the rebuild that it starts. A run whose timeline this model cannot repeat has no marks any more, not even for a plain stall.

@@ -24,8 +24,18 @@ impl Summary {
         Ok(self.listed(self.step_indices(steps)?.map(time).collect()))
     }
 
+    /// For a run without detail. A long step may have no stall, and a stall may make no step long.
+    pub fn unmarked_steps(self: &Arc<Self>, steps: Option<Interval>) -> Result<Steps> {
+        let mut all = self.steps(steps)?;
+        all.steps.iter_mut().for_each(|own| own.unusual = false);
+        all.groups.iter_mut().for_each(|own| own.unusual = 0);
+        let why = "Which steps are unusual is not known, since this run is of an earlier release. \
+            `ripplecast stalls` runs it again, or says why it cannot.";
+        Ok(Steps { unmarked: Some(why.into()), ..all })
+    }
+
     fn listed(self: &Arc<Self>, steps: Vec<StepTime>) -> Steps {
-        Steps { steps, group: self.group_index as u32, groups: self.groups() }
+        Steps { steps, group: self.group_index as u32, groups: self.groups(), unmarked: None }
     }
 }
 

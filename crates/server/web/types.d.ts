@@ -61,7 +61,7 @@ interface StepColumn {
 interface StepBand { value: string | null; low_ns: number[]; high_ns: number[] }
 interface GroupSteps { group: number; ranks: number; members: string; steps: number; median_step_ns: number; unusual: number }
 interface GroupChange extends GroupSteps { against: Comparison; spread?: Spread[] }
-interface StepChart { columns: StepColumn[]; bands: StepBand[]; spread?: Spread[]; groups: GroupSteps[] }
+interface StepChart { columns: StepColumn[]; bands: StepBand[]; spread?: Spread[]; groups: GroupSteps[]; unmarked?: string }
 
 /** A report keeps only the first few nodes and hosts, and says how many there are. */
 interface Placed { nodes: number[]; hosts: string[]; node_count?: number }

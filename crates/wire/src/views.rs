@@ -25,7 +25,7 @@ pub struct StepTime {
     /// When the group's last rank left the step before.
     pub start_ns: Nanos,
     pub duration_ns: Nanos,
-    /// Whether it took unusually long.
+    /// Marks a step that took unusually long.
     pub unusual: bool,
 }
 
@@ -50,6 +50,9 @@ pub struct Steps {
     pub group: u32,
     /// All step groups. Ranks that have no steps are in none.
     pub groups: Vec<GroupSteps>,
+    /// Only for a run of an earlier release whose detail is not at hand: why no step is marked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unmarked: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, IntoParams)]

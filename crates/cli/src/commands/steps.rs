@@ -60,6 +60,7 @@ impl Steps {
             if reply.body.groups.len() > 1 {
                 list_groups(text, &reply.body);
             }
+            reply.body.unmarked.iter().for_each(|why| text.line(why));
             text.source(reply.run, &reply.trace, reply.partial.as_deref());
         })
     }
@@ -70,7 +71,8 @@ fn list_groups(text: &mut Text, answer: &Answer) {
     let mut table = Table::new(&[">group", "members", ">steps", ">median", ">unusual"]);
     for own in &answer.groups {
         let (steps, median) = (count(own.steps), time(own.median_step_ns));
-        table.row(&[&own.group, &own.members, &steps, &median, &count(own.unusual)]);
+        let unusual = if answer.unmarked.is_some() { "?".into() } else { count(own.unusual) };
+        table.row(&[&own.group, &own.members, &steps, &median, &unusual]);
     }
     text.table(&table);
 }

@@ -26,16 +26,21 @@ fn keeps_tokens(site: &Site, said: &Value) -> bool {
 
 /// A site with both stored copies, and what the release said about the one called `name`.
 pub fn stored(release: &str, name: &str) -> (Site, Value) {
-    let site = Site::embedded();
-    let archive = format!("{}/tests/data/{release}/stored.tar.xz", env!("CARGO_MANIFEST_DIR"));
-    let tar = Command::new("tar").args(["-xJf", &archive, "-C"]).arg(site.path("")).status();
-    assert!(tar.unwrap().success());
+    let site = unpacked(release);
     let said = std::fs::read(site.path(&format!("{name}.json"))).unwrap();
     let mut said: Value = serde_json::from_slice(&said).unwrap();
     if let Some(fields) = said.as_object_mut() {
         fields.insert("release".to_owned(), release.into());
     }
     (site, said)
+}
+
+fn unpacked(release: &str) -> Site {
+    let site = Site::embedded();
+    let archive = format!("{}/tests/data/{release}/stored.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    let tar = Command::new("tar").args(["-xJf", &archive, "-C"]).arg(site.path("")).status();
+    assert!(tar.unwrap().success());
+    site
 }
 
 /// The host and path that a stored server's `folder` had, from the log in that of a `voter`.
@@ -102,11 +107,16 @@ fn times(steps: &Value) -> Vec<Value> {
     steps.as_array().unwrap().iter().map(times).collect()
 }
 
-/// Where waiting began takes detail, so this has each of those traces rebuilt.
-fn assert_old_waits_are_kept(site: &Site, said: &Value, is_asked: fn(&str) -> bool) {
+/// Where waiting began and which steps are unusual take detail, so this has each of those traces rebuilt.
+fn assert_old_steps_and_waits_are_kept(site: &Site, said: &Value, is_asked: fn(&str) -> bool) {
     let find = |runs: &Value, key: &str, wanted: &Value| {
         runs["runs"].as_array().unwrap().iter().rfind(|it| it[key] == *wanted).cloned().unwrap()
     };
+    for (run, steps) in said["steps"].as_object().unwrap() {
+        if is_asked(text(&find(said, "run", &json!(run))["trace"])) {
+            assert_eq!(times(&site.json(&format!("steps {run}"))["steps"]), times(steps));
+        }
+    }
     let waits = |run: &str| site.json(&format!("waits {run}"))["ranks"].take();
     for (run, ranks) in said["ranks"].as_object().into_iter().flatten() {
         let then = find(said, "run", &json!(run));
@@ -143,9 +153,6 @@ fn assert_noisy_is_refused(site: &Site, question: &str) {
 fn assert_old_runs_are_kept(site: &Site, said: &Value) {
     let runs = site.json("runs");
     assert!(keeps(&runs["runs"], &said["runs"]), "{runs}\n{}", said["runs"]);
-    for (run, steps) in said["steps"].as_object().unwrap() {
-        assert_eq!(times(&site.json(&format!("steps {run}"))["steps"]), times(steps));
-    }
     if stores_totals(said) {
         let ranks = site.json(&format!("waits {NOISY}"))["ranks"].take();
         let waits = ranks.as_array().unwrap().iter().map(|it| it["waiting_ns"].clone());
@@ -153,14 +160,14 @@ fn assert_old_runs_are_kept(site: &Site, said: &Value) {
     } else {
         assert_noisy_is_refused(site, &format!("waits {NOISY}"));
     }
-    assert_old_waits_are_kept(site, said, |trace| trace != "cg");
+    assert_old_steps_and_waits_are_kept(site, said, |trace| trace != "cg");
     assert_eq!(site.json("stalls run-1")["stalls"][0]["step"], 8);
     assert_eq!(site.json("compare run-3")["base"], "run-1");
 }
 
 fn assert_whole(site: &Site, said: &Value) {
     assert_whole_but_cg(site, said);
-    assert_old_waits_are_kept(site, said, |trace| trace == "cg");
+    assert_old_steps_and_waits_are_kept(site, said, |trace| trace == "cg");
 }
 
 fn assert_whole_but_cg(site: &Site, said: &Value) {
@@ -201,7 +208,7 @@ fn a_released_home_opens_whole_and_rebuilds_only_what_is_asked_for() {
         assert_old_runs_are_kept(&site, &said);
         assert_whole_but_cg(&site, &said);
         assert!(keeps(&site.json("traces cg"), &said["traces"][1]));
-        assert_old_waits_are_kept(&site, &said, |trace| trace == "cg");
+        assert_old_steps_and_waits_are_kept(&site, &said, |trace| trace == "cg");
         assert_ne!(site.json("wait cg")["run"], said["traces"][1]["run"]);
     }
 }
@@ -251,6 +258,24 @@ fn a_released_run_has_detail_unless_its_timeline_has_changed_and_chosen_steps_ar
         let halves = site.json("traces halves");
         assert_eq!([&halves["steps"], &halves["first_step"]].map(int), [6, 100]);
     }
+}
+
+#[test]
+fn the_steps_of_a_released_run_are_marked_by_its_detail_or_not_at_all() {
+    let marks = |reply: &Value| {
+        reply["steps"].as_array().unwrap().iter().filter(|it| it["unusual"] == true).count()
+    };
+    let site = unpacked("unusual");
+    let first = site.json("steps run-2");
+    site.json("stalls run-2");
+    let later = site.json("steps run-2");
+    assert!(marks(&later) > 0 && later["unmarked"].is_null());
+    // A busy machine may not have run it again in time.
+    assert!(first == later || marks(&first) == 0 && first["unmarked"].is_string(), "{first}");
+
+    let (site, _) = stored("0.5.0", "home");
+    assert_eq!(marks(&site.json(&format!("steps {NOISY}"))), 0);
+    assert!(site.text(&format!("steps {NOISY}")).contains("is not known"));
 }
 
 /// The runs of `data/edges`, where one graph has more edges now, and another a repaired clock.

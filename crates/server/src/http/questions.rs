@@ -49,15 +49,18 @@ pub(crate) async fn detailed_run(
     Ok(run)
 }
 
-async fn answer(
+async fn answer<Q: Question>(
     server: &Arc<Server>,
     (caller, name): (&Caller, &str),
-    question: impl Question,
+    question: Q,
 ) -> Result<Response, Failure> {
     let run = match question.needs_detail() {
         true => detailed_run(server, caller, name).await?,
         false => named_run(server, caller, name).await?,
     };
+    if Q::GAINS_BY_DETAIL && !question.needs_detail() {
+        upgrade::try_for_successor(server, caller, run).await;
+    }
     let holding = query::hold_answers(server, run, &question, 1).await?;
     Ok(reply::json(query::answer(server, run, question).await?, holding))
 }

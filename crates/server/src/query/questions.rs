@@ -32,6 +32,8 @@ pub trait Question: Clone + Serialize + DeserializeOwned + Send + Sync + 'static
     const MAY_HEDGE: bool = true;
     /// Whether a user's question reads the loss table.
     const READS_TABLE: bool = false;
+    /// Whether it says more with a run's detail, though it does not need that.
+    const GAINS_BY_DETAIL: bool = false;
     type Answer: Serialize + Send + 'static;
 
     /// Whether it needs more than the summaries that a run of an earlier release keeps.
@@ -84,6 +86,7 @@ impl Question for DiagnosisQuery {
 impl Question for StepsQuery {
     const NAME: &'static str = "query.steps";
     const READS_TABLE: bool = true;
+    const GAINS_BY_DETAIL: bool = true;
     type Answer = Steps;
 
     fn needs_detail(&self) -> bool {
@@ -114,7 +117,7 @@ impl Question for StepsQuery {
         } else if opened.detail.is_ok() {
             opened.ask(&self, Work::Path { events: 0 }, move |_, run| run?.steps(self.steps)).await
         } else {
-            summary.steps(self.steps).map_err(opened.failure())
+            summary.unmarked_steps(self.steps).map_err(opened.failure())
         }
     }
 }

@@ -23,7 +23,7 @@ use ripplecast_control::{Caller, Catalogue, Command, JobId, Trace};
 use ripplecast_graph::{Accepted, Input};
 
 pub(crate) use self::steps::check_same_steps;
-pub(crate) use self::successor::{answering_run, make_successor};
+pub(crate) use self::successor::{answering_run, make_successor, try_for_successor};
 use crate::{Server, build, collect, run};
 
 /// Shorter than a client's timeout for a silent connection.

@@ -14,6 +14,8 @@ use super::{LONGEST_WAIT, scenario};
 use crate::run::{self, Gives, Spec};
 use crate::{Server, build};
 
+const SHORT_WAIT: std::time::Duration = std::time::Duration::from_secs(10);
+
 /// Of the first variant, which is the one that has detail.
 fn timeline(scenario: &Scenario) -> Option<Scenario> {
     scenario.first_variant().ok()
@@ -104,5 +106,21 @@ pub(crate) async fn make_successor(
         Ok(_) => Ok(()),
         Err(_) => Err(ApiError::unavailable(format!("{id} is being run again for this release"))
             .cure("`ripplecast runs` shows how far that is")),
+    }
+}
+
+/// The same for a question that can do without, and so waits neither for long nor for a job that is set back.
+pub(crate) async fn try_for_successor(server: &Arc<Server>, by: &Caller, id: RunId) {
+    let catalogue = server.control.catalogue();
+    let Some(run) = catalogue.run(id).ok().filter(|run| run::is_former(&catalogue, run)) else {
+        return;
+    };
+    let is_set_back = server.control.until(|now| {
+        now.jobs.values().any(|job| job.trace == run.trace && job.setback.is_some()).then_some(())
+    });
+    tokio::select! {
+        biased;
+        () = is_set_back => {}
+        _ = tokio::time::timeout(SHORT_WAIT, make_successor(server, by, id)) => {}
     }
 }

@@ -50,7 +50,9 @@ async fn step_chart(
     Path(name): Path<String>,
     Query(query): Query<StepChartQuery>,
 ) -> Answer<Reply<StepChart>> {
-    Ok(Json(chart_of(&server, named_run(&server, &caller, &name).await?, query).await?))
+    let id = named_run(&server, &caller, &name).await?;
+    crate::upgrade::try_for_successor(&server, &caller, id).await;
+    Ok(Json(chart_of(&server, id, query).await?))
 }
 
 pub(super) async fn chart_of(
@@ -88,7 +90,7 @@ pub(super) async fn chart_of(
             step_chart::band(seeds[0].0.value.clone(), &charted.collect::<Vec<_>>(), most)
         });
         let (columns, bands) = (step_chart::columns(&body.steps, most), bands.collect());
-        StepChart { columns, bands, spread, groups: body.groups }
+        StepChart { columns, bands, spread, groups: body.groups, unmarked: body.unmarked }
     };
     Ok(Reply { run, trace, partial, body: server.compute(chart).await })
 }

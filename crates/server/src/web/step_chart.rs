@@ -57,6 +57,9 @@ pub(super) struct StepChart {
     /// For another step group than the main one, what a run's `spread` is for that.
     pub spread: Vec<Spread>,
     pub groups: Vec<GroupSteps>,
+    /// Why no step is marked, as in the list of steps.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unmarked: Option<String>,
 }
 
 /// Splits steps evenly. No part is empty.

@@ -39,7 +39,7 @@ export function stepChart(visit, chart, recording, { open, zoom, id = 'step-char
     swatch('transfer', recording ? `Predicted${bands.length ? `, first ${bands[0].value === null ? 'seed' : 'value and seed'}` : ''}` : merged ? 'Mean step' : 'Step time', 'line'),
     recording && swatch('waiting', 'Recorded', 'line'),
     bands.length ? bands.some((band) => `${band.low_ns}` !== `${band.high_ns}`) && swatch('transfer', 'Range over the seeds', 'band') : merged && swatch('transfer', 'Shortest to longest step', 'band'),
-    swatch('origin', 'Stall', 'mark'),
+    chart.unmarked ? 'Stalls are not marked in this run of an earlier release' : swatch('origin', 'Stall', 'mark'),
   ];
   return [picture, key(onlyMeans ? entries[0] : entries, [open && 'Click a step to see why.', zoom && ' Drag to zoom.'])];
 }
