@@ -64,6 +64,15 @@ impl SealBatch {
         Group { owner: self.owner, number: self.numbers[0] }
     }
 
+    /// For each rank, its first chunk that was not seen, and its declaration if that was not.
+    fn first_gaps(&self, seen: &Sightings) -> Vec<Key> {
+        let keys = self.groups().flat_map(|group| group.ranks(self.ranks)).flat_map(|rank| {
+            let number = manifest::variants(rank, 0, seen).len() as u32;
+            [Key::Chunk { rank, number }, Key::Declaration { rank }]
+        });
+        keys.filter(|&key| seen.variants(key).is_empty()).collect()
+    }
+
     pub fn selection(&self) -> Selection {
         Selection::whole(self.owner, &self.numbers)
     }
@@ -117,7 +126,19 @@ impl Store {
                 None => self.list_holders(batch.selection()).await?,
             },
         };
-        match self.manifests(&batch, &mut seen).await? {
+        let mut sealing = self.manifests(&batch, &mut seen).await?;
+        if matches!(sealing, Sealing::Waiting(_))
+            && self.has_any_elsewhere(batch.owner, batch.first_gaps(&seen)).await?
+        {
+            let sources = self.inventory(batch.owner, batch.numbers.clone()).await?;
+            seen = Sightings::default();
+            for (sources, numbers) in self.batch_groups(batch.owner, sources) {
+                let part = self.list_all(Selection::whole(batch.owner, &numbers), &sources).await?;
+                seen.0.extend(part.0);
+            }
+            sealing = self.manifests(&batch, &mut seen).await?;
+        }
+        match sealing {
             Sealing::Sealed(manifests) => self.save_manifests(&batch, &manifests, seen).await,
             Sealing::Waiting(reason) => Ok(Sealing::Waiting(reason)),
         }
@@ -134,10 +155,24 @@ impl Store {
             && let seen = self.list_holders(Selection::of(group, key(rank))).await?
             && seen.0.is_empty()
             && let Verdict::Short { reason, .. } = manifest::check_rank(rank, &[], &seen)
+            && !self.has_any_elsewhere(batch.owner, Vec::from_iter(key(rank))).await?
         {
             return Ok(Some(reason));
         }
         Ok(None)
+    }
+
+    /// Whether a key that its holders lack may have been acknowledged by earlier ones.
+    async fn has_any_elsewhere(
+        &self,
+        owner: Owner,
+        mut keys: Vec<Key>,
+    ) -> Result<bool, StoreError> {
+        let layout = self.layout();
+        let mut moved = BTreeSet::from_iter(keys.iter().filter_map(|key| key.group()));
+        moved.retain(|&number| layout.term(Group { owner, number }) > 0);
+        keys.retain(|key| key.group().is_some_and(|number| moved.contains(&number)));
+        Ok(!self.ask_witnesses(&layout, owner, keys, &[]).await?.0.is_empty())
     }
 
     /// Holds each group's ranks against their declarations, and drops the losers from `seen`.

@@ -590,3 +590,38 @@ fn what_a_failed_upload_left_in_an_adopted_clusters_first_term_loses_there_too()
         assert_first_stands(&world, 1).await;
     });
 }
+
+#[test]
+fn a_whole_trace_is_sealed_before_its_chunks_have_reached_their_new_holders() {
+    for has_declarations_there in [false, true] {
+        simulate(async {
+            let (world, mut sent) = (World::start(1, &[1, 2, 3]).await, whole(TRACE, 0..RANKS));
+            world.upload(TRACE, RANKS, sent.clone()).await.unwrap();
+            world.repaired().await;
+            (4..=6).for_each(|machine| _ = world.join(machine));
+            (1..=3).for_each(|id| world.set_standing(id, Standing::Draining));
+            // Each change of the membership makes repair start over.
+            let hold_repair_up = async {
+                loop {
+                    pause_ms(50).await;
+                    world.use_copysets(&[]);
+                }
+            };
+            let seal = async {
+                pause_ms(10).await;
+                sent.chunks.clear();
+                if has_declarations_there {
+                    world.upload(TRACE, RANKS, sent).await.unwrap();
+                }
+                loop {
+                    match world.store(4).seal(TRACE, RANKS, false).await {
+                        Err(error) if error.is_transient() => pause_ms(1).await,
+                        outcome => break outcome,
+                    }
+                }
+            };
+            let outcome = tokio::select! { biased; it = seal => it, it = hold_repair_up => it };
+            assert!(matches!(outcome, Ok(Sealing::Sealed(_))), "{outcome:?}");
+        });
+    }
+}
