@@ -105,15 +105,16 @@ impl From<v2::Published> for Published {
     }
 }
 
+/// Whether an upload is open, or no trace has been built from it. Others may outlive the first.
+fn is_importing(catalogue: &ripplecast_control::Catalogue, id: TraceId) -> bool {
+    catalogue.traces.get(&id).is_some_and(|it| it.state == ripplecast_api::TraceState::Uploading)
+        || catalogue.traces.with_offspring(id).all(|it| it.graph.is_empty() && it.former.is_empty())
+}
+
 pub(crate) fn register(server: &Arc<Server>) {
     let control = server.control.clone();
     server.store.importing_when(move |owner| {
-        let Owner::Trace(id) = owner else { return false };
-        let catalogue = control.catalogue();
-        catalogue
-            .traces
-            .get(&TraceId(id))
-            .is_none_or(|it| it.graph.is_empty() && it.former.is_empty())
+        matches!(owner, Owner::Trace(id) if is_importing(&control.catalogue(), TraceId(id)))
     });
     server.handle(tasks::run);
     server.handle(|server, _, request| delivery::pass_on(server, request));
@@ -308,4 +309,31 @@ fn unwritable(server: &Server, error: &std::io::Error) -> BuildError {
         "server {} cannot store its part of the graph ({error}); free some disk space or add servers",
         server.id
     ))
+}
+
+#[test]
+fn chunks_that_outlive_their_first_trace_are_no_import() {
+    use ripplecast_control::{Caller, Catalogue, Change, Command, Derivation, Finished, Profile};
+    let (mut catalogue, trace, by) = (Catalogue::default(), TraceId(1), Caller::admin);
+    let mut apply = |command| {
+        catalogue.apply(&Change { unix_ms: 0, command }).unwrap();
+        let build =
+            catalogue.jobs.values().find(|job| job.id.kind() == ripplecast_control::JobKind::Build);
+        (is_importing(&catalogue, trace), build.map(|job| job.fence()))
+    };
+    let profile = Profile { cores: 1, memory_bytes: 1 << 30, ..Profile::default() };
+    apply(Command::Join { profile, free_disk_bytes: 1 << 30 });
+    let (header, seal, stored_bytes, needs) = Default::default();
+    assert!(apply(Command::CreateTrace { by: by(), name: "t".into(), header }).0);
+    let steps = ripplecast_trace::StepChoice::Pattern;
+    let derivation =
+        Derivation { from: trace, name: "kept".into(), steps, first_step: None, needs };
+    for command in [
+        Command::SealTrace { by: by(), trace, seal, stored_bytes, needs },
+        Command::DeriveTrace { by: by(), derivation },
+    ] {
+        let (fence, result) = (apply(command).1.unwrap(), "graph".into());
+        assert!(!apply(Command::End { fence, ending: Ok(Finished { result, then: None }) }).0);
+    }
+    assert!(!apply(Command::DeleteTrace { by: by(), trace }).0);
 }
