@@ -21,7 +21,7 @@ const DISK_PROBE_PERIOD: Duration = Duration::from_secs(1);
 impl Control {
     /// Keeps `store` told of the members, until this server stops.
     pub fn govern(&self, store: &Store) {
-        if self.has_foreign_packs() {
+        if self.has_foreign_packs(store) {
             store.withhold();
         }
         let control = self.clone();
@@ -107,12 +107,29 @@ impl Control {
         // Until then, the catalogue may be one from an old disk.
         self.ready().await;
         self.settle_adoption(&store).await;
+        self.0.net.spawn_vital(Lane::Bulk, self.clone().sign_packs(store.clone()));
         let mut epoch = 0;
         loop {
             let changed = |c: &Arc<Catalogue>| (c.members_version > epoch).then(|| c.clone());
             let catalogue = self.until(changed).await;
             epoch = catalogue.members_version;
             store.set_members(&catalogue.membership());
+        }
+    }
+
+    /// A recovery gives the cluster another id while this server runs.
+    async fn sign_packs(self, store: Store) {
+        let mut signed = None;
+        loop {
+            let (epoch, cluster) = (self.catalogue().members_version, self.cluster());
+            if let Some(cluster) = cluster.filter(|_| cluster != signed) {
+                if store.set_tenant(cluster.0).await.is_err() {
+                    sleep(DISK_PROBE_PERIOD).await;
+                    continue;
+                }
+                signed = Some(cluster);
+            }
+            store.reach(epoch + 1).await;
         }
     }
 

@@ -7,7 +7,7 @@
 //! | Subject | Modules |
 //! |---|---|
 //! | Placement: a *group* is 16 ranks or a 64th of an owner's blobs, and has three *holders* | `record`, `layout`, `copysets` |
-//! | Saving, and one value for each key | `write`, `claims`, `vote`, `ballots`, `witness`, `authority`, `lapse`, `adoption` |
+//! | Saving, and one value for each key | `write`, `claims`, `vote`, `ballots`, `witness`, `authority`, `lapse`, `adoption`, `tenant` |
 //! | Repeats on full disks | `repeat`, `spare` |
 //! | Proving that something was never acknowledged | `inventory` |
 //! | Seals, which fix every byte of a trace by one hash | `seal`, `manifest`, `sealed` |
@@ -79,6 +79,7 @@ mod spread;
 mod stock;
 mod store;
 mod sweep;
+mod tenant;
 mod vote;
 mod warrant;
 mod witness;
@@ -102,5 +103,6 @@ pub use sealed::SealedTrace;
 pub use stock::{Bucket, BucketSums, Seals, Stock};
 pub use store::{Settings, Store, Usage};
 pub use sweep::Pin;
+pub use tenant::Tenant;
 pub use warrant::Warrant;
 pub use write::{Admission, Upload};

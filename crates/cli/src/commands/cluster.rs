@@ -72,7 +72,7 @@ enum Action {
         /// The servers, as HOST:PORT
         #[arg(required = true, value_name = "ADDRESSES", value_delimiter = ',')]
         servers: Vec<String>,
-        /// Take them even from a cluster that works, whose later changes are then lost
+        /// Take them even from a cluster that works or has other traces. Its changes are then lost
         #[arg(long)]
         force: bool,
     },

@@ -7,8 +7,9 @@ use ripplecast_trace::{ChunkHash, RankDeclaration, RankHasher, RankId};
 use serde_json::{Value, json};
 
 use crate::accidents::copy;
-use crate::support::{Site, eventually};
+use crate::support::{Site, eventually, free_address};
 use crate::uploads::{open, read, upload};
+use crate::waits::Running;
 
 const RANKS: u32 = 40;
 
@@ -168,4 +169,43 @@ fn a_snapshot_keeps_its_chunks_beside_many_adopted_ones() {
         eventually("both have left", || other.client().status().unwrap().servers.len() == 2);
         other.json("backup later");
     }
+}
+
+/// Starts the first folder of a stopped cluster, to join `site`. Gives its address too.
+fn serve_beside(site: &Site, other: &Site) -> (Running, String) {
+    let (address, url) = (free_address(), &site.cluster.as_ref().unwrap()["url"]);
+    let line = format!(
+        "serve --data cluster/server-0 --access cluster/access --machine new --listen {address} --join {}",
+        url.as_str().unwrap()
+    );
+    (Running(other.command(&line).spawn().unwrap()), address)
+}
+
+#[test]
+fn a_restores_server_that_joins_without_its_identity_replaces_no_chunk() {
+    let (own, trace) = original(2, RANKS);
+    let other = restore(&own, 2, 0);
+    send(&own, trace, 1);
+    send(&other, trace, 2);
+    other.json("cluster down --dir cluster");
+    std::fs::remove_dir_all(other.data(0).join("control")).unwrap();
+    let _server = serve_beside(&own, &other);
+    eventually("it has joined", || {
+        let status = own.client().status().unwrap();
+        status.servers.len() == 3 && status.healthy
+    });
+    assert_has(&own, trace, 1);
+}
+
+#[test]
+fn a_server_with_other_traces_is_adopted_only_by_force_though_its_cluster_is_down() {
+    let (own, _) = original(2, 1);
+    let other = restore(&own, 2, 1);
+    other.json("cluster down --dir cluster");
+    let (_server, address) = serve_beside(&own, &other);
+    eventually("it answers", || {
+        !own.error(&format!("cluster adopt {address}")).contains("answers")
+    });
+    assert!(own.error(&format!("cluster adopt {address}")).contains("traces would be lost"));
+    own.json(&format!("cluster adopt --force {address}"));
 }

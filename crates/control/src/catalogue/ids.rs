@@ -111,6 +111,10 @@ impl Catalogue {
         }
     }
 
+    pub(crate) fn forebears(&self) -> impl Iterator<Item = ClusterId> {
+        self.additions.forebears.iter().map(|(cluster, _)| *cluster)
+    }
+
     /// Whether a log of `cluster` has other changes under the same versions than this was recovered with.
     pub(crate) fn has_parted_from(&self, cluster: ClusterId, log: &History) -> bool {
         self.additions.forebears.iter().any(|(of, own)| *of == cluster && own.has_parted_from(log))

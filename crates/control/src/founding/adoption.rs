@@ -52,7 +52,7 @@ fn check_can_tell_own(catalogue: &Catalogue, known: &[Option<&Member>]) -> Resul
 impl Control {
     /// Moves servers of another cluster or history into this one, with their packs. They restart.
     ///
-    /// Unless it `is_forced`, it refuses those whose own cluster works.
+    /// Unless it `is_forced`, it refuses those whose own cluster works, or was never this one and has other traces.
     pub async fn adopt(&self, addresses: &[String], is_forced: bool) -> Result<(), ApiError> {
         let (node, catalogue) = (&self.0, self.read().await?);
         let cluster = node.cluster().expect("it has read the catalogue");
@@ -63,7 +63,13 @@ impl Control {
             return Ok(());
         }
         let (ticket, held) = node.hold(&strays).await?;
-        let keep_ids = match node.prepare_moves(&catalogue, &strays, &held, ticket).await {
+        let prepare = async {
+            if !is_forced {
+                node.check_lose_no_trace(&catalogue, &strays, ticket).await?;
+            }
+            node.prepare_moves(&catalogue, &strays, &held, ticket).await
+        };
+        let keep_ids = match prepare.await {
             Ok(keep_ids) => keep_ids,
             Err(error) => return Err(node.release(&strays, ticket, error).await),
         };
@@ -112,6 +118,37 @@ impl Node {
             unreachable!("a read is answered as one")
         };
         records::decode(&bytes.0).map_err(ApiError::internal)
+    }
+
+    /// A recovery has given up what only the servers that it left out have. Nothing says so of strangers.
+    async fn check_lose_no_trace(
+        &self,
+        catalogue: &Catalogue,
+        strays: &[Found],
+        ticket: u64,
+    ) -> Result<(), ApiError> {
+        let cards = strays.iter().map(|it| &it.report.card);
+        let listed = cards.filter(|card| catalogue.members.contains_key(&card.contact.id));
+        let mut given_up = BTreeSet::from_iter(listed.filter_map(|card| card.cluster));
+        given_up.extend(catalogue.forebears().chain(self.cluster()));
+        for stray @ Found { address, report } in strays {
+            if report.is_blank || report.card.cluster.is_none_or(|it| given_up.contains(&it)) {
+                continue;
+            }
+            let theirs = self.catalogue_of(stray, ticket).await?;
+            // A restarted server without a vote has no catalogue.
+            if theirs.version == 0
+                || theirs.traces.keys().any(|id| !catalogue.traces.contains_key(id))
+            {
+                return Err(ApiError::conflict(format!(
+                    "the server at {address} is of another cluster, whose own traces would be lost"
+                ))
+                .cure(
+                    "export them first, for which a lone server needs --alone; then give --force",
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// This cluster, and those with a server that it lists or whose catalogue has a past in common with its.

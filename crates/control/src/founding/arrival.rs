@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ripplecast_common::ApiError;
 use ripplecast_store::disk::{Disk, offload};
-use ripplecast_store::{Arrival, SharedPast, Store, StoreError};
+use ripplecast_store::{Arrival, SharedPast, Store, StoreError, Tenant};
 
 use super::adoption::IMPORTING_PROTOCOL;
 use crate::node::Node;
@@ -86,8 +86,25 @@ impl Node {
 
 impl Control {
     /// Whether the packs are still to be imported. It blocks.
-    pub(crate) fn has_foreign_packs(&self) -> bool {
-        !matches!(Note::find(&*self.0.disk, self.0.cluster()), Ok(None))
+    pub(crate) fn has_foreign_packs(&self, store: &Store) -> bool {
+        !matches!(self.origin_of_packs(store), Ok(None))
+    }
+
+    /// None if they are this cluster's. A folder that has lost its identity joins with no note.
+    fn origin_of_packs(&self, store: &Store) -> io::Result<Option<(ClusterId, Past)>> {
+        let cluster = self.0.cluster();
+        // A recovery changes only the cluster's id, and a lost log only the server's.
+        let is_stranger =
+            |it: &Tenant| Some(ClusterId(it.cluster)) != cluster && it.server != self.id();
+        Ok(match store.tenant()?.filter(is_stranger) {
+            Some(Tenant { cluster, server }) => {
+                let (catalogue, from) = (self.catalogue(), ClusterId(cluster));
+                let is_left_out = catalogue.members.contains_key(&server)
+                    && catalogue.forebears().any(|it| it == from);
+                Some((from, if is_left_out { Past::Shared } else { Past::Apart }))
+            }
+            None => Note::find(&*self.0.disk, cluster)?.map(|note| (note.from, note.past)),
+        })
     }
 
     /// After an adoption, has `store` import what it has from the history that this server has left.
@@ -100,9 +117,9 @@ impl Control {
     }
 
     async fn import_packs(&self, store: &Store, epoch: &mut Option<u64>) -> Result<(), ApiError> {
-        let (disk, cluster) = (self.0.disk.clone(), self.0.cluster());
-        let note = offload(&self.0.disk, move || Note::find(&*disk, cluster)).await;
-        let Some(Note { from, past, .. }) = note.map_err(StoreError::from)? else { return Ok(()) };
+        let (control, own) = (self.clone(), store.clone());
+        let origin = offload(&self.0.disk, move || control.origin_of_packs(&own)).await;
+        let Some((from, past)) = origin.map_err(StoreError::from)? else { return Ok(()) };
         // A cluster with an earlier protocol lists left-out servers, and its recovery has ended the terms.
         if epoch.is_none() && self.catalogue().protocol >= IMPORTING_PROTOCOL {
             self.propose(Command::EndTerms).await?;

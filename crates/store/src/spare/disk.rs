@@ -27,7 +27,7 @@ const BLOCK_BYTES: u64 = 128 << 10;
 pub(crate) struct SpareDisk {
     folder: Arc<dyn Disk>,
     /// Where the file is.
-    home: Arc<dyn Disk>,
+    pub home: Arc<dyn Disk>,
     packs: RwLock<BTreeMap<String, SparePack>>,
     /// That of the last entry. It is locked while the file changes.
     checksum: Mutex<u32>,
