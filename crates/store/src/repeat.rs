@@ -11,14 +11,15 @@ use ripplecast_trace::ServerId;
 use crate::disk::is_full;
 use crate::inventory::Selection;
 use crate::keep::Purpose;
-use crate::record::{Key, Record};
+use crate::record::{Group, Id, Key, Record};
 use crate::vote::{FINAL, groups, vote};
 use crate::warrant::TokenHash;
-use crate::write::{Admission, Fence};
+use crate::write::{Admission, Fence, short_of_holders};
 use crate::{Owner, Store, StoreError};
 
-fn lacks_room<T>(outcome: &Result<T, StoreError>) -> bool {
+pub(crate) fn lacks_room<T>(outcome: &Result<T, StoreError>) -> bool {
     matches!(outcome, Err(StoreError::Full { .. } | StoreError::NoSpace { .. }))
+        || outcome.as_ref().is_err_and(|error| *error == short_of_holders())
 }
 
 impl Store {
@@ -36,7 +37,7 @@ impl Store {
         }
     }
 
-    /// None if any record is new, or has too few copies.
+    /// None if any record is new, or has too few copies even with those that may be away.
     async fn take_again(
         &self,
         owner: Owner,
@@ -48,8 +49,14 @@ impl Store {
         let stored = self.list_holders(Selection { owner, groups: keys }).await?.0;
         let copies =
             |id| stored.get(id).map_or(0, |it| layout.machines(it.servers.iter().copied()));
-        if ids.iter().any(|id| copies(id) < self.quorum()) {
+        let away = |id: &Id| {
+            let witnesses = layout.witnesses(Group { owner, number: id.group() });
+            layout.machines(layout.down().into_iter().filter(|it| witnesses.contains(it)))
+        };
+        if ids.iter().any(|id| copies(id) + away(id) < self.quorum()) {
             return Ok(None);
+        } else if ids.iter().any(|id| copies(id) < self.quorum()) {
+            return Err(short_of_holders());
         }
         let key = |group| (group, Some(Key::Vote { group, term: FINAL }).into());
         let keys = groups(ids).into_iter().map(key).collect();

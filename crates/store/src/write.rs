@@ -24,6 +24,7 @@ use crate::inventory::changing;
 use crate::keep::Purpose;
 use crate::layout::Layout;
 use crate::record::{Key, Record};
+use crate::repeat::lacks_room;
 use crate::store::BULK_TIMEOUT;
 use crate::vote::groups;
 use crate::warrant::{TokenHash, Warrant};
@@ -165,6 +166,15 @@ pub(crate) struct Copies {
 struct Tally {
     stored: usize,
     awaited: usize,
+    /// How many holders it lacks, since their machines are down.
+    absent: usize,
+}
+
+/// One full disk is no final refusal, if the holder that could make up for it is only down.
+pub(crate) fn short_of_holders() -> StoreError {
+    let cause =
+        "one server's disk is full, and another machine is down; start that one, or make room";
+    StoreError::Unavailable(cause.into())
 }
 
 /// It is memory, so it stretches only by a little.
@@ -312,6 +322,10 @@ impl Store {
         let shares = self.shares(layout, owner, records.iter().map(|record| record.id))?;
         let mut tallies = vec![Tally::default(); records.len()];
         shares.values().flatten().for_each(|&position| tallies[position].awaited += 1);
+        // A job that cannot save a blob waits for room by itself.
+        for (tally, _) in tallies.iter_mut().zip(&records).filter(|it| it.1.id.key != Key::Blob) {
+            tally.absent = layout.wanted_copies.saturating_sub(tally.awaited);
+        }
 
         // Any share keeps the whole request's buffer alive, so each is charged for all of it.
         let charge_bytes = records.iter().map(Record::weight_bytes).sum();
@@ -360,11 +374,14 @@ impl Store {
                 tally.awaited -= 1;
                 tally.stored += usize::from(reply.is_ok());
                 unsaved -= usize::from(reply.is_ok() && tally.stored == quorum);
-                is_doomed |= tally.stored + tally.awaited < quorum;
+                let absent = if reply.is_ok() || lacks_room(&reply) { tally.absent } else { 0 };
+                is_doomed |= tally.stored + tally.awaited + absent < quorum;
             }
         }
         if is_doomed {
             return Err(failure.expect("a holder failed"));
+        } else if unsaved > 0 {
+            return Err(short_of_holders());
         }
         Ok(Copies { keepers, epoch, pending: replies })
     }

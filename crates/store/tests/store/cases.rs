@@ -217,6 +217,34 @@ fn full_disks_and_full_memory_refuse_cleanly() {
 }
 
 #[test]
+fn one_full_disk_beside_a_server_that_is_down_refuses_nothing_for_good() {
+    for seed in 0..8 {
+        simulate(async {
+            let world = World::start(seed, &[1, 2, 3]).await;
+            let store = world.store(1);
+            world.disk(3).set_capacity(0);
+            upload_at(&store, 0).await.unwrap();
+            world.crash(2, SimDisk::restart);
+            world.set_standing(2, Standing::Down);
+            pause_ms(1_000).await;
+            let is_final = async |number| {
+                let (upload, admission) =
+                    (single(chunk(TRACE, 1, number, 0)), store.admit(100).await);
+                !store
+                    .upload(TRACE, RANKS, upload, admission.unwrap())
+                    .await
+                    .unwrap_err()
+                    .is_transient()
+            };
+            assert_eq!([is_final(0).await, is_final(1).await], [false, false]);
+            // With two full disks, only what may have been acknowledged is worth another try.
+            world.disk(1).set_capacity(0);
+            assert_eq!([is_final(0).await, is_final(2).await], [false, true]);
+        });
+    }
+}
+
+#[test]
 fn a_pin_on_one_server_keeps_a_deleted_run_on_all() {
     simulate(async {
         let world = World::start(7, &[1, 2, 3, 4, 5]).await;
