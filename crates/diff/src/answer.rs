@@ -50,10 +50,14 @@ fn describe(run: &TraceSummary, source: &Source) -> DiffSide {
 
 impl Plan {
     /// The two mean steps if nothing at the runs' ends grows with their lengths, and if all does that may.
-    pub(crate) fn readings_ns(&self) -> [[f64; 2]; 2] {
-        let more_ns =
-            self.runs[NEW].growth.readings_ns(self.runs.each_ref().map(TraceSummary::step_count));
-        more_ns.map(|ns| SIDES.map(|side| self.runs[side].mean_step_ns() + ns[side]))
+    /// None if that makes little difference.
+    pub(crate) fn two_readings_ns(&self) -> Option<[[f64; 2]; 2]> {
+        let both = self.runs[NEW].growth.more_ns.map(|ns| {
+            SIDES
+                .map(|it| self.runs[it].mean_step_ns() + ns[it] as f64 / self.runs[it].step_count())
+        });
+        let [fixed, grown] = both.map(|[old_ns, new_ns]| new_ns / old_ns.max(1.));
+        ((fixed - grown).abs() >= LISTED_SHARE).then_some(both)
     }
 
     /// Takes what each scenario of the [replays](Self::replays) gained. A limit that only one of the two
@@ -87,9 +91,9 @@ impl Plan {
             unexplained_ns: extra_ns - findings.iter().map(|finding| finding.gain_ns).sum(),
             findings,
             over_limit: max_slowdown_percent.and_then(|most| {
-                let each = self
-                    .readings_ns()
-                    .map(|[old_ns, new_ns]| 100. * (new_ns - old_ns) > most * old_ns);
+                let readings_ns = self.two_readings_ns().unwrap_or([[old_ns, new_ns]; 2]);
+                let each =
+                    readings_ns.map(|[old_ns, new_ns]| 100. * (new_ns - old_ns) > most * old_ns);
                 each.into_iter().all_equal_value().ok()
             }),
             notes: Vec::new(),

@@ -217,11 +217,9 @@ pub fn answer(plan: &Plan, diff: &Diff) -> String {
 
 /// Makes an answer depend on what it takes to grow with the run, if that matters.
 fn with_both_readings(plan: &Plan, answer: String) -> String {
-    let [fixed, grown] = plan.readings_ns().map(|[old_ns, new_ns]| new_ns / old_ns.max(1.) - 1.);
-    if (fixed - grown).abs() < LISTED_SHARE {
-        return answer;
-    }
-    let [fixed, grown] = [fixed, grown].map(|share| {
+    let Some(both) = plan.two_readings_ns() else { return answer };
+    let [fixed, grown] = both.map(|[old_ns, new_ns]| {
+        let share = new_ns / old_ns.max(1.) - 1.;
         format!("{:.1}% {}", 100. * share.abs(), if share < 0. { "less" } else { "more" })
     });
     let [growing, others] = [true, false].map(|grow| plan.runs[NEW].growth.regions(grow));

@@ -328,3 +328,56 @@ fn a_first_read_and_a_last_write_are_told_from_the_output_between_them() {
         assert_eq!(Vec::from_iter(causes), ["compute"; 2], "{diff}");
     }
 }
+
+#[test]
+fn the_other_reading_holds_however_a_last_write_is_shared_out() {
+    let site = Site::embedded();
+    // Each takes a rank and the steps that follow, and gives a region and its share of the write.
+    type Part = fn(u32, u32) -> Option<(&'static str, f64)>;
+    let cases: [(Part, u32); 3] = [
+        (|_, after| (after < 3).then_some(("restart", 1. / 3.)), 100),
+        (
+            |rank, after| Some((*["a", "b", "c"].get(rank as usize).filter(|_| after == 0)?, 1.)),
+            100,
+        ),
+        (|rank, after| (rank + after == 0).then_some(("restart", 1.)), 40),
+    ];
+    for (case, (part, old_steps)) in cases.into_iter().enumerate() {
+        let job = |name: &str, steps: u32, ms: u32| {
+            import(&site, &format!("{name}{case}"), [4, steps], host, |rank, step| {
+                let write = part(rank, steps - step);
+                let write =
+                    write.map(|it| (Some(step), "MPI_File_write", it.0, it.1 * f64::from(ms)));
+                model(step, 1.).into_iter().chain(write).collect()
+            })
+        };
+        job("old", old_steps, 50 * old_steps);
+        let ratio = job("new", 120, 6_000) / job("fixed", 120, 50 * old_steps);
+        let answer = site.json(&format!("diff old{case} new{case}"))["answer"].to_string();
+        let said =
+            answer.split_once("If it does not, a step took ").and_then(|it| it.1.split_once('%'));
+        let percent: f64 = said.expect(&answer).0.parse().unwrap();
+        assert!((percent - 100. * (ratio - 1.)).abs() < 0.5, "{answer}");
+    }
+}
+
+#[test]
+fn a_run_that_ends_between_two_outputs_is_no_quicker() {
+    let site = Site::embedded();
+    for (case, (writers, steps, at)) in
+        [(1, 30, 0), (4, 50, 0), (4, 59, 0), (4, 40, 1)].into_iter().enumerate()
+    {
+        for (name, steps) in [("short", steps), ("long", 200)] {
+            import(&site, &format!("{name}{case}"), [4, steps], host, |rank, step| {
+                let ms = [(step == 1, 300.), (step % 20 == at, 400.)].into_iter();
+                let calls = ms.filter(|it| it.0 && rank < writers);
+                calls
+                    .map(|it| (Some(step), "MPI_File_write", "io", it.1))
+                    .chain(model(step, 1.))
+                    .collect()
+            });
+        }
+        let diff = site.json(&format!("diff short{case} long{case} --max-slowdown 1%"));
+        assert_eq!(diff["findings"], json!([]), "{diff}");
+    }
+}

@@ -22,29 +22,32 @@ struct Ending {
     seems_to_grow: bool,
 }
 
-impl Ending {
-    fn fixed_shares(&self, grows: bool) -> [f64; 2] {
-        if grows { self.fixed } else { [1.; 2] }
-    }
+/// The reading that the findings go by, the one in which nothing grows, and the one in which all does that may.
+pub(super) type Readings<T> = [T; 3];
+pub(super) const TAKEN: usize = 0;
+pub(super) const FIXED: usize = 1;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Growth {
+    /// The longest of each region.
+    endings: BTreeMap<String, Ending>,
+    /// What each run's steps would have besides if nothing grew, and if all did.
+    pub more_ns: [[i64; 2]; 2],
 }
 
-/// By region.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct Growth(BTreeMap<String, Ending>);
-
 impl Growth {
-    /// Takes in something long that each run has once, and gives the share of it that is taken to be fixed.
+    /// Takes in something long that each run has once, and gives the share of each that is fixed.
     pub(super) fn fixed_shares(
         &mut self,
         region: &str,
         ns: [i64; 2],
         positions: [Position; 2],
         least_ns: i64,
-    ) -> [f64; 2] {
+    ) -> [Readings<f64>; 2] {
         let (times, steps) = (ns.map(|it| it as f64), positions.map(|it| it.1 as f64));
         let (growth, all) = (factor(times) * factor(steps).signum(), factor(steps).abs());
         if !end_alike(positions) || growth <= 0. || all == 0. {
-            return [1.; 2];
+            return [[1.; 3]; 2];
         }
         let fixed_ns =
             (times[OLD] * steps[NEW] - times[NEW] * steps[OLD]) / (steps[NEW] - steps[OLD]);
@@ -54,39 +57,29 @@ impl Growth {
             seems_to_grow: (all / 2.0..=all + GROWTH_SHARE).contains(&growth),
         };
         if (ns[NEW] - ns[OLD]).abs() > least_ns {
-            self.0.insert(region.to_owned(), ending);
+            let longest = self.endings.entry(region.to_owned()).or_insert(ending);
+            *longest = std::cmp::max_by_key(*longest, ending, |it| it.ns);
         }
-        ending.fixed_shares(ending.seems_to_grow)
-    }
-
-    /// What each run's mean step would have besides if nothing grew, and if all did.
-    pub fn readings_ns(&self, steps: [f64; 2]) -> [[f64; 2]; 2] {
-        [false, true].map(|grows| {
-            SIDES.map(|side| {
-                let more_ns = self.0.values().map(|it| {
-                    let [taken, other] =
-                        [it.seems_to_grow, grows].map(|grows| it.fixed_shares(grows)[side]);
-                    it.ns[side] as f64 * (taken - other)
-                });
-                more_ns.sum::<f64>() * (1. / steps[side] - 1. / steps[OLD].max(steps[NEW]))
-            })
+        SIDES.map(|side| {
+            [ending.seems_to_grow, false, true]
+                .map(|grows| if grows { ending.fixed[side] } else { 1. })
         })
     }
 
     /// The regions that are taken to grow, or those that are not.
     pub fn regions(&self, grow: bool) -> String {
-        self.0.iter().filter(|it| it.1.seems_to_grow == grow).map(|it| it.0).join(" and ")
+        self.endings.iter().filter(|it| it.1.seems_to_grow == grow).map(|it| it.0).join(" and ")
     }
 
     pub(super) fn notes(&self) -> impl Iterator<Item = String> {
-        self.0.iter().map(|(region, ending)| {
+        self.endings.iter().map(|(region, ending)| {
             let [old, new] = ending.ns.map(|it| time(Nanos(it)));
             let [first, second] = match ending.seems_to_grow {
                 true => [", as it is taken to here", ""],
                 false => ["", ", as it is taken to have here"],
             };
             format!(
-                "At the end of the run, {region} took {new} against {old}. Either it grows with the number of \
+                "In one of the last steps, {region} took {new} against {old}. Either it grows with the number of \
                  steps{first}, or its pace has changed{second}."
             )
         })

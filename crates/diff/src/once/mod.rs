@@ -12,12 +12,13 @@ use ripplecast_trace::Nanos;
 use ripplecast_trace::words::time;
 
 pub(crate) use self::growth::Growth;
+use self::growth::{FIXED, Readings, TAKEN};
 use self::peaks::{
-    Peak, Position, are_alike, by_run, is_at_an_end, is_same_step, long_steps, numberings, peaks,
-    position, single, twins,
+    Peak, Position, Rhythm, are_alike, by_run, end_alike, is_at_an_end, is_same_step, long_steps,
+    numberings, peaks, position, single, twins,
 };
 use crate::stats::median;
-use crate::summary::{RankTime, Series, TraceSummary};
+use crate::summary::{RankTime, Series, StepTime, TraceSummary};
 use crate::thresholds::LISTED_PART_SHARE;
 use crate::{NEW, OLD, SIDES};
 
@@ -26,8 +27,8 @@ fn delay_count(time: &RankTime) -> f64 {
     (time.delay_ns as f64 / time.delay_error_ns as f64).powi(2)
 }
 
-/// Takes a share of some peaks out of each rank's sums. Gives the most that a rank loses of each.
-fn take_out(series: &mut Series, peaks: &[Peak], share: f64) -> Vec<i64> {
+/// Takes a share of some peaks out of each rank's sums. Gives the most that a rank loses, as a share of a peak.
+fn take_out(series: &mut Series, peaks: &[Peak], share: f64) -> f64 {
     let all_ns = series.steps.iter().map(|it| it.ns).sum::<i64>() as f64;
     let all_pieces = series.steps.iter().map(|it| it.pieces).sum::<u64>();
     let kept = 1. - share * peaks.iter().map(|it| it.ns).sum::<i64>() as f64 / all_ns;
@@ -38,7 +39,7 @@ fn take_out(series: &mut Series, peaks: &[Peak], share: f64) -> Vec<i64> {
     for time in &mut series.ranks {
         time.steady_ns = part(time.steady_ns, kept);
     }
-    peaks.iter().map(|peak| part(most_ns, share * peak.ns as f64 / all_ns)).collect()
+    share * most_ns as f64 / all_ns
 }
 
 fn part(ns: i64, share: f64) -> i64 {
@@ -56,16 +57,23 @@ fn steps_of_delays(largest: Position, time: &RankTime, long: &[Peak]) -> Option<
 }
 
 /// By the steps that it may lie in.
-type Taken = BTreeMap<Vec<Position>, i64>;
+type Taken = BTreeMap<Vec<Position>, Readings<i64>>;
+
+fn note(taken: &mut Taken, steps: Vec<Position>, ns: Readings<i64>, join: fn(i64, i64) -> i64) {
+    let all_ns = taken.entry(steps).or_default();
+    *all_ns = std::array::from_fn(|it| join(all_ns[it], ns[it]));
+}
 
 /// Shortens the steps by what was taken out of them. Series may have run side by side, so no step loses
-/// more than the `share` of what it has over the median step.
-fn shorten(run: &mut TraceSummary, taken_ns: &Taken, share: f64) -> i64 {
+/// more than the `share` of what it has over the median step. Gives what each reading takes out.
+fn shorten(run: &mut TraceSummary, taken_ns: &Taken, share: f64) -> Readings<i64> {
+    let mut out_ns = Readings::default();
     let all = run.steps_ns.len();
     let usual_ns = median(run.steps_ns.iter().map(|&ns| ns as f64)) as i64;
     let mut rooms_ns =
         run.steps_ns.iter().map(|ns| part(ns - usual_ns, share).max(0)).collect_vec();
-    for (positions, &(mut left_ns)) in taken_ns.iter().sorted_by_key(|it| it.0.len()) {
+    for (positions, each_ns) in taken_ns.iter().sorted_by_key(|it| it.0.len()) {
+        let mut left_ns = each_ns[FIXED];
         let steps = positions.iter().flat_map(|&(at, count)| {
             // Another model's step may hold up the one that follows it.
             let end = ((at + 1) * all).div_ceil(count) + usize::from(count != all);
@@ -73,13 +81,14 @@ fn shorten(run: &mut TraceSummary, taken_ns: &Taken, share: f64) -> i64 {
         });
         for at in steps {
             let ns = left_ns.min(rooms_ns[at]);
-            for own_ns in [&mut run.steps_ns[at], &mut rooms_ns[at], &mut left_ns] {
-                *own_ns -= ns;
-            }
-            run.set_aside_ns += ns;
+            let parts_ns = each_ns.map(|it| part(ns, it as f64 / each_ns[FIXED].max(1) as f64));
+            (rooms_ns[at], left_ns) = (rooms_ns[at] - ns, left_ns - ns);
+            run.steps_ns[at] -= parts_ns[TAKEN];
+            out_ns.iter_mut().zip(parts_ns).for_each(|(sum_ns, ns)| *sum_ns += ns);
         }
     }
-    run.set_aside_ns
+    run.set_aside_ns += out_ns[TAKEN];
+    out_ns
 }
 
 /// Takes so much out of the delays of a series' rank, of which all ranks had `all_ns`.
@@ -120,8 +129,6 @@ struct Spreader {
     numberings: [Vec<Vec<u32>>; 2],
     /// The long steps that both runs have.
     long: [Vec<Peak>; 2],
-    /// What was found to come once, and the part of that which was taken out.
-    found_ns: Taken,
     taken_ns: [Taken; 2],
     growth: Growth,
 }
@@ -131,15 +138,26 @@ impl Spreader {
         usize::from(self.shares[NEW] > 0.)
     }
 
+    /// What has been found to come once in a step of the shorter run.
+    fn found_ns(&self, step: Position) -> i64 {
+        let found = self.taken_ns[self.shorter()].iter().filter(|it| it.0.contains(&step));
+        part(found.map(|it| it.1[FIXED]).sum(), 1. / self.shares[self.shorter()])
+    }
+
     /// How much of something that comes once is to be taken out of each run.
-    fn out_ns(&mut self, region: &str, ns: [i64; 2], positions: [Position; 2]) -> [i64; 2] {
+    fn out_ns(
+        &mut self,
+        region: &str,
+        ns: [i64; 2],
+        positions: [Position; 2],
+    ) -> [Readings<i64>; 2] {
         let fixed = self.growth.fixed_shares(region, ns, positions, self.least_ns);
-        SIDES.map(|side| part(ns[side], self.shares[side] * fixed[side]))
+        SIDES.map(|side| fixed[side].map(|it| part(ns[side], self.shares[side] * it)))
     }
 
     /// The ranks all of whose delays in a series come in the same steps of both runs.
     fn spread_delays(&mut self, both: &mut [&mut Series; 2]) {
-        let (mut found_ns, mut taken_ns) = (Taken::new(), [Taken::new(), Taken::new()]);
+        let mut taken_ns = [Taken::new(), Taken::new()];
         let all_ns = SIDES.map(|it| delays_ns(both[it]));
         for places in common_ranks(both) {
             let times = SIDES.map(|it| both[it].ranks[places[it]]);
@@ -153,23 +171,22 @@ impl Spreader {
                 && old.len() == new.len()
                 && is_same_step([old[0], new[0]])
                 && lengths_ns[OLD] > self.least_ns
-                && are_alike(lengths_ns)
+                && (are_alike(lengths_ns)
+                    || old.len() == 1
+                        && end_alike([old[0], new[0]])
+                        && lengths_ns[NEW] > self.least_ns)
                 && (delay_count(&times[OLD]) - delay_count(&times[NEW])).abs() < 0.5
                 && !self.has_more_delays(times, [&old, &new])
             {
                 let out_ns = self.out_ns(&both[NEW].region, lengths_ns, [old[0], new[0]]);
-                let most_ns = found_ns.entry(old.clone()).or_default();
-                *most_ns = lengths_ns[OLD].max(*most_ns);
                 for (side, steps) in [(OLD, old), (NEW, new)] {
-                    let most_ns = taken_ns[side].entry(steps).or_default();
-                    *most_ns = out_ns[side].max(*most_ns);
-                    take_delay(both[side], places[side], out_ns[side], all_ns[side]);
+                    note(&mut taken_ns[side], steps, out_ns[side], i64::max);
+                    take_delay(both[side], places[side], out_ns[side][TAKEN], all_ns[side]);
                 }
             }
         }
-        let sums = self.taken_ns.iter_mut().chain([&mut self.found_ns]);
-        for (sums, own) in sums.zip(taken_ns.into_iter().chain([found_ns])) {
-            own.into_iter().for_each(|(steps, ns)| *sums.entry(steps).or_default() += ns);
+        for (sums, own) in self.taken_ns.iter_mut().zip(taken_ns) {
+            own.into_iter().for_each(|(steps, ns)| note(sums, steps, ns, i64::saturating_add));
         }
     }
 
@@ -187,17 +204,57 @@ impl Spreader {
     /// The steps in which a series' median rank takes long.
     fn spread_peaks(&mut self, both: &mut [&mut Series; 2]) {
         let all = SIDES.map(|it| peaks(&self.numberings[it], &both[it].steps, self.least_ns));
-        let single = by_run(single(&all).into_iter().map(|pair| {
-            *self.found_ns.entry(vec![pair[OLD].position]).or_default() += pair[OLD].ns;
+        let single = single(&all);
+        let fixed = Vec::from_iter(single.iter().map(|pair| {
             let (ns, positions) = (pair.map(|it| it.ns), pair.map(|it| it.position));
-            let fixed = self.growth.fixed_shares(&both[NEW].region, ns, positions, self.least_ns);
-            SIDES.map(|side| Peak { ns: part(pair[side].ns, fixed[side]), ..pair[side] })
+            self.growth.fixed_shares(&both[NEW].region, ns, positions, self.least_ns)
         }));
-        for (side, peaks) in single.iter().enumerate().filter(|it| !it.1.is_empty()) {
-            for (peak, ns) in peaks.iter().zip(take_out(both[side], peaks, self.shares[side])) {
-                *self.taken_ns[side].entry(vec![peak.position]).or_default() += ns;
+        for side in SIDES.into_iter().filter(|_| !single.is_empty()) {
+            let own = single.iter().zip(&fixed).map(|(pair, fixed)| (pair[side], fixed[side]));
+            let peaks = own.clone().map(|(it, fixed)| Peak { ns: part(it.ns, fixed[TAKEN]), ..it });
+            let share = take_out(both[side], &peaks.collect_vec(), self.shares[side]);
+            for (peak, fixed) in own {
+                let ns = fixed.map(|it| part(peak.ns, share * it));
+                note(&mut self.taken_ns[side], vec![peak.position], ns, i64::saturating_add);
             }
         }
+    }
+
+    /// Gives the shorter run as many beats of a common rhythm for each step as the longer one has, wherever
+    /// between two beats it ended. Gives the time that this adds.
+    fn even_out_rhythm(&self, runs: &mut [TraceSummary; 2], long: &[Vec<Peak>; 2]) -> Option<i64> {
+        let (shorter, longer) = (self.shorter(), 1 - self.shorter());
+        let rhythm = Rhythm::of(&long[longer])
+            .filter(|&it| Rhythm::of(&long[shorter]).is_none_or(|own| own == it))?;
+        let beats = [rhythm.beats(&long[OLD])?, rhythm.beats(&long[NEW])?];
+        let usual = beats.each_ref().map(|it| Rhythm::usual(it));
+        let opening = long[shorter].first().filter(|it| it.position.0 == 0 && rhythm.has(0));
+        let opens =
+            opening.is_some_and(|it| 2 * (it.ns - self.found_ns(it.position)) > usual[shorter].ns);
+        let counts = beats.map(|it| (it.len() + usize::from(opens)) as f64);
+        let missing = (1. - self.shares[shorter]) * counts[longer] - counts[shorter];
+        let more_ns = part(usual[shorter].ns, missing);
+        (counts[OLD] != counts[NEW] && more_ns.abs() > self.least_ns).then_some(())?;
+        for both in paired(runs) {
+            let all = peaks(&self.numberings[longer], &both[longer].steps, self.least_ns);
+            let Some(beat) = rhythm.beats(&all).map(|it| Rhythm::usual(&it)) else { continue };
+            let sum =
+                |of: fn(&StepTime) -> f64| both[longer].steps.iter().map(of).sum::<f64>().max(1.);
+            let share =
+                more_ns as f64 / usual[longer].ns as f64 * beat.ns as f64 / sum(|it| it.ns as f64);
+            let pieces = missing * beat.pieces as f64 / sum(|it| it.pieces as f64);
+            let mut counts = [0.; 2];
+            for places in common_ranks(&both) {
+                let other = both[longer].ranks[places[longer]];
+                let own = &mut both[shorter].ranks[places[shorter]];
+                own.steady_ns = (own.steady_ns + part(other.steady_ns, share)).max(0);
+                counts = [counts[0] + pieces * other.pieces as f64, counts[1] + own.pieces as f64];
+            }
+            both[shorter].once.pieces -= counts[0] / counts[1].max(1.);
+        }
+        runs[shorter].steps_ns[usual[shorter].position.0] += more_ns;
+        runs[shorter].set_aside_ns -= more_ns;
+        Some(more_ns)
     }
 
     /// What only a few ranks do, such as output, is all delay in a run that is too short to show its rhythm.
@@ -213,7 +270,10 @@ impl Spreader {
                 *own = RankTime { rank, pieces, steady_ns, outside, ..RankTime::default() };
                 if once.delays > 0. {
                     once.steady = once.delays;
-                    once.pieces = (1. - (1. - share) * other.pieces as f64 / pieces as f64).max(0.);
+                    // So many more pieces than their lengths account for are in both runs.
+                    let single = (pieces as f64 - (1. - share) * other.pieces as f64) / share;
+                    once.pieces =
+                        share * (single - 0.01).ceil().clamp(0., pieces as f64) / pieces as f64;
                 }
             }
         }
@@ -223,11 +283,10 @@ impl Spreader {
     /// a summary has only sums: in those whose rest then weighs most alike in the two runs' steps.
     fn spread_among_delays(&mut self, runs: &mut [TraceSummary; 2], pair: [Peak; 2]) {
         let (ns, positions) = (pair.map(|it| it.ns), pair.map(|it| it.position));
-        let found = self.found_ns.iter().filter(|it| it.0.contains(&positions[OLD]));
-        if !is_at_an_end(positions[OLD]) || 2 * found.map(|it| it.1).sum::<i64>() >= ns[OLD] {
+        let shorter = self.shorter();
+        if !is_at_an_end(positions[OLD]) || 2 * self.found_ns(positions[shorter]) >= ns[shorter] {
             return;
         }
-        let shorter = self.shorter();
         let holders = paired(runs).filter_map(|both| {
             let mut ranks = common_ranks(&both);
             let rests_ns = |places: &[usize; 2]| {
@@ -247,8 +306,15 @@ impl Spreader {
         let out_ns = self.out_ns(&both[NEW].region, ns, positions);
         for (side, series) in both.into_iter().enumerate() {
             let all_ns = part(delays_ns(series), 1. / (1. - series.once.delays));
-            ranks.iter().for_each(|places| take_delay(series, places[side], out_ns[side], all_ns));
-            *self.taken_ns[side].entry(vec![positions[side]]).or_default() += out_ns[side];
+            ranks
+                .iter()
+                .for_each(|places| take_delay(series, places[side], out_ns[side][TAKEN], all_ns));
+            note(
+                &mut self.taken_ns[side],
+                vec![positions[side]],
+                out_ns[side],
+                i64::saturating_add,
+            );
         }
     }
 }
@@ -266,7 +332,6 @@ pub fn set_aside(runs: &mut [TraceSummary; 2]) {
         shares: runs.each_ref().map(|run| 1. - run.step_count() / most_steps),
         numberings: runs.each_ref().map(numberings),
         long: by_run(twins(&long)),
-        found_ns: Taken::new(),
         taken_ns: Default::default(),
         growth: Growth::default(),
     };
@@ -276,9 +341,19 @@ pub fn set_aside(runs: &mut [TraceSummary; 2]) {
     }
     single(&long).into_iter().for_each(|pair| spreader.spread_among_delays(runs, pair));
     paired(runs).for_each(|mut both| spreader.take_for_work(&mut both));
-    let Spreader { shares, taken_ns, growth, .. } = spreader;
-    let out_ns =
-        SIDES.map(|it| shorten(&mut runs[it], &taken_ns[it], shares[it])).into_iter().sum();
+    let each_ns =
+        SIDES.map(|it| shorten(&mut runs[it], &spreader.taken_ns[it], spreader.shares[it]));
+    let out_ns = each_ns[OLD][TAKEN] + each_ns[NEW][TAKEN];
+    if let Some(ns) = spreader.even_out_rhythm(runs, &long) {
+        runs[NEW].notes.push(format!(
+            "Both runs have long steps at the same period, and end at other points of it. The run with \
+             fewer steps is given as many for each step, which is {} {}.",
+            time(Nanos(ns.abs())),
+            if ns > 0 { "more" } else { "less" }
+        ));
+    }
+    let mut growth = spreader.growth;
+    growth.more_ns = [FIXED, FIXED + 1].map(|reading| each_ns.map(|ns| ns[TAKEN] - ns[reading]));
     runs[NEW].notes.extend(growth.notes());
     runs[NEW].growth = growth;
     if out_ns > 0 {

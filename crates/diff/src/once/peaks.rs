@@ -92,14 +92,14 @@ pub fn twins(all: &[Vec<Peak>; 2]) -> Vec<[Peak; 2]> {
 }
 
 /// Evenly spaced steps, such as those with output.
-#[derive(Clone, Copy)]
-struct Rhythm {
+#[derive(Clone, Copy, PartialEq)]
+pub struct Rhythm {
     period: usize,
     offset: usize,
 }
 
 impl Rhythm {
-    fn of(peaks: &[Peak]) -> Option<Self> {
+    pub fn of(peaks: &[Peak]) -> Option<Self> {
         fn commonest(all: impl Iterator<Item = usize>) -> Option<usize> {
             Some(all.counts().into_iter().max_by_key(|&(it, count)| (count, it))?.0)
         }
@@ -109,21 +109,25 @@ impl Rhythm {
         (period > 1 && rhythm.beats(peaks)?.len() >= FEWEST_BEATS).then_some(rhythm)
     }
 
-    fn has(self, at: usize) -> bool {
+    pub fn has(self, at: usize) -> bool {
         at % self.period == self.offset
     }
 
     /// Its peaks after the first step, if there are some and none is missing.
-    fn beats(self, peaks: &[Peak]) -> Option<Vec<Peak>> {
+    pub fn beats(self, peaks: &[Peak]) -> Option<Vec<Peak>> {
         let beats = peaks.iter().filter(|it| it.position.0 > 0 && self.has(it.position.0));
         let beats = beats.copied().collect_vec();
         let due = (1..beats.first()?.position.1).filter(|&at| self.has(at)).count();
         (beats.len() == due).then_some(beats)
     }
 
+    pub fn usual(beats: &[Peak]) -> Peak {
+        *beats.iter().sorted_by_key(|it| it.ns).collect_vec()[(beats.len() - 1) / 2]
+    }
+
     /// The other peaks, and what clearly lies on top of one of its own.
     fn beyond(self, peaks: &[Peak], beats: &[Peak]) -> Vec<Peak> {
-        let usual = *beats.iter().sorted_by_key(|it| it.ns).collect_vec()[(beats.len() - 1) / 2];
+        let usual = Self::usual(beats);
         let scatter_ns = median(
             beats
                 .iter()
