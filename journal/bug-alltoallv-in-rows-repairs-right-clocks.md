@@ -11,6 +11,8 @@ no longer says that the clocks disagreed. It gives both readings, says which is 
 
 **The repair stays the default,** since rows that never meet would hardly keep their distance turn after turn. Refusing the import was tried, and a tester (a model) showed that it refused sound traces.
 
+Another tester (a model) showed that barriers can decide. If the members leave those far closer together, early and late in the job, the clocks are kept (`clocks::barriers_vouch_...`).
+
 **Test.** `clocks::a_wrong_clock_and_an_exchange_in_rows_get_one_report_with_a_way_to_each`, in `crates/graph`.
 
 **Cost.** One more pass over the sample. It was not timed.

@@ -104,6 +104,23 @@ fn are_skewed(turns: &[&[Sample]]) -> bool {
     early_ns > 0 && 2 * apart.count() >= turns.len()
 }
 
+/// Whether the members leave `meetings` far closer together than these turns, both early and late in the job.
+fn are_vouched_for(turns: &[&[Sample]], meetings: &[&[Sample]]) -> bool {
+    let middle = turns[turns.len() / 2];
+    let ranks = BTreeSet::from_iter(middle.iter().map(|it| it.rank));
+    let exits_ns = |members: &[Sample]| {
+        let own = members.iter().filter(|it| ranks.contains(&it.rank)).map(|it| it.end_ns);
+        own.clone().min().zip(own.clone().max()).filter(|_| own.count() == ranks.len())
+    };
+    let Some((first_ns, last_ns)) = exits_ns(middle) else { return false };
+    let all = Vec::from_iter(meetings.iter().filter_map(|members| exits_ns(members)));
+    let close = all.iter().filter(|it| 4 * (it.1 - it.0) < last_ns - first_ns);
+    2 * close.clone().count() > all.len()
+        && [true, false]
+            .iter()
+            .all(|&is_early| close.clone().any(|it| (it.0 < first_ns) == is_early))
+}
+
 /// The data of a scan, or of a collective with a root, goes one way, as messages do.
 fn one_way_messages(members: &[Sample]) -> Vec<Message> {
     let Role::Collective(kind) = members[0].role else { return Vec::new() };
@@ -207,7 +224,7 @@ impl<'a> Evidence<'a> {
     /// Takes in collectives that MPI lets a member leave early, where their members are seen to leave
     /// together. By a small margin, they show a wrong clock only if all members have equal shares.
     fn admit(&mut self, mut loose: Vec<&'a [Sample]>, is_wrong: bool) {
-        let is_wrong = is_wrong || self.has_proof;
+        let (is_wrong, binding) = (is_wrong || self.has_proof, self.meetings.len());
         let ranks = |members: &'a [Sample]| members.iter().map(|member| member.rank);
         loose.sort_by(|a, b| ranks(a).cmp(ranks(b)).then(a[0].end_ns.cmp(&b[0].end_ns)));
         for turns in loose.chunk_by(|a, b| ranks(a).eq(ranks(b))) {
@@ -216,7 +233,9 @@ impl<'a> Evidence<'a> {
                 members.iter().any(|member| member.end_ns < last_entry - IMPLAUSIBLE_NS)
             };
             if leave_together(turns)
-                && (is_wrong || turns.iter().all(is_far_out) || are_skewed(turns))
+                && (is_wrong
+                    || (turns.iter().all(is_far_out) || are_skewed(turns))
+                        && !are_vouched_for(turns, &self.meetings[..binding]))
             {
                 self.meetings.extend(turns);
             }

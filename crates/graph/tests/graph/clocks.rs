@@ -394,3 +394,19 @@ fn a_wrong_clock_and_an_exchange_in_rows_get_one_report_with_a_way_to_each() {
     let proven = skewed(&job(0, Collective::Allreduce), false, ahead);
     assert!(format!("{:?}", build(&proven, None).report).contains("clocks disagreed"));
 }
+
+#[test]
+fn barriers_vouch_for_the_clocks_of_rows_that_exchange_apart() {
+    let mut job = TraceBuilder::new(8).ranks_per_node(4);
+    for rank in 0..8 {
+        let own = job.rank(rank).collective(Collective::Barrier, None, 20_000).bytes(4096);
+        for step in 0..100 {
+            let left_ns = i64::from(step + 1) * 10_000_000 + i64::from(rank / 4) * 300_000;
+            let early_ns = 20_000 + i64::from(rank % 4) * (dice(rank, step.into()) % 600_000);
+            let work_ns = left_ns - early_ns - own.now_ns();
+            own.step(step).compute(work_ns).collective(Collective::Alltoall, None, left_ns);
+        }
+        own.collective(Collective::Barrier, None, 1_000_320_000);
+    }
+    assert_eq!(build(&job.finish(), None).report.count("clock_repaired"), 0);
+}
