@@ -23,7 +23,7 @@ finding has `judged_cost_ns` besides. Mending only the server's pieces that lie 
 
 **Twins.** A job that is slow from before its eighth step has the rows of one with a few light opening steps, and `diagnose` gives both readings in place of "no fault", with the two lengths in `notes`. `denials::a_light_opening_...` builds both.
 
-The same holds after a warm-up, which a tester (a model) showed to be missing, and for the first times of what only some steps have, such as a coupling. There the quick ones must never come back, or they are a rhythm.
+The same holds after a warm-up, which a tester (a model) showed to be missing, and for the first times of what only some steps have, such as a coupling. There the quick ones must not come back in a row, or they are a rhythm. Asking that of each single step let one light step bring "no fault" back.
 A first attempt called that a slower network, and a tester (a model) showed it false of a coupling whose messages grow. `denials::a_rare_call_...` builds both.
 
 **Tests.** `denials::` in `crates/blame`, and the judge's marks `Denied` and `Counted`. `judged::` has the seeds.

@@ -12,7 +12,12 @@ use super::case::Case;
 use super::price::Priced;
 use super::thresholds::{DENSE_SHARE, FEWEST, SICK_NODE};
 use crate::Result;
-use crate::answer::{FindingKind, OffCpuCause};
+use crate::answer::{Finding, FindingKind, OffCpuCause};
+
+/// Whether the trace records that their host held its ranks up.
+fn is_held_up(finding: &Finding) -> bool {
+    matches!(finding.cause, Some(OffCpuCause::Preempted | OffCpuCause::PageFaults))
+}
 
 impl Case<'_> {
     /// Whether a rank is slower alike in nearly all its compute: in two regions or more, or in one if it
@@ -50,7 +55,7 @@ impl Case<'_> {
         Candidate { finding, mend, line, .. }: &Candidate,
         counts_spells: bool,
     ) -> Result<Vec<Vec<RankId>>> {
-        if matches!(finding.cause, Some(OffCpuCause::Preempted | OffCpuCause::PageFaults)) {
+        if is_held_up(finding) {
             return Ok(finding.ranks.iter().map(|&rank| vec![rank]).collect());
         }
         let selected = self.table.selected(self.plan, mend).map_err(SimError::from)?;
@@ -128,10 +133,18 @@ impl Case<'_> {
 
     fn sick_hosts(&self, listed: &[Priced], counts_spells: bool) -> Result<Vec<String>> {
         let mut sick = Vec::new();
-        for candidate in (listed.iter().map(|it| &it.candidate))
-            .filter(|it| matches!(it.finding.kind, FindingKind::Slow | FindingKind::Recurring))
-        {
-            sick.extend(self.sick_ranks(candidate, counts_spells)?);
+        let candidates = (listed.iter().map(|it| &it.candidate))
+            .filter(|it| matches!(it.finding.kind, FindingKind::Slow | FindingKind::Recurring));
+        for candidate @ Candidate { finding, .. } in candidates.clone() {
+            // A few spells are a finding each.
+            let is_spell = candidates.clone().map(|it| &it.finding).any(|other| {
+                other.ranks == finding.ranks
+                    && (other.last_step < finding.first_step
+                        || finding.last_step < other.first_step)
+            });
+            if counts_spells || !is_spell || is_held_up(finding) {
+                sick.extend(self.sick_ranks(candidate, counts_spells)?);
+            }
         }
         // The loss of a row that goes on into a part of another node follows the ranks.
         let whole = self.whole_nodes(&sick);

@@ -32,18 +32,21 @@ fn quick_start(
     let least_ns = lengths.scatter_ns.max(lengths.usual_ns / LATE_PARTS);
     let is_quick = |&at: &usize| -lengths.excess_ns(at) > least_ns && agrees(at, least_ns);
     // The first and the last are unlike the others.
-    let first = (1..count - 1).take(USUAL_PARTS).find(is_quick)?;
+    let is_early = |&at: &usize| at <= USUAL_PARTS || lengths.excess_ns(at - 1) > least_ns;
+    let first = (1..count - 1).take_while(is_early).find(is_quick)?;
     let quick = first..=(first..count - 1).take_while(is_quick).last()?;
     let follows_warm_up =
         quick.clone().count() >= FEWEST || lengths.excess_ns(first - 1) > least_ns;
     (first == 1 || follows_warm_up && never_returns(lengths, count, &quick)).then_some(quick)
 }
 
-/// Whether all that follow the `quick` ones are nearer to the usual length, which a rhythm's would not be.
+/// Whether no later few in a row are nearer to the `quick` ones than to the usual length, as a rhythm's would be.
 fn never_returns(lengths: &Rhythm, count: usize, quick: &RangeInclusive<usize>) -> bool {
     let nearest_ns = quick.clone().map(|at| lengths.excess_ns(at)).fold(i64::MIN, i64::max);
-    let mut later = quick.end() + 1..count - 1;
-    later.len() >= FEWEST && later.all(|at| 2 * lengths.excess_ns(at) > nearest_ns)
+    let later = quick.end() + 1..count - 1;
+    let are_quick = later.map(|at| 2 * lengths.excess_ns(at) <= nearest_ns).collect_vec();
+    let mut few = are_quick.windows(quick.clone().count().min(FEWEST));
+    are_quick.len() >= FEWEST && few.all(|it| it.contains(&false))
 }
 
 impl Case<'_> {

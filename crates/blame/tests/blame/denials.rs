@@ -135,6 +135,7 @@ fn quick_steps_after_a_warm_up_get_both_readings_unless_they_are_a_rhythm() {
         let found = loaded([8, 200], |_, step| match step {
             _ if step < warm_up => load,
             ..7 => 1.,
+            100 => 1.4,
             _ => 2.,
         });
         assert!(!found.answer.contains("No fault"), "{found:?}");

@@ -240,3 +240,11 @@ fn a_models_own_work_is_no_loss_of_its_steps() {
     let found = Built::new(&side_by_side(true)).run.diagnose_steps(steps).unwrap();
     assert_near(found.lost_ns.0, 200 * MS, MS);
 }
+
+#[test]
+fn two_spells_exclude_no_host_either() {
+    let found = diagnosis(&lockstep([16, 200], |rank, step| {
+        vec![("work", if rank < 4 && (20..40).contains(&(step % 100)) { 20. } else { 10. })]
+    }));
+    assert!(found.exclude.is_empty() && found.notes[0].contains("cn0"), "{found:?}");
+}
