@@ -9,7 +9,8 @@ Without marks, rank 0 got three steps for each of the others', and the stall was
 Found steps were matched by their mean length, which the stall had tripled.
 
 **Fix.** The survey of a cut trace notes in which steps a rank deals with each partner. `graph/src/steps/models.rs` joins ranks that have both sides in the same steps, and such a model
-ends when its last rank ends its last common step. Without marks, uneven pieces of a rank's regular loop no longer fit, nor does a block of compute that also comes in start-up.
+ends when its last rank ends its last common step. Without marks, uneven pieces of a rank's regular loop no longer fit, nor does a block of compute that also comes in start-up, or a mark that misses the first steps.
+A first version dropped that block only where its rounds had the same calls, so on some ranks and not on others, which split a pipeline again.
 
 **Tests.** `killed::a_stall_whose_wave_has_not_reached_all_ranks_is_kept` and `a_rank_that_stalls_or_lags_gets_the_steps_of_the_others_without_marks_too` in `crates/graph`.
 

@@ -84,12 +84,15 @@ pub(crate) async fn to_one_time(
     // The slowest group's last step before the earliest end of any rank's upload.
     let going = || all.ranks.iter().filter(|rank| !has_ended(rank, input));
     let models = steps::models(all);
-    let in_steps = going().filter(|rank| !rank.left_last_step);
+    // Found steps are all whole, so the one in which a rank is cut off lies outside them.
+    let are_found = spec.reading.rule.is_some();
+    let may_step = |rank: &RankSurvey| are_found || !rank.left_last_step;
+    let in_steps = going().filter(|rank| may_step(rank));
     let ends_ns = last_ends_ns(&models, in_steps.filter_map(|it| Some((it.rank, it.finished?))));
     // A rank that waits for one that lags has no later events, but all those of that one's steps.
     let known_until_ns = |rank: &RankSurvey| {
         let model_ns = ends_ns[models[rank.rank as usize] as usize];
-        heard_until_ns(rank).max(model_ns.filter(|_| !rank.left_last_step))
+        heard_until_ns(rank).max(model_ns.filter(|_| may_step(rank)))
     };
     let horizon_ns = going().filter_map(known_until_ns).min().unwrap_or(i64::MAX);
     spec.reading.trims = vec![Trim::Time(horizon_ns); all.ranks.len()];
@@ -120,10 +123,8 @@ pub(crate) async fn to_one_time(
         let last = &mut last_steps[usize::from(group)];
         *last = own.unwrap_or(Step::NONE).min(*last);
     }
-    let are_found = spec.reading.rule.is_some();
     let is_in_loop = |rank: &RankSurvey| {
         let own = &begun.ranks[rank.rank as usize];
-        // Found steps are all whole, so the one in which a rank is cut off lies outside them.
         let is_due =
             |((_, left_ns), step_ns): ((Step, i64), i64)| (end_ns - left_ns) / 2 <= step_ns;
         !has_ended(rank, input)

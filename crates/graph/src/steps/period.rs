@@ -144,12 +144,14 @@ impl RankPattern {
             }
         }
         // No other rank's count shows that a block of compute also comes in start-up, as the loop's calls do not.
-        let loops = Vec::from_iter(self.periods.iter().copied().filter(|it| it.shape.is_regular()));
+        let loops = Vec::from_iter(self.periods.iter().copied().filter(|it| it.shape.has_message));
         self.periods.retain(|Period { shape, cut, .. }| {
-            let precedes = |it: &Period| {
-                (shape.gaps == it.shape.gaps && shape.evenness < it.shape.evenness)
-                    && (1..=START_UP_PERIODS).contains(&shape.count.saturating_sub(it.shape.count))
-                    && cut.first_event < it.cut.start_event
+            let precedes = |it: &Period| match shape.count.saturating_sub(it.shape.count) {
+                _ if cut.first_event >= it.cut.start_event => false,
+                // The first step may just lack the call.
+                1 => shape.evenness < it.shape.evenness,
+                2..=START_UP_PERIODS => shape.evenness <= it.shape.evenness,
+                _ => false,
             };
             shape.has_message || !loops.iter().any(precedes)
         });

@@ -352,8 +352,16 @@ fn way_of(
     let near = pattern.periods.iter().filter(fits).filter(|it| {
         ragged && it.at_collective.is_some() && it.shape.count.abs_diff(best.shape.count) <= 1
     });
+    let best = near.max_by_key(merit).unwrap_or(best);
+    // On a rank that is ahead, a mark that misses the first steps may come as often as the others' steps.
+    let completes = |it: &&Period| {
+        (ragged && best.shape.missed > level.shape.missed && it.shape.gaps == best.shape.gaps)
+            && it.shape.missed == level.shape.missed
+            && it.shape.count + u32::from(it.shape.missed)
+                == best.shape.count + u32::from(best.shape.missed)
+    };
     let Period { shape, cut, at_collective, loop_end, .. } =
-        *near.max_by_key(merit).unwrap_or(best);
+        *pattern.periods.iter().find(completes).unwrap_or(best);
     let cut = Cut { last_event: loop_end.unwrap_or(cut.last_event), ..cut };
     let cut = at_collective.filter(|_| ragged).unwrap_or(cut);
     Some((Way::Periods { cut, skipped, each }, shape.count.saturating_sub(skipped) / each))

@@ -139,8 +139,13 @@ fn marked_by(
     work_ms: impl Fn(u32, u32) -> i64,
 ) -> MemoryTrace {
     let mut job = TraceBuilder::new(6);
-    for (turn, rank) in (1..=2).flat_map(|turn| (0..6).map(move |rank| (turn, rank))) {
-        job.rank(rank).step(Step::NONE.0).region("work").compute(500).allreduce(turn * HOP_NS);
+    for (turn, rank) in (1..=3).flat_map(|turn| (0..6).map(move |rank| (turn, rank))) {
+        job.rank(rank)
+            .step(Step::NONE.0)
+            .region("work")
+            .compute(500)
+            .region("calls")
+            .allreduce(turn * HOP_NS);
     }
     for step in 1..=120 {
         for rank in 0..6 {
@@ -148,7 +153,8 @@ fn marked_by(
                 .step(mark(step))
                 .bytes(8)
                 .region("work")
-                .compute(work_ms(rank, step) * MS);
+                .compute(work_ms(rank, step) * MS)
+                .region("calls");
         }
         let send = |job: &mut TraceBuilder, from, to| {
             let end_ns = job.rank(from).now_ns() + 500;
@@ -156,13 +162,16 @@ fn marked_by(
             (from, to, end_ns)
         };
         let receive = |job: &mut TraceBuilder, (from, to, sent_ns): (u32, u32, i64)| {
-            let end_ns = job.rank(to).compute(500).now_ns().max(sent_ns) + HOP_NS;
+            let end_ns = job.rank(to).now_ns().max(sent_ns) + HOP_NS;
             job.rank(to).recv(from, end_ns);
         };
         match dealings {
             Dealings::Halos => {
                 let pairs = (0..5).flat_map(|rank| [(rank, rank + 1), (rank + 1, rank)]);
                 let sent = Vec::from_iter(pairs.map(|(from, to)| send(&mut job, from, to)));
+                (0..6).for_each(|rank| {
+                    _ = job.rank(rank).region("work").compute(500).region("calls")
+                });
                 sent.into_iter().for_each(|message| receive(&mut job, message));
             }
             Dealings::Pipeline => (0..5).for_each(|rank| {
@@ -245,14 +254,17 @@ fn two_members_that_have_not_met_keep_their_own_steps_and_get_both_readings() {
 
 #[test]
 fn a_rank_that_stalls_or_lags_gets_the_steps_of_the_others_without_marks_too() {
+    let steps = |job: &MemoryTrace, time_ms| {
+        let [killed, _] = cut_at(job, time_ms).map(last_steps);
+        killed
+    };
     let unmarked = |_| Step::NONE.0;
+    let lags = marked_by(unmarked, Dealings::Pipeline, |rank, _| if rank == 5 { 20 } else { 10 });
+    assert_eq!(steps(&lags, 1235), [60; 6]);
     let stalls = |rank, step| if (rank, step) == (0, 50) { 510 } else { 10 };
-    let lags = |rank, _| if rank == 5 { 20 } else { 10 };
-    for (job, steps) in [
-        (marked_by(unmarked, Dealings::Halos, stalls), 60),
-        (marked_by(unmarked, Dealings::Sums { ranks: 2, every: 1 }, lags), 54),
-    ] {
-        let [killed, _] = cut_at(&job, 1105).map(last_steps);
-        assert_eq!(killed, [steps; 6]);
-    }
+    let stalls = marked_by(unmarked, Dealings::Halos, stalls);
+    assert_eq!(
+        [1015, 1025, 1035].map(|time_ms| steps(&stalls, time_ms)),
+        [[50; 6], [51; 6], [52; 6]]
+    );
 }
