@@ -58,6 +58,9 @@ pub struct Fingerprint {
     pub(crate) is_partial: bool,
     pub(crate) lacks_ranks: bool,
     pub(crate) clocks: Clocks,
+    /// Whether an earlier release took it, which repaired clocks and added up waits in its own way.
+    #[serde(skip)]
+    pub is_outdated: bool,
 }
 
 /// What moved the trace's own times.
@@ -113,6 +116,7 @@ impl Fingerprint {
             is_recording: header.is_recording(),
             is_table: header.is_table(),
             is_partial,
+            is_outdated: false,
             lacks_ranks: is_partial && table.totals().any(|it| it.iter().all(|it| it.1.ns == 0)),
             clocks: match (plan.clocks_are_estimated, has_offsets) {
                 (true, _) => Clocks::Estimated,

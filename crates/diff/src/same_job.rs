@@ -35,7 +35,8 @@ impl Key {
 
     /// Whether two traces that have it in common are of one job.
     fn joins(self, a: &Fingerprint, b: &Fingerprint) -> bool {
-        let totals_differ = a.totals.zip(b.totals).is_some_and(|(a, b)| a != b);
+        let totals_differ =
+            a.is_outdated == b.is_outdated && a.totals.zip(b.totals).is_some_and(|(a, b)| a != b);
         let [a_is_estimated, b_is_estimated] = [a, b].map(|it| it.clocks == Clocks::Estimated);
         let is_export = |table: &Fingerprint, source: &Fingerprint| {
             table.is_table && table.clocks == Clocks::Kept && source.clocks != Clocks::Kept
@@ -66,15 +67,19 @@ impl Jobs {
     /// Joins the traces that have the same times. Those with equal `uploads` share their chunks, or are of one recorded launch.
     pub fn new(traces: Vec<Fingerprint>, uploads: &[u64]) -> Self {
         let mut order = Vec::from_iter(0..traces.len());
-        order.sort_by_key(|&at| (Reverse(traces[at].total_ns), traces[at].is_table));
+        // Another release's clocks may make the same trace a little longer.
+        let length_ns =
+            |it: &Fingerprint| it.total_ns - i64::from(it.is_outdated) * it.total_ns / 100;
+        order.sort_by_key(|&at| (Reverse(length_ns(&traces[at])), traces[at].is_table));
         let (mut upload_of, mut firsts) = (vec![0; traces.len()], FxHashMap::default());
         for &at in &order {
             upload_of[at] = *firsts.entry(uploads[at]).or_insert(at);
         }
         let mut jobs = Self { traces, order, joined_to: upload_of.clone(), upload_of };
         // Many traces may have one key, so only the first of each kind is asked, and one with the same totals.
-        let kind =
-            |it: &Fingerprint| (it.is_recording, it.is_table, it.clocks, it.totals.is_some());
+        let kind = |it: &Fingerprint| {
+            (it.is_recording, it.is_table, it.clocks, it.totals.is_some(), it.is_outdated)
+        };
         let (mut kinds, mut by_totals) =
             (FxHashMap::<_, Vec<Index>>::default(), FxHashMap::default());
         for at in jobs.order.clone() {
@@ -216,6 +221,14 @@ mod tests {
         let all =
             [job, trace(1, Some(2)), trace(2, Some(1)), elsewhere, other_steps, trace(1, None)];
         assert_eq!(jobs_of(&all), [0, 1, 2, 3, 0, 0]);
+    }
+
+    #[test]
+    fn totals_of_two_releases_do_not_part_a_job_and_the_later_trace_stands_for_it() {
+        let new = Fingerprint { total_ns: 1000, ..trace(1, Some(1)) };
+        let old =
+            Fingerprint { total_ns: 1001, step_ends: 9, totals: Some(2), is_outdated: true, ..new };
+        assert_eq!(jobs_of(&[old, new]), [1, 1]);
     }
 
     #[test]

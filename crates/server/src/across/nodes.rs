@@ -46,6 +46,10 @@ fn latest_traces(catalogue: &Catalogue, by: &Caller) -> Vec<Arc<Trace>> {
     traces
 }
 
+fn is_outdated(hosts: &[u8]) -> bool {
+    JobHosts::decode(hosts).is_ok_and(|it| it.is_outdated)
+}
+
 fn unreadable(trace: &Trace) -> impl Fn(Unreadable) -> ApiError {
     |error| ApiError::conflict(format!("{}: {error}", trace.name))
 }
@@ -72,7 +76,9 @@ async fn sort_into_jobs(server: &Arc<Server>, traces: Arc<[Summarised]>) -> Resu
     let all = traces.clone();
     let joined = server.compute(move || {
         let decode = |(trace, kept): &Summarised| {
-            Fingerprint::decode(&kept.fingerprint).map_err(unreadable(trace))
+            let mut own = Fingerprint::decode(&kept.fingerprint).map_err(unreadable(trace))?;
+            own.is_outdated = is_outdated(&kept.hosts);
+            Ok::<_, ApiError>(own)
         };
         let mut launches = BTreeMap::new();
         let uploads = Vec::from_iter(all.iter().map(|(trace, _)| match trace.header.launch() {
@@ -204,8 +210,8 @@ pub(super) async fn nodes(
     for trace in server.compute(move || latest_traces(&all, &by)).await {
         // One from before the period only tells which later traces are copies of it.
         let is_early = trace.recorded_at() < since;
-        let hosts = trace.summary.as_ref().and_then(|it| JobHosts::decode(&it.hosts).ok());
-        let is_due = trace.has_events() && hosts.is_some_and(|it| it.is_outdated);
+        let is_due =
+            trace.has_events() && trace.summary.as_ref().is_some_and(|it| is_outdated(&it.hosts));
         match if is_early { trace.summary.clone() } else { summary::current(&catalogue, &trace) } {
             _ if !is_early && is_due => missing.push(trace),
             Some(summary) => known.push((trace, JobSummary::from(summary))),
