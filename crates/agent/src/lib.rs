@@ -60,6 +60,11 @@ pub use linkage::Linkage;
 pub use process::run;
 pub use upload::{Cursor, Tail};
 
+/// Reads a process's `stat` in /proc.
+pub mod process_stat {
+    pub use crate::watch::{field, read};
+}
+
 /// Where in a spool the hosts of a job keep their clock comparisons.
 pub const CLOCKS_FOLDER: &str = "ripplecast-clocks";
 

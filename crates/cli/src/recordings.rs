@@ -22,6 +22,7 @@ use ripplecast_trace::StepChoice;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
+use crate::commands::record::patience::Patience;
 use crate::commands::record::prepare::{Prepared, Task};
 use crate::session::Session;
 use crate::{embedded, files};
@@ -93,7 +94,7 @@ impl Entry {
 }
 
 impl Listing {
-    pub fn new(job: Job, patience: Duration) -> anyhow::Result<Self> {
+    pub fn new(job: Job, patience: &mut Patience) -> anyhow::Result<Self> {
         let (holder, entry): (_, Entry) =
             Prepared::new(&embedded::home()?, &Task::Entry(job), patience)?;
         // A process of its own, so that the job's signals and the server's failures stay apart.

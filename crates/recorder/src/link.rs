@@ -315,12 +315,16 @@ impl Link {
     /// has saved the rank.
     pub fn wait_for_agent(mut self) -> bool {
         let (began, until_ns) = (Instant::now(), &self.ring.stays_until_ns);
-        while began.elapsed() < GRACE || sys::now_ns() < until_ns.load(Relaxed) {
-            let (look, unread) = (Instant::now(), self.unread());
+        let mut is_saving = false;
+        while is_saving || began.elapsed() < GRACE || sys::now_ns() < until_ns.load(Relaxed) {
+            let look = Instant::now();
             if self.has_ended(20) {
                 break;
             }
-            if unread > 0 && self.standstill() < PATIENCE && self.is_agent_at_work() {
+            is_saving = self.ring.stage.load(Acquire) != stage::SAVED
+                && self.standstill() < PATIENCE
+                && self.is_agent_at_work();
+            if is_saving {
                 until_ns.fetch_add(look.elapsed().as_nanos() as u64, Relaxed);
             }
         }

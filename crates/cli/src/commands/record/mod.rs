@@ -12,6 +12,7 @@ mod open_mpi;
 #[allow(dead_code, reason = "the library uses another part")]
 #[path = "../../../../recorder/src/options.rs"]
 mod options;
+pub mod patience;
 /// The library has no tests of its own.
 #[cfg(test)]
 #[path = "../../../../recorder/src/preload.rs"]
@@ -40,7 +41,8 @@ use ripplecast_trace::{ChunkSink, StepChoice};
 use self::gap::Rest;
 use self::kept::Kept;
 use self::launch::quoted;
-use self::prepare::{Delay, Failure, Prepared, Task};
+use self::patience::Patience;
+use self::prepare::{Failure, Prepared, Task};
 pub use self::signals::JobFailed;
 pub use self::slurm::Slurm;
 use super::labels::LabelFlags;
@@ -101,8 +103,8 @@ impl Record {
         let spool = self.spool_path()?;
         let mut variables = launch::variables(&spool, live.then_some(name))?;
         let task = Task::Spool { name: name.clone(), provenance, is_lasting: self.env };
-        let delay = Delay::new();
-        let (prepared, ()) = match Prepared::new(&spool, &task, delay.patience()) {
+        let mut patience = Patience::at_start();
+        let (prepared, ()) = match Prepared::new(&spool, &task, &mut patience) {
             Err(Failure::Silent(cause) | Failure::Unusable(cause)) if !self.env => {
                 return self.run_unrecorded(&cause, output);
             }
@@ -111,12 +113,14 @@ impl Record {
         let job = Job { name: name.clone(), spool: spool.clone(), steps: self.steps.choice() };
         let warn =
             |error: &anyhow::Error| note(format!("warning: it cannot be watched: {error:#}"));
-        let list = || Listing::new(job, delay.patience()).inspect_err(warn).ok();
+        let list = || Listing::new(job, &mut patience).inspect_err(warn).ok();
         let listing = (!self.offline && !live && !self.env).then(list).flatten();
         if !self.offline && listing.as_ref().is_none_or(|it| it.entry.may_have_traces) {
-            check_unused(name, delay.patience()).inspect_err(|_| self.release(&spool))?;
+            patience
+                .spend(|left| check_unused(name, left))
+                .inspect_err(|_| self.release(&spool))?;
         }
-        variables.extend(delay.variable());
+        variables.extend(patience.variable());
         // A choice for an earlier recording may still be in the environment.
         let chosen = self.chosen_steps();
         let is_replaced = chosen.is_some() || std::env::var_os(variable::SPOOL).is_some();
@@ -182,7 +186,11 @@ impl Record {
     /// Fails if a file system that the import needs hangs, which would hold the job's script for ever.
     fn probe(&self, spool: &Path, is_listed: bool) -> anyhow::Result<()> {
         let ask = |folder: &Path, is_for_writing, patience| {
-            match Prepared::new::<()>(folder, &Task::Probe { is_for_writing }, patience) {
+            match Prepared::new::<()>(
+                folder,
+                &Task::Probe { is_for_writing },
+                &mut Patience::of(patience),
+            ) {
                 Err(silent @ Failure::Silent(_)) => Err(silent),
                 // This program may have been replaced during the job.
                 _ => Ok(()),
@@ -193,7 +201,7 @@ impl Record {
             ask(
                 &embedded::home()?,
                 true,
-                if is_listed { END_PATIENCE } else { 2 * prepare::USUAL },
+                if is_listed { END_PATIENCE } else { 2 * patience::USUAL },
             )?;
         }
         Ok(())

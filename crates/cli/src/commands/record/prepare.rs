@@ -6,28 +6,26 @@ use std::any::Any;
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufRead, BufReader, ErrorKind, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{ChildStdin, Command, Stdio};
-use std::sync::mpsc::{Receiver, channel};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
+use ripplecast_agent::signals;
 use ripplecast_agent::spool::{self, SpoolError};
-use ripplecast_agent::{signals, variable};
 use ripplecast_api::Provenance;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, to_value};
 
+use super::patience::{LOOK_EVERY, Patience};
 use super::{launch, local, slurm};
 use crate::files;
 use crate::recordings::{Entry, Job};
 
-/// How long a job's start waits for file systems and the cluster, in all.
-const PATIENCE: Duration = Duration::from_millis(3500);
-/// A start may take so long with nothing amiss.
-pub const USUAL: Duration = Duration::from_millis(400);
 const RELEASE_PATIENCE: Duration = Duration::from_millis(500);
 /// Has the name and the labels of the job that a spool is for. A running `record` keeps it locked.
 pub const RESERVATION: &str = "ripplecast-reserved";
@@ -42,40 +40,6 @@ pub enum Task {
     Entry(Job),
     /// Only finds out whether the folder answers, or `is_for_writing` takes a file.
     Probe { is_for_writing: bool },
-}
-
-/// For how long a job's start has been held up.
-pub struct Delay {
-    earlier: Duration,
-    began: Instant,
-}
-
-impl Delay {
-    pub fn new() -> Self {
-        Self { earlier: Duration::ZERO, began: Instant::now() }
-    }
-
-    /// The same with what the job's script has waited. A job inherits the variables of the one that submits it.
-    pub fn of_job(job: &OsStr) -> Self {
-        let is_own = std::env::var_os(variable::HELD_JOB).is_some_and(|held| held == job);
-        let held_ms = std::env::var(variable::HELD_MS)
-            .ok()
-            .filter(|_| is_own)
-            .and_then(|text| text.parse().ok());
-        Self { earlier: Duration::from_millis(held_ms.unwrap_or(0)).min(PATIENCE), ..Self::new() }
-    }
-
-    pub fn patience(&self) -> Duration {
-        PATIENCE.saturating_sub(self.earlier + self.began.elapsed()).max(USUAL)
-    }
-
-    /// What makes the ranks wait that much less.
-    pub fn variable(&self) -> Option<(&'static str, OsString)> {
-        let held = Some(self.earlier + self.began.elapsed()).filter(|&held| held > USUAL);
-        let cleared = || std::env::var_os(variable::HELD_MS).map(|_| OsString::new());
-        let value = held.map(|held| held.as_millis().to_string().into()).or_else(cleared)?;
-        Some((variable::HELD_MS, value))
-    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -105,7 +69,17 @@ impl From<anyhow::Error> for Failure {
 /// A folder that is set up. The process holds it until this is dropped.
 pub struct Prepared {
     input: Option<ChildStdin>,
-    replies: Receiver<String>,
+    output: UnixStream,
+    process: u32,
+}
+
+/// It lacks its end if the process or the patience has ended first.
+fn read_line(output: &UnixStream, process: u32, patience: &mut Patience) -> Vec<u8> {
+    let (mut output, mut line) = (BufReader::new(output), Vec::new());
+    patience.wait_for(process, || {
+        !output.read_until(b'\n', &mut line).is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
+    });
+    line
 }
 
 impl Prepared {
@@ -113,7 +87,7 @@ impl Prepared {
     pub fn new<R: DeserializeOwned>(
         folder: &Path,
         task: &Task,
-        patience: Duration,
+        patience: &mut Patience,
     ) -> Result<(Self, R), Failure> {
         Ok(Self::ask(folder, task, patience)?)
     }
@@ -121,7 +95,7 @@ impl Prepared {
     fn ask<R: DeserializeOwned>(
         folder: &Path,
         task: &Task,
-        patience: Duration,
+        patience: &mut Patience,
     ) -> anyhow::Result<(Self, R)> {
         let silent = || Failure::Silent(format!("{} does not answer", folder.display())).into();
         // A job has a prolog for its script and one for each step, and must not wait in all of them.
@@ -137,34 +111,31 @@ impl Prepared {
             .arg("record-prepare")
             .env("LD_PRELOAD", launch::users_preloads().join(OsStr::new(":")))
             .process_group(0);
-        command.stdin(Stdio::piped()).stdout(Stdio::piped());
+        let (output, theirs) = UnixStream::pair()?;
+        output.set_read_timeout(Some(LOOK_EVERY))?;
+        command.stdin(Stdio::piped()).stdout(OwnedFd::from(theirs));
         // A lock lasts for as long as any process has the file through which it was taken.
         let shared = marker.as_ref().and_then(|marker| marker.try_clone().ok());
         command.stderr(shared.map_or(Stdio::null(), Stdio::from));
         let mut child = signals::while_blocked(|| command.spawn())?;
-        let (mut input, output) = child.stdin.take().zip(child.stdout.take()).expect("piped");
+        drop(command);
+        let (mut input, process) = (child.stdin.take().expect("piped"), child.id());
         writeln!(input, "{}", serde_json::to_string(&(folder.as_os_str(), task))?)?;
-        let (reply, replies) = channel();
-        std::thread::Builder::new().spawn(move || {
-            BufReader::new(output)
-                .lines()
-                .map_while(Result::ok)
-                .for_each(|it| drop(reply.send(it)));
-            let _ = child.wait();
-        })?;
-        let Ok(reply) = replies.recv_timeout(patience) else {
+        std::thread::Builder::new().spawn(move || child.wait())?;
+        let reply = read_line(&output, process, patience);
+        if !reply.ends_with(b"\n") {
             let _ = marker.map(|marker| marker.try_lock());
             return Err(silent());
-        };
-        let reply = serde_json::from_str::<Result<R, Failure>>(&reply)??;
-        Ok((Self { input: Some(input), replies }, reply))
+        }
+        let reply = serde_json::from_slice::<Result<R, Failure>>(&reply)??;
+        Ok((Self { input: Some(input), output, process }, reply))
     }
 }
 
 impl Drop for Prepared {
     fn drop(&mut self) {
         self.input = None;
-        let _ = self.replies.recv_timeout(RELEASE_PATIENCE);
+        read_line(&self.output, self.process, &mut Patience::of(RELEASE_PATIENCE));
     }
 }
 

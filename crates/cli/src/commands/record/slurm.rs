@@ -11,7 +11,8 @@ use clap::{Args, Subcommand};
 use ripplecast_agent::{LIBRARY, variable};
 
 use super::collect::collect;
-use super::prepare::{Delay, Prepared, Task};
+use super::patience::Patience;
+use super::prepare::{Prepared, Task};
 use super::{launch, local};
 use crate::output::{self, Output};
 use crate::{embedded, files};
@@ -92,11 +93,11 @@ impl Slurm {
             return Ok(unloading().unwrap_or_default());
         }
         let job = std::env::var_os("SLURM_JOB_ID").unwrap_or_default();
-        let (root, delay) = (self.root()?, Delay::of_job(&job));
+        let (root, mut patience) = (self.root()?, Patience::of_job(&job));
         let shared = library_folder(&root).join(launch::LIBRARY_FILE);
-        let (_, folder): (_, OsString) = Prepared::new(&root, &Task::Root, delay.patience())?;
+        let (_, folder): (_, OsString) = Prepared::new(&root, &Task::Root, &mut patience)?;
         let mut variables = launch::loading_from(folder.as_ref())?;
-        variables.extend(delay.variable());
+        variables.extend(patience.variable());
         variables.push((variable::HELD_JOB, job));
         variables.push((variable::SHARED_LIBRARY, shared.into()));
         variables.push((variable::SPOOL_ROOT, root.into()));

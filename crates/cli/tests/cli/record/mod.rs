@@ -1,5 +1,6 @@
 //! Real MPI jobs under the recorder. Each test says so and passes if its MPI is not installed.
 
+mod busy_hosts;
 mod calls;
 mod complete;
 mod files;
