@@ -14,8 +14,8 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
-use ripplecast_api::Provenance;
 use ripplecast_api::upload::{UploadLimits, Uploader};
+use ripplecast_api::{Provenance, TraceId};
 use ripplecast_trace::{RankId, TraceHeader};
 
 use self::access::Access;
@@ -65,6 +65,8 @@ struct Follower {
     full_bytes: u64,
     cursor: Cursor,
     tail: Tail,
+    /// The last trace to which it has sent by itself, and so given its labels.
+    labelled: Option<TraceId>,
     member: Option<Member>,
     declared: Declared,
 }
@@ -94,6 +96,7 @@ impl Upload {
             full_bytes,
             cursor,
             tail,
+            labelled: None,
             member: None,
             declared: Declared::new(),
         };
@@ -211,17 +214,25 @@ impl Follower {
     }
 
     fn send(&mut self, is_last: bool) -> Result<(), String> {
-        let brings_labels = self.cursor == Cursor::start(RankId(0));
         if self.extent.unsent_bytes() < OWN_CALL_BYTES
-            && !brings_labels
+            && !self.owes_labels()
             && let Some(member) = self.member.take().or_else(|| self.join_host())
             && let Ok((cursor, failure)) = member.send(self.cursor, is_last)
         {
             (self.cursor, self.member) = (cursor, Some(member));
-            return failure.map_or(Ok(()), Err);
+            if failure.is_some() || !self.owes_labels() {
+                return failure.map_or(Ok(()), Err);
+            }
         }
         self.tail.send(std::slice::from_mut(&mut self.cursor)).map_err(|it| it.to_string())?;
+        self.labelled = self.cursor.trace;
         self.declared.take_from(&mut self.tail);
         Ok(())
+    }
+
+    /// Another rank may have made the trace anew, after a restore or a deletion.
+    fn owes_labels(&self) -> bool {
+        self.cursor.rank == RankId(0)
+            && self.labelled.is_none_or(|it| Some(it) != self.cursor.trace)
     }
 }

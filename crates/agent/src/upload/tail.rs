@@ -7,8 +7,8 @@ use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use ripplecast_api::TraceId;
 use ripplecast_api::upload::Uploader;
+use ripplecast_api::{ErrorKind, TraceId};
 use ripplecast_trace::{ChunkSink, RankId, SinkError, TraceHeader};
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,7 @@ use crate::spool::{Flag, Frame, Frames, SpoolError, path_of};
 
 /// A failure loses the progress of at most so many bytes.
 const COMMIT_BYTES: u64 = 8 << 20;
-/// How often the upload is begun anew. That shows a restore which fell between two batches.
+/// How often the upload is begun anew. That renews its servers, and shows a restore on those of 0.5.0.
 const RECONNECT_EVERY: Duration = Duration::from_secs(30);
 
 /// How much of a rank's file a trace has acknowledged.
@@ -75,11 +75,25 @@ impl Tail {
         let recent = self.uploader.take().filter(|(_, begun)| begun.elapsed() < RECONNECT_EVERY);
         let (uploader, begun) = match recent {
             Some(recent) => recent,
-            None => {
-                let unreadable = |error| SpoolError::Read(self.folder.clone(), error);
-                ((self.connect)().map_err(unreadable)?, Instant::now())
-            }
+            None => (self.connect()?, Instant::now()),
         };
+        let outcome = self.send_through(&uploader, cursors);
+        let is_gone = uploader.error().is_some_and(|error| error.kind == ErrorKind::NotFound);
+        if is_gone || uploader.has_changed_cluster() {
+            return self.send_through(&self.connect()?, cursors);
+        }
+        outcome.map(|()| self.uploader = Some((uploader, begun)))
+    }
+
+    fn connect(&self) -> Result<Uploader, SpoolError> {
+        (self.connect)().map_err(|error| SpoolError::Read(self.folder.clone(), error))
+    }
+
+    fn send_through(
+        &mut self,
+        uploader: &Uploader,
+        cursors: &mut [Cursor],
+    ) -> Result<(), SpoolError> {
         if let Some(error) = uploader.error() {
             return Err(SinkError(error.to_string()).into());
         }
@@ -94,8 +108,13 @@ impl Tail {
         }
         let (mut sent, mut open_bytes) = (cursors.to_vec(), 0);
         let mut commit = |sent: &[Cursor]| {
-            let flushed = uploader.flush().map_err(|error| SinkError(error.to_string()));
-            flushed.map(|()| cursors.copy_from_slice(sent))
+            uploader.flush().map_err(|error| SinkError(error.to_string()))?;
+            // What came before these batches may be missing there.
+            if uploader.has_changed_cluster() {
+                return Err(SinkError("the cluster has been restored or recovered".into()));
+            }
+            cursors.copy_from_slice(sent);
+            Ok(())
         };
         for index in 0..sent.len() {
             let Cursor { rank, byte, .. } = sent[index];
@@ -131,8 +150,6 @@ impl Tail {
                 }
             }
         }
-        commit(&sent)?;
-        self.uploader = Some((uploader, begun));
-        Ok(())
+        Ok(commit(&sent)?)
     }
 }

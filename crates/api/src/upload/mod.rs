@@ -63,10 +63,12 @@ pub struct UploadInfo {
 }
 
 /// Says that a whole batch is saved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Acknowledgement {
     pub chunks: u32,
     pub declarations: u32,
+    /// The cluster that has saved it. If the upload began on another, earlier batches may be missing.
+    pub cluster: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

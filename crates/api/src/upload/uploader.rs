@@ -53,6 +53,7 @@ struct State {
     in_flight: usize,
     in_flight_bytes: u64,
     acknowledged_bytes: u64,
+    has_changed_cluster: bool,
     error: Option<ApiError>,
 }
 
@@ -141,6 +142,11 @@ impl Uploader {
     /// What the server said to `begin`.
     pub fn info(&self) -> Option<&UploadInfo> {
         self.begun.get().map(|begun| &begun.info)
+    }
+
+    /// Whether a batch was saved by a restore or a recovery of the cluster that `begin` reached.
+    pub fn has_changed_cluster(&self) -> bool {
+        self.shared.0.lock().has_changed_cluster
     }
 
     /// The size of the chunks that are saved so far.
@@ -286,7 +292,7 @@ impl Uploader {
             state.open_bytes -= batch.chunk_bytes();
             state.in_flight_bytes += batch.chunk_bytes();
             state.in_flight += 1;
-            let (id, shared) = (info.id, self.shared.clone());
+            let (id, begun_on, shared) = (info.id, info.cluster.clone(), self.shared.clone());
             let contact = (*copysets > 0).then(|| self.contact.clone());
             let work = move || {
                 let known = || shared.0.lock().holders.get(&set).cloned();
@@ -299,7 +305,11 @@ impl Uploader {
                 let outcome = send(holders.as_ref().unwrap_or(&lane), id, batch);
                 let mut state = shared.0.lock();
                 match outcome {
-                    Ok(()) => state.acknowledged_bytes += chunk_bytes,
+                    Ok(cluster) => {
+                        state.acknowledged_bytes += chunk_bytes;
+                        state.has_changed_cluster |=
+                            cluster.zip(begun_on).is_some_and(|(now, then)| now != then);
+                    }
                     Err(error) => state.error = state.error.take().or(Some(error)),
                 }
                 state.in_flight -= 1;
@@ -328,7 +338,8 @@ fn holders_of(contact: &Client, id: TraceId, rank: RankId, lane: &Client) -> Opt
     Some(client)
 }
 
-fn send(client: &Client, id: TraceId, batch: BatchWriter) -> Result<(), ApiError> {
+/// Gives the cluster that has saved it. Servers of 0.5.0 name none.
+fn send(client: &Client, id: TraceId, batch: BatchWriter) -> Result<Option<String>, ApiError> {
     let items = batch.items();
     let (path, body) = (format!("/v1/uploads/{id}/chunks"), batch.finish());
     let mut outcome = client.post_bytes(&path, body.clone());
@@ -338,10 +349,10 @@ fn send(client: &Client, id: TraceId, batch: BatchWriter) -> Result<(), ApiError
         }
     }
     match serde_json::from_slice(&outcome?) {
-        Ok(Acknowledgement { chunks, declarations })
+        Ok(Acknowledgement { chunks, declarations, cluster })
             if chunks as usize + declarations as usize == items =>
         {
-            Ok(())
+            Ok(cluster)
         }
         _ => Err(ApiError::internal("the reply to a batch is no acknowledgement of it")
             .cure("check that RIPPLECAST_URL names a Ripplecast server")),

@@ -181,8 +181,11 @@ async fn upload_chunks(
             .check_token(&by, server.control.time().earliest)?;
     }
     let Batch { chunks, declarations } = Batch::decode(bytes.freeze())?;
-    let reply =
-        Acknowledgement { chunks: chunks.len() as u32, declarations: declarations.len() as u32 };
+    let reply = Acknowledgement {
+        chunks: chunks.len() as u32,
+        declarations: declarations.len() as u32,
+        cluster: server.control.cluster().map(|cluster| cluster.to_string()),
+    };
     let ranks = chunks.iter().map(|it| it.rank).chain(declarations.iter().map(|it| it.rank));
     let ranks: Vec<_> = ranks.collect();
     let upload = Upload { chunks, declarations };

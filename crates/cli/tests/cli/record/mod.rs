@@ -16,6 +16,7 @@ mod lines;
 mod marks;
 mod only_copy;
 mod recorded;
+mod restored;
 mod safety;
 mod signals;
 mod slurm;

@@ -16,7 +16,7 @@ use crate::support::{Site, eventually, free_address, int, succeeded};
 const OFFLINE: &str = "RIPPLECAST_URL= RIPPLECAST_PROLOG_URL=";
 const COLLECT: &str = "--json slurm collect --spools spools --idle 0s";
 
-struct Server(Child);
+pub struct Server(pub Child);
 
 impl Drop for Server {
     fn drop(&mut self) {
@@ -92,7 +92,7 @@ fn ready_traces(site: &Site) -> Vec<Value> {
 }
 
 /// How many chunks of rank 0 the only trace has.
-fn chunks(site: &Site) -> usize {
+pub fn chunks(site: &Site) -> usize {
     let client = site.client();
     let Some(trace) = client.traces().unwrap().traces.pop() else { return 0 };
     let path = |number| format!("/v1/uploads/{}/chunks/0/{number}", trace.id);
