@@ -71,6 +71,17 @@ pub const CLOCKS_FOLDER: &str = "ripplecast-clocks";
 /// The PMPI library, or nothing on a platform that it does not support.
 pub static LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libripplecast_recorder.so"));
 
+/// The same with `path` for its soname. A linker that has loaded it then does not open that path.
+pub fn library_in_place_of(path: &std::path::Path) -> Option<Vec<u8>> {
+    let (room, path) = (env!("RECORDER_SONAME").as_bytes(), path.as_os_str().as_encoded_bytes());
+    let at = LIBRARY.windows(room.len()).position(|bytes| bytes[0] == room[0] && bytes == room)?;
+    let mut library = LIBRARY.to_vec();
+    let (name, rest) = library[at..at + room.len()].split_at_mut_checked(path.len())?;
+    name.copy_from_slice(path);
+    rest.fill(0);
+    Some(library)
+}
+
 /// The variables through which a job's launcher reaches the library and the agents.
 pub mod variable {
     /// The program that the library starts as `PROGRAM record-agent`.

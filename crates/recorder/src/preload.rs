@@ -44,7 +44,7 @@ pub fn keep_both(
         variables[own] = setting.into();
     }
     let inherited = variables[own].to_str()?[SETTING.len()..].to_owned();
-    let library = inherited.split([':', ' ']).find(|it| it.ends_with(LIBRARY_FILE))?;
+    let library = &*copies_in(&inherited)?;
     let mut listed = None;
     let mut widen = |word: &mut OsString| {
         let Some((wider, value)) = word.to_str().and_then(|list| widened(list, library)) else {
@@ -104,9 +104,16 @@ fn setting_beyond_slurm(
         settings().filter(|it| it.contains("HYDRA_") || it.contains("_MCA_plm=")).chain(options);
     let by_ssh = choices.any(|it| matches!(it.rsplit('=').next(), Some("ssh" | "rsh" | "pdsh")));
     let setting = variables[own].to_str()?;
-    let copy = setting[SETTING.len()..].split([':', ' ']).find(|it| it.ends_with(LIBRARY_FILE))?;
+    let copies = copies_in(&setting[SETTING.len()..])?;
     (by_ssh && matches!(syntax, Syntax::AnyMpirun) && !shared.contains([':', ' ']))
-        .then(|| setting.replace(copy, shared))
+        .then(|| setting.replace(&copies, shared))
+}
+
+/// This library's part of a value of `LD_PRELOAD`. Under the prolog, that has a spare.
+fn copies_in(value: &str) -> Option<String> {
+    let is_own = |path: &&str| path.ends_with(LIBRARY_FILE);
+    let own = value.split([':', ' ']).skip_while(|path| !is_own(path)).take_while(is_own);
+    Some(Vec::from_iter(own).join(":")).filter(|own| !own.is_empty())
 }
 
 fn both(library: &str, own: &str) -> String {
@@ -166,13 +173,14 @@ fn only_a_launcher_that_goes_by_ssh_gets_the_shared_library() {
     let words =
         |line: &str| Vec::from_iter(line.replace('@', LIBRARY_FILE).split(' ').map(OsString::from));
     for (options, variable, folder) in [
-        ("-n 2 a ssh", "CVS_RSH=ssh", "tmp"),
+        ("-n 2 a ssh", "CVS_RSH=ssh", "tmp/@:/spare"),
         ("-launcher ssh a", "A=1", "shared"),
         ("--mca plm rsh a", "A=1", "shared"),
         ("-n 2 a", "I_MPI_HYDRA_BOOTSTRAP=ssh", "shared"),
     ] {
-        let mut variables =
-            words(&format!("LD_PRELOAD=/tmp/@:x RIPPLECAST_SHARED_LIBRARY=/shared/@ {variable}"));
+        let mut variables = words(&format!(
+            "LD_PRELOAD=/tmp/@:/spare/@:x RIPPLECAST_SHARED_LIBRARY=/shared/@ {variable}"
+        ));
         keep_both(Syntax::AnyMpirun, &mut words(options), &mut variables);
         assert_eq!(variables[..1], words(&format!("LD_PRELOAD=/{folder}/@:x")), "{options}");
     }

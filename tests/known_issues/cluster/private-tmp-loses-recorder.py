@@ -1,4 +1,4 @@
-"""A job script that removes the host's copy of the recorder runs unrecorded."""
+"""A job script that removes both of the host's copies of the recorder runs unrecorded."""
 
 import os
 import subprocess
@@ -15,9 +15,9 @@ def check() -> tuple[bool, str, str]:
     prolog = [kit.BINARY, "slurm", "prolog", "--spools", "spools"]
     lines = subprocess.check_output(prolog, text=True).splitlines()
     exported = dict(line.removeprefix("export ").split("=", 1) for line in lines)
-    library = Path(exported["LD_PRELOAD"])
-    if not kit.CONTROL and "spools" not in library.parts:
-        library.unlink()
+    for library in map(Path, exported["LD_PRELOAD"].split(":")):
+        if not kit.CONTROL and "spools" not in library.parts:
+            library.unlink()
     subprocess.run(["mpirun.mpich", "-n", "1", "./job"], env=os.environ | exported, check=True)
     files = kit.until(lambda: list(Path("spools").rglob("*.spool")), 5)
     return bool(files), "a recorded rank", f"{len(files)} of them"

@@ -20,29 +20,29 @@ pub type Variables = Vec<(&'static str, OsString)>;
 /// Says how to load the library, which is in the spool because every host has to see that anyway.
 /// With a `trace`, ranks upload to it while they run.
 pub fn variables(spool: &Path, trace: Option<&str>) -> anyhow::Result<Variables> {
-    let mut variables = loading_from(spool)?;
+    let mut variables = loading_from(spool, None)?;
     variables.push((variable::SPOOL, spool.into()));
     variables.push((variable::TRACE, trace.unwrap_or_default().into()));
     Ok(variables)
 }
 
-pub fn write_library(folder: &Path) -> anyhow::Result<()> {
+pub fn write_library(folder: &Path, bytes: &[u8]) -> anyhow::Result<()> {
     let library = folder.join(LIBRARY_FILE);
     let write = || -> anyhow::Result<()> {
         // Never in place: a job that has it loaded would crash.
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
-        file.write_all(LIBRARY)?;
+        file.write_all(bytes)?;
         Ok(file.persist(&library).map(drop)?)
     };
     write().with_context(|| format!("{} cannot be written", library.display()))
 }
 
 /// The same in a folder that only ever holds this build of it.
-pub fn provide_library(folder: &Path) -> anyhow::Result<()> {
+pub fn provide_library(folder: &Path, bytes: &[u8]) -> anyhow::Result<()> {
     crate::files::create_private_dir(folder)?;
     let library = folder.join(LIBRARY_FILE).metadata();
-    let is_there = library.is_ok_and(|file| file.len() == LIBRARY.len() as u64);
-    if is_there { Ok(()) } else { write_library(folder) }
+    let is_there = library.is_ok_and(|file| file.len() == bytes.len() as u64);
+    if is_there { Ok(()) } else { write_library(folder, bytes) }
 }
 
 /// What `LD_PRELOAD` names besides the recorder. A shell that has recorded before still names that
@@ -54,8 +54,8 @@ pub fn users_preloads() -> Vec<OsString> {
     others.map(|path| OsStr::from_bytes(path).to_owned()).collect()
 }
 
-/// The variables that make a process load the library in `folder`.
-pub fn loading_from(folder: &Path) -> anyhow::Result<Variables> {
+/// The variables that make a process load the library in `folder`, or else its `spare`.
+pub fn loading_from(folder: &Path, spare: Option<OsString>) -> anyhow::Result<Variables> {
     ensure!(!LIBRARY.is_empty(), "the recorder runs only on Linux with glibc, on x86-64");
     let library = folder.join(LIBRARY_FILE);
     let before_own = |name, first: &OsStr| {
@@ -63,7 +63,12 @@ pub fn loading_from(folder: &Path) -> anyhow::Result<Variables> {
         (name, own.map_or(first.into(), |own| [first, &own].join(OsStr::new(":"))))
     };
     let preload = |first: &OsStr| {
-        ("LD_PRELOAD", [vec![first.to_owned()], users_preloads()].concat().join(OsStr::new(":")))
+        (
+            "LD_PRELOAD",
+            [vec![first.to_owned()], Vec::from_iter(spare.clone()), users_preloads()]
+                .concat()
+                .join(OsStr::new(":")),
+        )
     };
     let path = library.as_os_str().as_bytes();
     ensure!(!path.contains(&b':'), "the linker cannot load from a path with a colon; set --spool");

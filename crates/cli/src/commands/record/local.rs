@@ -1,11 +1,14 @@
 //! What `slurm prolog` keeps on each host, so that no job depends on the spools' file system.
 
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use ripplecast_agent::{LIBRARY, library_in_place_of};
 use rustix::fs::StatVfsMountFlags;
+use serde::{Deserialize, Serialize};
 
 use super::launch;
 use super::slurm::is_private;
@@ -14,34 +17,54 @@ use crate::files;
 /// Beside the shared library, a link whose target is the name of the folder of each host's copy.
 const COPY_NAME: &str = "name-of-copies";
 
+/// Where tasks load the library from.
+#[derive(Serialize, Deserialize)]
+pub struct Copies {
+    pub folder: OsString,
+    /// A file that the linker opens only if the one in `folder` is gone.
+    pub spare: Option<OsString>,
+}
+
+/// A script's `rm -r *` passes over it.
+fn folder_in(all: &str) -> PathBuf {
+    Path::new(all).join(format!(".ripplecast-{}", rustix::process::geteuid().as_raw()))
+}
+
+fn make_private(folder: PathBuf) -> anyhow::Result<PathBuf> {
+    files::create_private_dir(&folder)?;
+    ensure!(is_private(&folder)?, "others can write in {}", folder.display());
+    Ok(folder)
+}
+
 /// Not in `TMPDIR`, which may be shared, and may differ between a job's hosts. Scripts clear `/tmp`,
 /// and containers put their scratch there.
 fn own_folder() -> anyhow::Result<PathBuf> {
-    let within = |all: &str| {
-        let folder =
-            Path::new(all).join(format!("ripplecast-{}", rustix::process::geteuid().as_raw()));
-        files::create_private_dir(&folder)?;
-        ensure!(is_private(&folder)?, "others can write in {}", folder.display());
-        Ok(folder)
-    };
-    within("/var/tmp").or_else(|_| within("/tmp"))
+    make_private(folder_in("/var/tmp")).or_else(|_| make_private(folder_in("/tmp")))
 }
 
-/// Gives the folder of this host's copy of the library in `shared`.
+/// Makes this host's copies of the library in `shared`.
 ///
 /// A launcher passes the path on to other hosts, so it is the same on all. It is secret, so that nobody
 /// else can put a library there on a host where the prolog has not run.
-pub fn copy_library(shared: &Path) -> anyhow::Result<PathBuf> {
+pub fn copy_library(shared: &Path) -> anyhow::Result<Copies> {
     let link = shared.join(COPY_NAME);
     match std::os::unix::fs::symlink(ripplecast_api::request_key(), &link) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
         made => made?,
     }
-    let folder = own_folder()?.join(fs::read_link(link)?);
-    launch::provide_library(&folder)?;
-    let is_loadable = !rustix::fs::statvfs(&folder)?.f_flag.contains(StatVfsMountFlags::NOEXEC);
-    ensure!(is_loadable, "no library can be loaded from {}", folder.display());
-    Ok(folder)
+    let name = fs::read_link(link)?;
+    let provide = |own: PathBuf, bytes: &[u8]| {
+        let is_loadable = !rustix::fs::statvfs(&own)?.f_flag.contains(StatVfsMountFlags::NOEXEC);
+        ensure!(is_loadable, "no library can be loaded from {}", own.display());
+        launch::provide_library(&own.join(&name), bytes).map(|()| own.join(&name))
+    };
+    // A host's ranks need to share this for MPI, also if each has temporary folders of its own.
+    let memory = folder_in("/dev/shm");
+    let spare = memory.join(&name).join(launch::LIBRARY_FILE);
+    let first = library_in_place_of(&spare).context("the library has no room for a path")?;
+    let folder = provide(own_folder()?, &first)?.into();
+    let has_spare = make_private(memory).and_then(|own| provide(own, LIBRARY)).is_ok();
+    Ok(Copies { folder, spare: has_spare.then(|| spare.into()) })
 }
 
 /// A file that is locked for as long as a process of this host is known to be stuck in `root`.

@@ -14,8 +14,8 @@ use std::process::{ChildStdin, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::Context;
-use ripplecast_agent::signals;
 use ripplecast_agent::spool::{self, SpoolError};
+use ripplecast_agent::{LIBRARY, signals};
 use ripplecast_api::Provenance;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -153,7 +153,7 @@ pub fn serve() -> anyhow::Result<()> {
 /// Gives the reply, and what is to be held.
 fn perform(folder: &Path, task: Task) -> anyhow::Result<(Value, Box<dyn Any>)> {
     Ok(match task {
-        Task::Root => (to_value(slurm::prepare_root(folder)?.as_os_str())?, Box::new(())),
+        Task::Root => (to_value(slurm::prepare_root(folder)?)?, Box::new(())),
         Task::Spool { name, provenance, is_lasting } => {
             let mut reservation = prepare_spool(folder, &name, &provenance)?;
             reservation.is_lasting = is_lasting;
@@ -187,7 +187,7 @@ fn prepare_spool(spool: &Path, name: &str, provenance: &Provenance) -> anyhow::R
         .ok_or_else(|| in_use("is reserved for another job; remove it if that will not run"))?;
     spool::clear(spool).with_context(unwritable)?;
     spool::provenance::write(spool, provenance).with_context(unwritable)?;
-    launch::write_library(spool)?;
+    launch::write_library(spool, LIBRARY)?;
     Ok(reservation)
 }
 

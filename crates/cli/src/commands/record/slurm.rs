@@ -11,9 +11,10 @@ use clap::{Args, Subcommand};
 use ripplecast_agent::{LIBRARY, variable};
 
 use super::collect::collect;
+use super::launch;
+use super::local::{self, Copies};
 use super::patience::Patience;
 use super::prepare::{Prepared, Task};
-use super::{launch, local};
 use crate::output::{self, Output};
 use crate::{embedded, files};
 
@@ -95,8 +96,8 @@ impl Slurm {
         let job = std::env::var_os("SLURM_JOB_ID").unwrap_or_default();
         let (root, mut patience) = (self.root()?, Patience::of_job(&job));
         let shared = library_folder(&root).join(launch::LIBRARY_FILE);
-        let (_, folder): (_, OsString) = Prepared::new(&root, &Task::Root, &mut patience)?;
-        let mut variables = launch::loading_from(folder.as_ref())?;
+        let (_, Copies { folder, spare }) = Prepared::new(&root, &Task::Root, &mut patience)?;
+        let mut variables = launch::loading_from(folder.as_ref(), spare)?;
         variables.extend(patience.variable());
         variables.push((variable::HELD_JOB, job));
         variables.push((variable::SHARED_LIBRARY, shared.into()));
@@ -137,8 +138,7 @@ pub(super) fn is_private(root: &Path) -> std::io::Result<bool> {
         && root.metadata()?.mode() & 0o022 == 0)
 }
 
-/// Gives the folder from which tasks load the library.
-pub(super) fn prepare_root(root: &Path) -> anyhow::Result<PathBuf> {
+pub(super) fn prepare_root(root: &Path) -> anyhow::Result<Copies> {
     files::create_private_dir(root)?;
     ensure!(
         is_private(root)?,
@@ -146,9 +146,8 @@ pub(super) fn prepare_root(root: &Path) -> anyhow::Result<PathBuf> {
         root.display()
     );
     let folder = library_folder(root);
-    launch::provide_library(&folder)?;
-    if std::env::var(SWITCH).is_ok_and(|value| value == "shared") {
-        return Ok(folder);
-    }
-    Ok(local::copy_library(&folder).unwrap_or(folder))
+    launch::provide_library(&folder, LIBRARY)?;
+    let is_shared = std::env::var(SWITCH).is_ok_and(|value| value == "shared");
+    let own = (!is_shared).then(|| local::copy_library(&folder).ok()).flatten();
+    Ok(own.unwrap_or(Copies { folder: folder.into(), spare: None }))
 }

@@ -5,6 +5,7 @@ use std::process::Command;
 
 use ripplecast_agent::spool::Spool;
 use ripplecast_agent::variable::{HELD_JOB, HELD_MS};
+use rustix::fs::StatVfsMountFlags;
 
 use super::only_copy::{finish, site, start, wait_for_agents, with_fault};
 use super::{build, script};
@@ -95,8 +96,26 @@ fn the_prolog_keeps_its_library_out_of_tmp_and_can_leave_it_in_the_spools() {
     };
     assert!(library("shared").contains("/spools/"));
     assert!(
-        !library("").starts_with("/tmp/ripplecast-") || tempfile::tempdir_in("/var/tmp").is_err()
+        !library("").starts_with("/tmp/.ripplecast-") || tempfile::tempdir_in("/var/tmp").is_err()
     );
+}
+
+#[test]
+fn a_job_that_loses_either_of_its_hosts_copies_is_recorded_without_the_shared_one() {
+    let runs_programs = |folder: &str| {
+        rustix::fs::statvfs(folder).is_ok_and(|it| !it.f_flag.contains(StatVfsMountFlags::NOEXEC))
+    };
+    for (lost, is_quiet) in [("${LD_PRELOAD%:*}", false), ("${LD_PRELOAD#*:}", true)] {
+        let site = site(0).filter(|_| ["/var/tmp", "/dev/shm"].into_iter().all(runs_programs));
+        let Some(site) = site else { return };
+        let job = "env LD_PRELOAD=libm.so.6 mpirun.mpich -n 2 ./steps 3";
+        let said =
+            finish(&site, start(&site, &format!("rm {lost} spools/*/library-*/*.so; {job}")));
+        assert!(!is_quiet || !said.contains("ld.so"), "{said}");
+        wait_for_agents(&site);
+        site.text("slurm collect --spools spools --idle 0s");
+        assert_eq!(site.json("traces")["traces"][0]["steps"], 3, "{said}");
+    }
 }
 
 #[test]
