@@ -27,6 +27,8 @@ pub struct Calls {
     has_sendrecv_status: bool,
     /// Whether the rank has probed for a message that it has yet to receive, while file requests are open.
     has_probed: bool,
+    /// How many more polls of files show that they are in no loop with the last poll for a message.
+    polls_in_doubt: usize,
     handles: Handles,
     /// Those of the call at hand.
     posts: Vec<Part>,
@@ -91,6 +93,7 @@ impl Calls {
             rank: hello.rank,
             has_sendrecv_status: hello.mpi.starts_with("Open MPI"),
             has_probed: false,
+            polls_in_doubt: 0,
             handles: Handles::default(),
             posts: Vec::new(),
             persistent: FxHashMap::default(),
@@ -121,6 +124,13 @@ impl Calls {
     pub fn translate(&mut self, line: &mut Line, site: &Site, call: &Call, is_helper: bool) -> Op {
         self.has_probed = call.verb == verb::PROBE
             || self.has_probed && call.verb != verb::RECV && self.handles.are_only_of_files();
+        let polls_files = match self.handles.files {
+            0 => {
+                self.polls_in_doubt = 0;
+                false
+            }
+            _ => self.note_poll_beside_files(&{ *call }),
+        };
         // The commonest calls need none of the lists that any other may.
         let op = match (call.verb, call.mode, call.parts) {
             _ if site.function.is_some() => None,
@@ -130,16 +140,16 @@ impl Calls {
             (verb::RECV, mode::IMMEDIATE, [raw]) if raw[0] as u8 == part::RECV => {
                 self.begin(line, call, RawPart { kind: part::RECV, ..raw.into() })
             }
-            // A failed test names no request. Beside other threads it has to stay a poll, which can be left out,
+            // Beside other threads a failed test has to stay a poll, which can be left out,
             // and beside probes it is a part of their loop.
             (verb::TEST, _, [])
-                if self.handles.are_only_of_files()
-                    && !self.has_probed
+                if (polls_files || self.handles.are_only_of_files() && !self.has_probed)
                     && !is_helper
                     && !line.has_helpers() =>
             {
                 Some(Op::Unmodelled(Unmodelled::FileIo))
             }
+            (verb::TEST, _, []) => Some(Op::Test),
             (verb::WAIT | verb::TEST, mode::BLOCKING, parts) if call.only_completes() => {
                 let mut awaited = None;
                 for raw in parts {
@@ -150,6 +160,18 @@ impl Calls {
             _ => None,
         };
         op.unwrap_or_else(|| self.translate_any(line, site, &{ *call }, is_helper))
+    }
+
+    /// Returns whether the call polls files, and no message is polled in turn with them.
+    #[cold]
+    fn note_poll_beside_files(&mut self, call: &Call) -> bool {
+        if call.mode == mode::OF_FILES {
+            self.polls_in_doubt =
+                self.polls_in_doubt.saturating_sub(1 + call.handle as u32 as usize);
+        } else if call.is_empty_poll() {
+            self.polls_in_doubt = self.handles.files + 1;
+        }
+        call.mode == mode::OF_FILES && self.polls_in_doubt == 0
     }
 
     /// Opens the request of one message, unless a trace cannot describe that.

@@ -71,7 +71,7 @@ pub struct Handles {
     /// How many requests are in those.
     pub count: usize,
     /// How many of those are a rank's own file requests.
-    files: usize,
+    pub files: usize,
 }
 
 impl Handles {

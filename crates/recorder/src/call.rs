@@ -11,7 +11,7 @@ use crate::stack::Stacks;
 use crate::table::Family;
 use crate::usage::Meter;
 use crate::wire::{LONG_EVENT_NS, READ_EVERY_NS, Slot, mode, record, verb};
-use crate::{collectives, communicators, meetings, point, session, sys, world};
+use crate::{collectives, communicators, file_requests, meetings, point, session, sys, world};
 
 const RECENT_SITES: usize = 256;
 
@@ -258,6 +258,11 @@ impl Call<'_> {
                 Family::Unmodelled(request) => {
                     if self.run() {
                         self.note_file_bytes();
+                        if self.entry.mode == mode::IMMEDIATE
+                            && self.entry.name.starts_with("MPI_File_")
+                        {
+                            file_requests::begin(self.handle_at(request, 0));
+                        }
                     }
                     self.emit_with_request(verb::UNMODELLED, request);
                 }

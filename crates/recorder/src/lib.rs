@@ -11,6 +11,7 @@ mod clock;
 mod collectives;
 mod communicators;
 mod entry;
+mod file_requests;
 mod handover;
 mod link;
 mod linker;

@@ -3,6 +3,7 @@
 //! Traffic with `MPI_PROC_NULL` gets no part. Numbers are positions in MPI's C signatures.
 
 use crate::call::Call;
+use crate::file_requests;
 use crate::wire::{ANY, mode, part, verb};
 
 /// Which of its requests a wait or test completes.
@@ -44,6 +45,7 @@ impl Call<'_> {
         let Some(&request) = self.scratch.requests.get(index) else { return };
         if request != self.mpi.no_request {
             let status = unsafe { self.mpi.status_at(self.arguments[statuses], status) };
+            file_requests::end(request);
             let kind = if status.cancelled { part::DONE_CANCELLED } else { part::DONE };
             self.part(kind, request, status.source, status.tag, status.bytes);
         }
@@ -170,7 +172,11 @@ pub unsafe fn complete(call: &mut Call, which: Which, test: bool) {
             }
         }
     }
-    call.emit(if test { verb::TEST } else { verb::WAIT }, mode::BLOCKING, 0);
+    let has_failed = test && call.scratch.parts.is_empty();
+    let is_of_files =
+        has_failed && file_requests::are_all(&call.scratch.requests, call.mpi.no_request);
+    let mode = if is_of_files { mode::OF_FILES } else { mode::BLOCKING };
+    call.emit(if test { verb::TEST } else { verb::WAIT }, mode, 0);
 }
 
 pub unsafe fn request(call: &mut Call, kind: u8, many: bool) {
@@ -178,6 +184,7 @@ pub unsafe fn request(call: &mut Call, kind: u8, many: bool) {
         let array = save_requests(call, many);
         // Before the call, after which another thread may be given the same handle.
         if kind == part::FREE {
+            file_requests::end(call.scratch.requests[0]);
             call.part(kind, call.scratch.requests[0], ANY, ANY, 0);
             return call.emit_then_run(verb::LOCAL);
         }

@@ -13,7 +13,7 @@ use crate::entry::{Arguments, Entry};
 use crate::link::Link;
 use crate::lock::BiasedLock;
 use crate::mpi::Mpi;
-use crate::wire::{Slot, VERSION, mark, record, verb};
+use crate::wire::{Slot, VERSION, mark, mode, record, verb};
 use crate::{handover, linker, stubs, sys};
 
 /// Polls that find nothing are one event while they follow each other this closely.
@@ -166,6 +166,7 @@ impl Session {
                 if polls[1] >> 32 == how >> 32 && start.wrapping_sub(polls[3]) < POLL_GAP_NS =>
             {
                 (polls[3], polls[4]) = (end, polls[4] + 1);
+                polls[1] &= how | !(u64::from(mode::OF_FILES) << 8);
                 true
             }
             _ => self.polls.replace(head).is_none_or(|polls| self.link.write(&polls)),

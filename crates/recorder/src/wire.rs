@@ -271,6 +271,8 @@ pub mod mode {
     pub const PERSISTENT: u8 = 2;
     /// Sets a probed message aside under it.
     pub const MESSAGE: u8 = 3;
+    /// It has none: it is a run of failed tests, all of the rank's own file requests.
+    pub const OF_FILES: u8 = 4;
 }
 
 /// A part is three words: its kind in 8 bits under its bytes, its peer under its tag, a handle.

@@ -14,6 +14,9 @@ fn polls_are_file_calls_only_if_they_can_be_for_nothing_else() {
             let has = [",1,file_io,", ",1,test,", ",2,test,", ",3,file_io,"]
                 .map(|cells| rows.contains(cells));
             assert_eq!(has, [true, false, true, false], "{mpi}");
+            assert!(rows.contains(",5,file_io,") && !rows.contains(",5,test,"), "{mpi}");
+            // One of them may complete the write.
+            assert!(rows.matches(",6,file_io,").count() <= 1, "{mpi}");
         }
     }
 }

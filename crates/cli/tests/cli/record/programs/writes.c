@@ -1,5 +1,6 @@
 /* Step 1 polls a write. Step 2 polls a receive that cannot complete yet, and then writes.
- * Step 3 probes beside an open write, and tests a request that is done. */
+ * Step 3 probes beside an open write, and tests a request that is done.
+ * Step 5 polls a write beside an open receive, and step 6 polls both in turn. */
 #include <mpi.h>
 #include <ripplecast.h>
 #include <stdlib.h>
@@ -33,6 +34,22 @@ int main(int argc, char **argv) {
         MPI_Iprobe(0, 0, MPI_COMM_WORLD, &done, MPI_STATUS_IGNORE);
     }
     ripplecast_next_step();
+    MPI_Wait(&write, MPI_STATUS_IGNORE);
+    MPI_Irecv(&got, 1, MPI_INT, 0, 0, MPI_COMM_WORLD, &request);
+    ripplecast_next_step();
+    MPI_File_iwrite_at(file, 0, data, BYTES, MPI_BYTE, &write);
+    for (done = 0; !done;) MPI_Test(&write, &done, MPI_STATUS_IGNORE);
+    MPI_File_iwrite_at(file, 0, data, BYTES, MPI_BYTE, &write);
+    ripplecast_next_step();
+    for (int poll = 0; poll < 9; poll++) {
+        MPI_Test(&request, &done, MPI_STATUS_IGNORE);
+        usleep(10);
+        MPI_Test(&write, &done, MPI_STATUS_IGNORE);
+        usleep(10);
+    }
+    ripplecast_next_step();
+    MPI_Send(&word, 1, MPI_INT, 0, 0, MPI_COMM_WORLD);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
     MPI_Wait(&write, MPI_STATUS_IGNORE);
     MPI_File_close(&file);
     return MPI_Finalize();
