@@ -106,6 +106,16 @@ impl Drop for Site {
         if self.path("cluster").exists() {
             let _ = self.command("cluster down --dir cluster").output();
         }
+        // The prolog's copies of its library.
+        let user = rustix::process::geteuid().as_raw();
+        let folders = std::fs::read_dir(self.path(&format!("spools/{user}")));
+        for folder in folders.into_iter().flatten().flatten() {
+            let Ok(name) = folder.path().join("name-of-copies").read_link() else { continue };
+            for all in ["/var/tmp", "/dev/shm"] {
+                let _ =
+                    std::fs::remove_dir_all(format!("{all}/.ripplecast-{user}/{}", name.display()));
+            }
+        }
     }
 }
 
