@@ -149,6 +149,12 @@ impl<O: Output> Timeline<O> {
         }
         self.write_early_until(front.ended())?;
         let mut front = self.held[0];
+        let (threads, thread) = (&self.threads, front.call.thread);
+        if front.is_need_in_doubt
+            && !(threads.hears_first(thread) && threads.has_always_heard_first(thread))
+        {
+            front.needed_since = None;
+        }
         if self.is_unawaited(&front) {
             (front.call.start, front.awaits) = (front.call.end, false);
         } else if let Some(since) = front.needed_since.filter(|_| self.is_unasked(&front)) {

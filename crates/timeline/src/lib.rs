@@ -173,6 +173,8 @@ struct Held {
     serves_main: bool,
     /// If the main thread slept until this call of a helper or a later one ended, since when.
     needed_since: Option<Nanos>,
+    /// Whether that counts only if later steps show a pipeline.
+    is_need_in_doubt: bool,
 }
 
 impl Held {
@@ -284,10 +286,13 @@ impl<O: Output> Timeline<O> {
         let main = self.threads.main;
         let since_main = self.held.iter_mut().rev().take_while(|held| held.call.thread != main);
         let mut heard = since_main.filter(|held| held.receives > 0).peekable();
-        let last = heard.peek().map(|last| last.call);
-        let last = last.filter(|last| self.threads.hears_first(last.thread));
-        let since = last.and_then(|last| sleep.until(last.end));
-        heard.for_each(|held| held.needed_since = held.needed_since.or(since));
+        let Some(last) = heard.peek().map(|last| last.call) else { return };
+        let is_in_doubt = !self.threads.hears_first(last.thread);
+        if !is_in_doubt || self.threads.has_always_heard_first(last.thread) {
+            for held in heard.filter(|held| held.needed_since.is_none()) {
+                (held.needed_since, held.is_need_in_doubt) = (sleep.until(last.end), is_in_doubt);
+            }
+        }
     }
 
     /// Announces a call that may post something while other threads make calls. Its place is then
@@ -427,6 +432,7 @@ impl<O: Output> Timeline<O> {
             receives: 0,
             serves_main: false,
             needed_since: None,
+            is_need_in_doubt: false,
         }
     }
 

@@ -165,6 +165,11 @@ impl Threads {
             .is_some_and(|it| rounds(it) >= PIPELINE_ROUNDS.max(self.round / 2))
     }
 
+    /// Whether it has done so in every round since start-up, however few those are.
+    pub fn has_always_heard_first(&self, thread: Thread) -> bool {
+        self.helpers.get(&thread).is_some_and(|helper| helper.hears_first_from <= self.round.min(1))
+    }
+
     pub fn note_usage(&mut self, thread: Thread, usage: Usage) {
         if let Some(helper) = self.helpers.get_mut(&thread) {
             helper.usage = Some(usage);

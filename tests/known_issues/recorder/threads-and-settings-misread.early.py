@@ -1,4 +1,4 @@
-"""A rank sleeps until its listener hears. In the third step, that wait is taken for its compute."""
+"""A rank sleeps until its listener hears. In a job of three steps, that is taken for compute."""
 
 import json
 import os
@@ -14,7 +14,7 @@ PROGRAM = r"""
 #include <pthread.h>
 #include <semaphore.h>
 #include <unistd.h>
-enum { STEPS = 30 };
+enum { STEPS = CONTROL ? 30 : 3 };
 sem_t heard;
 void *hear(void *unused) {
     for (int step = 0, word; step < STEPS; step++) {
@@ -33,7 +33,7 @@ int main(int argc, char **argv) {
     for (int step = 0; step < STEPS; step++) {
         MPI_Pcontrol(7001);
         if (rank) sem_wait(&heard);
-        usleep(!rank && step == (CONTROL ? 20 : 2) ? 1000000 : 5000);
+        usleep(!rank && step == 2 ? 1000000 : 5000);
         MPI_Send(&step, 1, MPI_INT, !rank, 0, MPI_COMM_WORLD);
         if (!rank) MPI_Recv(&word, 1, MPI_INT, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     }

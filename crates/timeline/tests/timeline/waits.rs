@@ -257,3 +257,25 @@ fn a_worker_that_only_sends_is_no_heartbeat() {
         assert!(total(&spans(line), Op::Compute) > 10 * 890);
     }
 }
+
+#[test]
+fn a_sleep_in_the_first_steps_is_a_wait_only_if_later_steps_show_a_pipeline() {
+    for (first_heard_until, waited) in [(30, 7000), (3, 0)] {
+        let (mut line, mut since) = (line(), 0);
+        for step in 0..30 {
+            let at = 10_000 * step;
+            begin_step(&mut line, step, at);
+            if step >= first_heard_until {
+                send(&mut line, MAIN, at + 1000);
+            }
+            receive(&mut line, HELPER, [since, at + 7000]);
+            line.note_sleep(Sleep { from: us(at), length: us(7000), times: 1 });
+            if step < first_heard_until {
+                send(&mut line, MAIN, at + 9000);
+            }
+            since = at + 7000;
+        }
+        let second = spans(line).into_iter().filter(|span| (10_000..20_000).contains(&span.1[0]));
+        assert_eq!(total(&Vec::from_iter(second), Op::Wait), waited);
+    }
+}
