@@ -8,11 +8,11 @@
 
 **A first fix was undone.** It let any file call end a loop of tests in its region. A tester (a model) that had not written it then saw a step's whole work, with tests for a stop request in it, become part of a write of 4 bytes.
 
-**Fix.** The agent writes a failed test as a file call while the rank has only file requests open. Work and pauses between the tests stay what they were.
+**Fix.** The library keeps the handles of a rank's open file requests, and marks a run of failed tests that named only those. The agent writes that as a file call, also while messages are open or other threads call MPI.
+Passing the handles on instead would have made a record of each poll.
 
-**Left.** A failed test names no request, so it stays communication while a message's request is open too, or other threads call MPI. Pauses between the tests do not follow `--slow-io`.
-The expected failure is `recorder/recorded-file-polls-are-communication.py`.
+A loop that polls files and messages in turn waits for both, and stays communication. Work and pauses between the tests stay what they were, so they do not follow `--slow-io`.
 
 **Test.** `record::files::polls_are_file_calls_only_if_they_can_be_for_nothing_else`, in `crates/cli`.
 
-**Cost.** A counter in each post and completion. It was not timed.
+**Cost.** A counter in each post and completion, and a lock in each test and completion while a file request is open. It was not timed.

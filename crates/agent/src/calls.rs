@@ -140,12 +140,9 @@ impl Calls {
             (verb::RECV, mode::IMMEDIATE, [raw]) if raw[0] as u8 == part::RECV => {
                 self.begin(line, call, RawPart { kind: part::RECV, ..raw.into() })
             }
-            // Beside other threads a failed test has to stay a poll, which can be left out,
-            // and beside probes it is a part of their loop.
+            // Beside probes, a failed test is a part of their loop.
             (verb::TEST, _, [])
-                if (polls_files || self.handles.are_only_of_files() && !self.has_probed)
-                    && !is_helper
-                    && !line.has_helpers() =>
+                if polls_files || self.handles.are_only_of_files() && !self.has_probed =>
             {
                 Some(Op::Unmodelled(Unmodelled::FileIo))
             }

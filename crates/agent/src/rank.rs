@@ -273,7 +273,11 @@ impl<'a> Rank<'a> {
             return Err(Error::Damaged);
         };
         let op = self.calls.translate(line, site, call, thread != self.main_thread);
-        Ok(line.call(ripplecast_timeline::Call { thread, op, site: regions, start, end })?)
+        let laid = ripplecast_timeline::Call { thread, op, site: regions, start, end };
+        if call.is_empty_poll() && op.is_file_call() {
+            return Ok(line.poll_files(laid)?);
+        }
+        Ok(line.call(laid)?)
     }
 
     /// Takes how a thread spent the time until `at`.

@@ -4,7 +4,7 @@
 //! graph would have a cycle. So its posts go to the time when it began, even within another
 //! thread's wait. If the events there have to be written first, a place is reserved among them.
 
-use ripplecast_trace::{Event, Nanos, Op, Part, PartKind, RegionKey, Step, WriteError};
+use ripplecast_trace::{Event, Nanos, Op, Part, PartKind, RegionKey, Step, Unmodelled, WriteError};
 
 use crate::ops::{compete, is_post, op_of_parts, receives};
 use crate::requests::Entry;
@@ -359,6 +359,7 @@ impl<O: Output> Timeline<O> {
     #[inline(always)]
     pub(crate) fn write_call(&mut self, held: &Held, op: Op, end: Nanos) -> Result<(), WriteError> {
         let Held { call, region, step, .. } = *held;
+        let op = if held.polls_files { Op::Unmodelled(Unmodelled::FileIo) } else { op };
         self.output.locate(call.site.stack);
         let (since, start) = (self.written, self.written.max(call.start));
         let (before, region) = (or(region, call.site.before), or(region, call.site.region));

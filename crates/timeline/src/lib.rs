@@ -171,6 +171,8 @@ struct Held {
     receives: u32,
     /// Whether it completes a request of the main thread, and so is never in the background.
     serves_main: bool,
+    /// Whether it is an empty poll that is written as a file call.
+    polls_files: bool,
     /// If the main thread slept until this call of a helper or a later one ended, since when.
     needed_since: Option<Nanos>,
     /// Whether that counts only if later steps show a pipeline.
@@ -342,8 +344,20 @@ impl<O: Output> Timeline<O> {
     /// Adds a call with the parts that have been given since the last one.
     #[inline(always)]
     pub fn call(&mut self, call: Call) -> Result<(), WriteError> {
+        self.add_call(call, false)
+    }
+
+    /// Adds a failed test of file requests. Beside other threads it can be left out, as any poll can.
+    #[cold]
+    pub fn poll_files(&mut self, call: Call) -> Result<(), WriteError> {
+        self.add_call(Call { op: Op::Test, ..call }, true)
+    }
+
+    #[inline(always)]
+    fn add_call(&mut self, call: Call, polls_files: bool) -> Result<(), WriteError> {
         let end = call.end.max(self.last_end);
         let held = self.describe(Call { start: call.start.min(end), end, ..call });
+        let held = Held { polls_files, ..held };
         let is_alone = call.thread == self.threads.main && call.start >= self.last_end;
         if !is_alone || self.receives.is_tracking() {
             // A copy, so that the usual case can keep its own in registers.
@@ -371,6 +385,8 @@ impl<O: Output> Timeline<O> {
         // Threads that spin side by side fill a tracer's buffer. That is part of their wait.
         if held.call.op == Op::Flush {
             held.call.op = self.threads.polls_with(held.call.thread).unwrap_or(Op::Flush);
+            let last = || self.held.iter().rfind(|last| last.call.thread == held.call.thread);
+            held.polls_files = held.is_empty_poll() && last().is_some_and(|last| last.polls_files);
         }
         let traits = Traits::of(held, &self.requests, self.threads.main);
         (held.has_posts, held.awaits) = (traits.posts, traits.awaits);
@@ -431,6 +447,7 @@ impl<O: Output> Timeline<O> {
             awaits: false,
             receives: 0,
             serves_main: false,
+            polls_files: false,
             needed_since: None,
             is_need_in_doubt: false,
         }

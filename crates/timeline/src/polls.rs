@@ -23,6 +23,11 @@ fn follows_tightly(poll: &Held, earlier: &Held) -> bool {
     poll.call.start <= earlier.call.end + TIGHT
 }
 
+fn extend(earlier: &mut Held, poll: &Held) {
+    earlier.call.end = earlier.call.end.max(poll.call.end);
+    earlier.polls_files &= poll.polls_files;
+}
+
 impl Polls {
     fn of(&self, thread: Thread) -> Option<usize> {
         self.0.iter().position(|polls| polls[0].call.thread == thread)
@@ -41,7 +46,7 @@ impl Polls {
         let Some(index) = self.of(poll.call.thread) else { return self.0.push(vec![poll]) };
         let is_full = self.0[index].len() >= MAX_POLLS;
         match self.0[index].last_mut() {
-            Some(last) if is_full || follows_tightly(&poll, last) => last.call.end = poll.call.end,
+            Some(last) if is_full || follows_tightly(&poll, last) => extend(last, &poll),
             _ => self.0[index].push(poll),
         }
     }
@@ -54,7 +59,7 @@ impl<O: Output> Timeline<O> {
         let mut polls = latest.take_while(|held| held.is_empty_poll());
         let last = polls.find(|held| held.call.thread == poll.call.thread);
         let last = last.filter(|last| self.threads.has_helpers() && follows_tightly(poll, last));
-        last.map(|last| last.call.end = last.call.end.max(poll.call.end)).is_some()
+        last.map(|last| extend(last, poll)).is_some()
     }
 
     /// Writes the polls that `keeper` made before `until`, and drops those of other threads.

@@ -56,7 +56,7 @@ pub struct Exchange {
 pub fn is_incidental(how: u64, parts: &[u64]) -> bool {
     parts.is_empty()
         && matches!(how as u8, verb::TEST | verb::PROBE | verb::FLUSH)
-        && (how >> 8) as u8 == mode::BLOCKING
+        && matches!((how >> 8) as u8, mode::BLOCKING | mode::OF_FILES)
 }
 
 /// One of the calls in a key.

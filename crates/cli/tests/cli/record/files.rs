@@ -5,18 +5,18 @@ use crate::support::Site;
 
 #[test]
 fn polls_are_file_calls_only_if_they_can_be_for_nothing_else() {
-    for mpi in MPIS {
+    for (mpi, threads) in MPIS.into_iter().flat_map(|mpi| [(mpi, ""), (mpi, " threads")]) {
         let site = Site::embedded();
         if build(&site, mpi, "writes") {
-            record(&site, "t", &format!("{} ./writes", launcher(mpi, 1)));
+            record(&site, "t", &format!("{} ./writes{threads}", launcher(mpi, 1)));
             site.json("export t -o t.csv");
             let rows = std::fs::read_to_string(site.path("t.csv")).unwrap();
             let has = [",1,file_io,", ",1,test,", ",2,test,", ",3,file_io,"]
                 .map(|cells| rows.contains(cells));
-            assert_eq!(has, [true, false, true, false], "{mpi}");
-            assert!(rows.contains(",5,file_io,") && !rows.contains(",5,test,"), "{mpi}");
+            assert_eq!(has, [true, false, true, false], "{mpi}{threads}");
+            assert!(rows.contains(",5,file_io,") && !rows.contains(",5,test,"), "{mpi}{threads}");
             // One of them may complete the write.
-            assert!(rows.matches(",6,file_io,").count() <= 1, "{mpi}");
+            assert!(rows.matches(",6,file_io,").count() <= 1, "{mpi}{threads}");
         }
     }
 }
