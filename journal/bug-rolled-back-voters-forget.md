@@ -18,6 +18,9 @@ so this one does too, and the later changes exist nowhere. Only random run names
 
 A second reader (a model) checked this. The argument holds for whole disks, but the expected failure rolled back only the logs, and left packs that knew better. That case is now fixed, and the expected failure removes them too.
 
+A third reader (a model) found that it proves only the loss of the changes, among which may be a pin, while expiry stays on. Giving names again is a choice: every start of all voters could skip run numbers at random, as a recovery does.
+That was not built. Names would jump by millions at each power loss, and the about 1,700 skips that an id has room for would be used up, after which recoveries would give names again.
+
 **Tests.** `restores::logs_that_were_all_rolled_back_…` in `crates/cli`. `old_disks::voters_that_were_rolled_back_together_...` and `one_voter_that_was_not_rolled_back_...` in `crates/control`.
 **Expected failure.** `tests/known_issues/cluster/rolled-back-voters-forget.py`.
 

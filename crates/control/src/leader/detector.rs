@@ -66,7 +66,17 @@ enum Unfit {
     InAnotherCluster,
     CannotCall,
     FailedDisk,
+    /// It is up, but cannot write its log, as on a full disk.
+    StalledLog {
+        boot: u64,
+    },
 }
+
+/// The first protocol with [`Unfit::StalledLog`].
+const STALLING_PROTOCOL: u8 = 6;
+
+/// The servers that could not write their logs when they last answered.
+pub(super) type Stalled = Mutex<BTreeSet<ServerId>>;
 
 /// Which of a server's own calls have last failed. Until one works, it calls its prober back.
 #[derive(Default)]
@@ -112,7 +122,11 @@ pub(super) fn register(node: &Arc<Node>) {
         if node.has_failed_disk.load(Relaxed) {
             return Err(Unfit::FailedDisk);
         }
-        Ok(node.settings.profile.boot)
+        let boot = node.settings.profile.boot;
+        if node.log.is_stalled() && node.replica.get().protocol >= STALLING_PROTOCOL {
+            return Err(Unfit::StalledLog { boot });
+        }
+        Ok(boot)
     });
     node.handle(|node, Suspect(server)| async move {
         let mut suspects = node.suspects.lock();
@@ -133,11 +147,17 @@ struct History {
     last_false_alarm: Option<Instant>,
 }
 
-pub(super) async fn run(node: &Node, raft: &Raft, lead: &Lead) {
+pub(super) async fn run(node: &Node, raft: &Raft, lead: &Lead, stalled: &Stalled) {
     // None while a probe is out.
     let mut histories: BTreeMap<ServerId, Option<History>> = BTreeMap::new();
-    let prober =
-        &Prober { node, raft, lead, suspicion: Mutex::default(), accused: Mutex::default() };
+    let prober = &Prober {
+        node,
+        raft,
+        lead,
+        stalled,
+        suspicion: Mutex::default(),
+        accused: Mutex::default(),
+    };
     let mut probes = FuturesUnordered::new();
     let (mut ticker, mut ticks) = (interval(TICK), 0);
     ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -189,6 +209,7 @@ struct Prober<'a> {
     node: &'a Node,
     raft: &'a Raft,
     lead: &'a Lead,
+    stalled: &'a Stalled,
     suspicion: Mutex<Suspicion>,
     /// Those that peers have complained of since they were last judged.
     accused: Mutex<BTreeSet<ServerId>>,
@@ -198,14 +219,23 @@ impl Prober<'_> {
     async fn probe(&self, member: &Member, timeout: Duration) -> Reply {
         let (cluster, version) = (self.node.cluster(), self.node.replica.version());
         let probe = Probe { cluster, lead: self.lead.clone(), version };
+        // A leader may probe before it has joined, and taken the catalogue's addresses.
+        self.node.hear_of(&member.contact());
         match self.node.net.call(member.id, &probe, timeout).await {
-            Ok(Ok(boot)) if boot == member.boot => Reply::Answered,
+            Ok(Ok(boot)) if boot == member.boot => {
+                self.stalled.lock().remove(&member.id);
+                Reply::Answered
+            }
+            Ok(Err(Unfit::StalledLog { boot })) if boot == member.boot => {
+                self.stalled.lock().insert(member.id);
+                Reply::Answered
+            }
             Ok(Err(Unfit::InAnotherCluster)) | Err(NetError::Replaced(_)) => {
                 let contact = self.node.replica.get().contact_to_greet(member);
                 self.node.greet(&contact, Purpose::Plain).await;
                 Reply::Gone
             }
-            Ok(Ok(_) | Err(Unfit::FailedDisk))
+            Ok(Ok(_) | Err(Unfit::FailedDisk | Unfit::StalledLog { .. }))
             | Err(NetError::Refused(_) | NetError::Parted(_) | NetError::Mismatch(_)) => {
                 Reply::Gone
             }

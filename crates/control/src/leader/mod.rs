@@ -137,8 +137,9 @@ pub(crate) async fn lead_when_elected(node: &Arc<Node>) {
             while !confirm(node, &raft).await {
                 tokio::time::sleep(std::time::Duration::from_millis(20)).await;
             }
-            futures::future::join(detector::run(node, &raft, &lead), voters::run(node, &raft))
-                .await;
+            let stalled = &detector::Stalled::default();
+            let detector = detector::run(node, &raft, &lead, stalled);
+            futures::future::join(detector, voters::run(node, &raft, stalled)).await;
         };
         tokio::select! { biased; () = deposed => {}, () = lead => {} }
     }

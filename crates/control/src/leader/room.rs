@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::node::Node;
 use crate::raft::Room;
-use crate::{Command, records};
+use crate::{Command, Control, records};
 
 /// For all entries that are never refused, until the next snapshot.
 const MARGIN_BYTES: u64 = 512 << 10;
@@ -27,6 +27,16 @@ const RETRY_MS: u64 = 1000;
 /// What has been let in so lately that the other voters' reports of their room may not show it.
 #[derive(Default)]
 pub(super) struct Recent(Mutex<(VecDeque<(Instant, u64)>, u64)>);
+
+impl Control {
+    /// The addresses of live servers without a vote, whose disks could not take this server's log.
+    pub fn without_room_for_log(&self) -> Vec<String> {
+        let (catalogue, needed_bytes) =
+            (self.catalogue(), self.0.log.room().file_bytes + MARGIN_BYTES);
+        let others = catalogue.keepers().filter(|it| !catalogue.voters.contains(&it.id));
+        others.filter(|it| it.free_disk_bytes < needed_bytes).map(|it| it.address.clone()).collect()
+    }
+}
 
 fn grows(command: &Command) -> bool {
     match command {

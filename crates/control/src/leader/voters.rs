@@ -13,6 +13,7 @@ use openraft::async_runtime::WatchReceiver;
 use ripplecast_trace::ServerId;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::detector::Stalled;
 use crate::node::Node;
 use crate::raft::Raft;
 use crate::{Catalogue, spread_voters};
@@ -22,7 +23,7 @@ const GRACE: Duration = Duration::from_secs(4);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 const RECHECK: Duration = Duration::from_millis(500);
 
-pub(super) async fn run(node: &Node, raft: &Raft) {
+pub(super) async fn run(node: &Node, raft: &Raft, stalled: &Stalled) {
     let mut changes = node.replica.catalogue.subscribe();
     let mut down_since: BTreeMap<ServerId, Instant> = BTreeMap::new();
     // Candidates that did not catch up, so that others get their turn.
@@ -37,10 +38,11 @@ pub(super) async fn run(node: &Node, raft: &Raft) {
             down_since.entry(id).or_insert_with(Instant::now);
         }
         let overdue = |id| down_since.get(&id).is_some_and(|since| since.elapsed() > GRACE);
-        // A vacant seat agrees to everything and stores nothing, so any other server is better.
-        let vacant = node.vacancy.lock().map(|it| it.lost);
-        let has_successor = |id| catalogue.keepers().filter(|it| it.id != id).count() >= 2;
-        let may_vote = |id| !(Some(id) == vacant && has_successor(id));
+        // A stalled log and a vacant seat store nothing, so any other server is better. Two must remain.
+        let mut unfit = stalled.lock().clone();
+        unfit.extend(node.vacancy.lock().map(|it| it.lost));
+        let are_needed = catalogue.keepers().filter(|it| !unfit.contains(&it.id)).count() < 2;
+        let may_vote = |id| !unfit.contains(&id) || are_needed && current.contains(&id);
         // A change that an earlier leader left half done is finished first.
         let wanted = match configs.len() {
             1 => choose(&catalogue, &current, node.contact.id, overdue, &failures, may_vote),

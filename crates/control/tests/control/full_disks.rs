@@ -189,3 +189,32 @@ fn after_a_slow_shutdown_all_but_any_one_machine_are_enough() {
         });
     }
 }
+
+#[test]
+fn a_voter_that_cannot_write_its_log_has_no_seat_until_it_can_and_stays_up() {
+    for servers in [3, 4, 6] {
+        on_virtual_clock(0, async {
+            let world = World::new(0, &Vec::from_iter(0..servers)).await;
+            let leader = world.get(world.leader().unwrap()).unwrap();
+            let voters = leader.catalogue().voters.clone();
+            let mut followers = voters.iter().copied().filter(|&id| id != leader.id());
+            let (full, other) = (followers.next().unwrap(), followers.next().unwrap());
+            let disk = world.disk(world.index_of(full).unwrap());
+            disk.set_capacity(0);
+            leader.propose(create("t")).await.unwrap();
+            tokio::time::sleep(ms(30_000)).await;
+            let catalogue = leader.read().await.unwrap();
+            assert!(catalogue.is_alive(full) && !catalogue.voters.contains(&full), "of {servers}");
+            assert_eq!(catalogue.missing_log_copies(), usize::from(servers < 6));
+            assert_eq!(leader.without_room_for_log(), [catalogue.members[&full].address.as_str()]);
+
+            let other = world.index_of(other).unwrap();
+            world.kill(other, SimDisk::restart);
+            world.start(other);
+            world.get(other).unwrap().propose(create("u")).await.unwrap();
+            disk.set_capacity(1 << 30);
+            world.settle().await;
+            assert_eq!(world.newest().voters.len(), voters.len());
+        });
+    }
+}

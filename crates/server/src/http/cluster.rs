@@ -189,7 +189,7 @@ async fn status(
         }),
         (missing_copies > 0 && !are_in_flight)
             .then(|| format!("copies of stored data still to be made: {missing_copies}")),
-        (missing_voters > 0).then(|| missing_log_copies(&catalogue)),
+        (missing_voters > 0).then(|| missing_log_copies(&server, &catalogue)),
         (unchecked > 0)
             .then(|| format!("traces that cannot be checked for lost chunks now: {unchecked}")),
     ];
@@ -232,9 +232,13 @@ async fn status(
     }))
 }
 
-fn missing_log_copies(catalogue: &Catalogue) -> String {
+fn missing_log_copies(server: &Server, catalogue: &Catalogue) -> String {
     let missing =
         format!("copies of the Raft log still to be made: {}", catalogue.missing_log_copies());
+    let full = server.control.without_room_for_log();
+    if !full.is_empty() && catalogue.missing_voters() > 0 {
+        return format!("{missing}; make room for it on the disks of {}", full.join(", "));
+    }
     let down = catalogue.members.values().filter(|member| !member.alive);
     let down = Vec::from_iter(down.map(|member| member.id.to_string()));
     // One that is needed has a line of its own, which says what forgetting it gives up.

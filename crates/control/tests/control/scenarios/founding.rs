@@ -442,3 +442,17 @@ fn three_servers_go_on_when_one_has_been_dead_for_seconds_and_another_restarts()
         });
     }
 }
+
+#[test]
+fn a_first_leader_takes_no_founder_for_silent_and_so_sees_a_death_as_soon_as_ever() {
+    for seed in 0..40 {
+        crate::world::on_virtual_clock(seed, async {
+            let world = World::new(seed, &Vec::from_iter(0..20)).await;
+            let leader = world.leader().unwrap();
+            let (leader, dead) = (world.get(leader).unwrap(), (leader + 1) % 20);
+            world.isolate(dead);
+            sleep(ms(3000)).await;
+            assert!(!leader.catalogue().is_alive(world.get(dead).unwrap().id()), "seed {seed}");
+        });
+    }
+}
