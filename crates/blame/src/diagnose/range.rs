@@ -38,9 +38,9 @@ impl Case<'_> {
         Mend::scenario(&[if are_steps { mend.steps(self.plan, phases) } else { mend }])
     }
 
-    /// Whether the trace ends before the job did, and has several groups that step.
+    /// Whether the trace ends before the job did, and has several groups, with steps or without.
     fn ends_amid_groups(&self) -> bool {
-        self.plan.groups.iter().filter(|group| !group.steps.is_empty()).count() > 1
+        self.plan.groups.len() > 1
             && self.run.chunks.as_ref().is_some_and(|trace| trace.is_cut_off())
     }
 

@@ -226,7 +226,24 @@ fn side_by_side(do_meet: bool) -> MemoryTrace {
 
 #[test]
 fn the_end_of_a_job_that_was_cut_off_does_not_hide_one_models_stall() {
-    let trace = side_by_side(false);
+    assert_stall_is_in_range(side_by_side(false));
+}
+
+#[test]
+fn nor_does_a_rank_without_steps_that_goes_on_to_that_end() {
+    assert_stall_is_in_range(Job::with_servers([0, 4], 79, |job| {
+        let step = job.step;
+        for rank in 0..3 {
+            let ms = if (rank, step) == (1, 30) { 210 } else { 10 };
+            job.rank(rank).step(step).region("sea").compute(ms * MS).region("talk");
+        }
+        job.allreduce_of(1, &[0, 1, 2]);
+        job.rank(3).step(Step::NONE.0).region("write").compute(12 * MS);
+    }));
+}
+
+/// Rank 1 stalls for 200 ms, and the trace counts as cut off.
+fn assert_stall_is_in_range(trace: MemoryTrace) {
     let run = Run::alone(Built::new(&trace).local.replayer);
     trace.begin(&TraceHeader { partial: true, ..trace.header() }).unwrap();
     let found = run.of_trace(Arc::new(Recording(trace))).diagnose().unwrap();
