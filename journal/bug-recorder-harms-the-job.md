@@ -30,5 +30,6 @@ A rank that makes over about a million calls while its agent is held up loses th
 
 `record` runs nothing on the job's other hosts, so they can load the library only from a shared folder. If that stops answering reads, each process that the job starts from then on hangs in the linker, before any code of Ripplecast runs.
 Ranks that are running go on. The same holds under the prolog for a launcher that goes by ssh, and where `/var/tmp` runs no programs. A search path with a local folder first does not help, since the linker then looks in the shared one for every other library.
+Naming a local copy before the shared one, as [the prolog does with its spare](bug-private-tmp-loses-recorder.md), would help on one host, and make every process of the others print an error.
 
 **Expected failure.** `tests/known_issues/cluster/recorder-harms-the-job.library.py`.

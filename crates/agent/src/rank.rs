@@ -17,6 +17,7 @@ use crate::watch::Watch;
 use crate::whereabouts::Whereabouts;
 use crate::wire::{LONG_STRETCH_NS, Usage, VERSION, mark, part, record, verb};
 
+const CALLED_BACK: &str = "not modelled: calls in the callbacks of attributes";
 const UNSEEN_WORK: &str = "not modelled: threads that do a rank's work and never call MPI";
 
 #[derive(Debug, thiserror::Error)]
@@ -326,6 +327,7 @@ impl<'a> Rank<'a> {
                 let (call, file) = names.split_once('\n').ok_or(Error::Damaged)?;
                 sites.add(call, file, offset, &mut timeline.line.output);
             }
+            (record::CALLED_BACK, []) => timeline.writer().count(CALLED_BACK, 1),
             (record::STACK, words) => {
                 let frames = text(words).lines().map_while(RawFrame::parse).collect();
                 self.stacks.push(timeline.line.output.listing.stacks.add(frames));

@@ -12,9 +12,10 @@ use std::ops::Index;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crate::call::{self, Scratch};
+use crate::communicators::Object;
 use crate::point::Which;
 use crate::table::Family;
-use crate::wire::part;
+use crate::wire::{part, record};
 use crate::{linker, session, stubs, world};
 
 pub type Word = usize;
@@ -273,7 +274,7 @@ unsafe fn intercept(entry: &'static Entry, family: Family, arguments: Arguments)
     }
 }
 
-/// Makes a call that comes from a profiling tool or from MPI itself, within the program's `outer` one.
+/// Makes a call that comes from a profiling tool, a callback or MPI itself, within the program's `outer` one.
 unsafe fn within(outer: (&Entry, Arguments), entry: &Entry, arguments: Arguments) -> c_int {
     unsafe {
         if entry.binding == Binding::Fortran {
@@ -281,6 +282,14 @@ unsafe fn within(outer: (&Entry, Arguments), entry: &Entry, arguments: Arguments
         }
         if let (Family::Init, Family::Finalize) = (outer.0.family, entry.family) {
             return session::finalize_within_init(entry, arguments);
+        }
+        let runs_attributes = matches!(
+            outer.0.family,
+            Family::FreeComm { .. } | Family::NewComm(..) | Family::Close(Object::Window)
+        );
+        // A tool's own calls go to the layer below it.
+        if runs_attributes && entry.family.posts() && arguments.layer() == outer.1.layer() {
+            session::write(record::CALLED_BACK, 0, &[]);
         }
         if let Some(mpi) = session::recording().filter(|mpi| mpi.tools_place.is_some())
             && !stubs::is_other_mpi(arguments.layer())

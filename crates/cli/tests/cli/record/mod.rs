@@ -1,6 +1,7 @@
 //! Real MPI jobs under the recorder. Each test says so and passes if its MPI is not installed.
 
 mod busy_hosts;
+mod callbacks;
 mod calls;
 mod complete;
 mod files;
