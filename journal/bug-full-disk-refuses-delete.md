@@ -8,6 +8,7 @@
 
 **Attempts.** [Smaller pieces, and slicing again for each block](bug-full-disk-fails-work.md). The first gave five times as long, and the second was dropped.
 Writing in place, as [a repeat's votes](bug-open-trace-refuses-a-chunk.md) now do, would need new formats for the log, the identity and the address, and was not tried.
+A stock of files that are allocated ahead would run out as the reserve does, since each command replaces three. So only a new format for a home's one copy of the catalogue would do.
 
 **Way round.** Stop the other program, or remove `store/cache/` while the server is stopped.
 

@@ -97,11 +97,13 @@ impl Health {
 pub(crate) struct Doubt {
     since_start: Option<Instant>,
     damaged: Vec<(Owner, Id, Instant)>,
+    /// How often an owner's packs have been given up.
+    pub write_offs: u64,
 }
 
 impl Doubt {
     pub fn new() -> Self {
-        Self { since_start: Some(Instant::now()), damaged: Vec::new() }
+        Self { since_start: Some(Instant::now()), damaged: Vec::new(), write_offs: 0 }
     }
 }
 
@@ -189,7 +191,7 @@ impl Store {
     /// For how long this server has been in doubt.
     pub(crate) fn doubt(&self) -> Option<Duration> {
         let has_restarted = self.layout().may_be_old(self.id());
-        let (Doubt { since_start, damaged }, packs) = (&mut *self.doubt_state(), &self.0.packs);
+        let (Doubt { since_start, damaged, .. }, packs) = (&mut *self.doubt_state(), &self.0.packs);
         damaged.extend(packs.take_damaged().into_iter().map(|it| (it.0, it.1, Instant::now())));
         damaged.retain(|&(owner, id, _)| packs.is_unsound(owner, id) && !self.is_deleted(owner));
         damaged
@@ -248,6 +250,7 @@ impl Store {
                 |own: Duration| own >= age && since.is_none_or(|it| it.elapsed() >= age);
             if store.layout().epoch == epoch && store.unsettled().is_some_and(is_as_old) {
                 store.doubt_state().damaged.clear();
+                store.doubt_state().write_offs += blind.len() as u64;
                 for (owner, log) in blind {
                     if let Err(error) = store.offload(move || log.write_off()).await {
                         tracing::warn!(%owner, %error, "a lost pack stays on the roll");

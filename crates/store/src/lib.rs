@@ -11,7 +11,7 @@
 //! | Repeats on full disks | `repeat`, `spare` |
 //! | Proving that something was never acknowledged | `inventory` |
 //! | Seals, which fix every byte of a trace by one hash | `seal`, `manifest`, `sealed` |
-//! | Repair, the count of missing copies, the scrub and freeing | `census`, `repair`, `health`, `stock`, `prefix_stock`, `sweep` |
+//! | Repair, the count of missing copies, the scrub and freeing | `census`, `repair`, `health`, `stock`, `prefix_stock`, `presence`, `sweep` |
 //! | Files | `pack`, `cache`, [`disk`] |
 //!
 //! # The fault model
@@ -64,6 +64,7 @@ mod names;
 mod pack;
 mod prefix;
 mod prefix_stock;
+mod presence;
 mod pull;
 mod reach;
 mod read;

@@ -23,6 +23,7 @@ impl Store {
         self.handle(|store, GiveUp| async move {
             for (owner, log) in store.0.packs.logs().into_iter().filter(|it| it.1.is_blind()) {
                 tracing::warn!(%owner, "the packs that cannot be read are given up");
+                store.0.doubt.lock().write_offs += 1;
                 store.offload(move || log.give_up()).await?;
             }
             Ok(())

@@ -49,7 +49,12 @@ impl Spread for CountDamage {
 }
 
 impl Store {
-    /// How many damaged copies the live servers have found since they started, if all answer.
+    /// How many damaged copies this server has found since it started, and how often it has given packs up.
+    pub fn damage(&self) -> u64 {
+        self.0.packs.damaged_records() + self.0.doubt.lock().write_offs
+    }
+
+    /// The same of all live servers, if all answer.
     pub async fn count_damage(&self) -> Option<u64> {
         let replies = self.ask_all(self.layout().live(), &CountDamage, READ_TIMEOUT).await;
         replies.into_iter().map(|(_, reply)| reply.ok()).sum()
@@ -57,7 +62,7 @@ impl Store {
 
     pub(crate) fn serve_prefix_counts(&self) {
         self.serve_proxy::<CountDamage>();
-        self.handle(|store, CountDamage| async move { store.0.packs.damaged_records() });
+        self.handle(|store, CountDamage| async move { store.damage() });
         self.serve_proxy::<CountPrefix>();
         self.handle(|store, CountPrefix(owner, seal)| async move {
             let mut groups = store.0.packs.tallies(owner);

@@ -143,3 +143,47 @@ fn jobs_and_questions_fail_with_the_cause_once_their_data_is_given_up() {
     is_of_loss(scene.site.error("wait again"));
     is_of_loss(scene.site.error("why away --step 1"));
 }
+
+#[test]
+fn the_status_names_results_that_no_server_has_until_they_are_back_or_deleted() {
+    let mut site = Site::cluster(3);
+    site.json("generate ring --name t --ranks 4 --steps 3");
+    (2..5).for_each(|share| _ = site.json(&format!("run t --jitter share={share}%")));
+    let packs = |site: &Site, of: &str| {
+        let mut all = crate::accidents::files(&site.path("cluster"));
+        all.retain(|path| path.to_str().unwrap().contains(&format!("store/packs/{of}-")));
+        all
+    };
+    let await_status = |site: &Site, lost: &str| {
+        eventually(&format!("just {lost:?} is lost"), || {
+            match &site.client().status().unwrap().problems[..] {
+                [] => {
+                    assert_eq!(lost, "", "it is called healthy");
+                    true
+                }
+                [only, ..] => only.contains(&format!("every server: {lost};")),
+            }
+        });
+    };
+    let restart = |site: &mut Site, accident: &dyn Fn(&Site)| {
+        site.json("cluster down --dir cluster");
+        accident(site);
+        site.up(3);
+    };
+    await_status(&site, "");
+    restart(&mut site, &|site| {
+        fs::create_dir(site.path("aside")).unwrap();
+        for pack in [packs(site, "run-2"), packs(site, "run-3")].concat() {
+            fs::rename(&pack, site.path("aside").join(pack.file_name().unwrap())).unwrap();
+        }
+    });
+    await_status(&site, "run-2, run-3");
+    restart(&mut site, &|_| {});
+    await_status(&site, "run-2, run-3");
+    site.json("delete run-2");
+    await_status(&site, "run-3");
+    restart(&mut site, &|site| {
+        crate::accidents::copy(&site.path("aside/."), &site.data(0).join("store/packs"));
+    });
+    await_status(&site, "");
+}

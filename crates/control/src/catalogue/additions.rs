@@ -18,6 +18,7 @@ pub(crate) struct Additions {
     pub deletions: super::deletions::Deletions,
     /// The logs that it was recovered from.
     pub forebears: Vec<(crate::ClusterId, crate::raft::History)>,
+    pub audit: super::Audit,
     pub expired_tokens: std::collections::BTreeSet<super::TokenHash>,
 }
 
@@ -27,7 +28,7 @@ impl Catalogue {
         self.has_additions().then(|| std::sync::Arc::make_mut(&mut self.additions))
     }
 
-    fn has_additions(&self) -> bool {
+    pub(super) fn has_additions(&self) -> bool {
         self.agreed_rules() >= Rules::V6
     }
 }

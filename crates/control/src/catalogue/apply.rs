@@ -235,6 +235,7 @@ impl Catalogue {
             Command::ExpireWhatIfs { runs } => self.expire_what_ifs(runs, now),
             Command::ExpireTokens => self.expire_tokens(now),
             Command::EndTerms => self.end_terms(),
+            Command::NoteAudit(audit) => self.note_audit(audit),
             Command::Strike { server } => self.note_lapse(Lapse::Struck, server),
             Command::NoteThin { server } => self.note_lapse(Lapse::Thin, server),
             Command::WithdrawThin { members_version } => self.withdraw_thin(members_version),

@@ -292,6 +292,7 @@ pub enum Command {
     ExpireTokens,
     /// Begins a new term for every trace, since an adopted server may bring other bytes for its keys.
     EndTerms,
+    NoteAudit(super::Audit),
 }
 
 impl Command {
@@ -364,6 +365,7 @@ impl Command {
             | Self::ExpireWhatIfs { .. }
             | Self::ExpireTokens
             | Self::EndTerms
+            | Self::NoteAudit(_)
             | Self::Rebuild { .. }
             | Self::Crashed { .. }
             | Self::Cover { .. }

@@ -204,6 +204,7 @@ impl Catalogue {
             | Command::ExpireWhatIfs { .. }
             | Command::ExpireTokens
             | Command::EndTerms
+            | Command::NoteAudit(_)
             | Command::Rebuild { .. }
             | Command::Crashed { .. }
             | Command::SetAlive { .. }

@@ -5,6 +5,7 @@
 
 mod additions;
 mod apply;
+mod audit;
 mod builds;
 mod caller;
 mod command;
@@ -54,6 +55,7 @@ use ripplecast_trace::{ServerId, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use additions::Additions;
+pub use audit::{Audit, Mishaps};
 pub use caller::{Caller, Role};
 pub use command::{Change, Command, Finished, Outcome, Submission};
 pub use crashes::{Crashes, LastMemory};

@@ -2,6 +2,7 @@
 //!
 //! Lists of records and the plan travel as postcard, since a large trace has a hundred million.
 
+mod audit;
 mod needs;
 mod plan;
 mod restore;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
+pub(crate) use self::audit::{audit_after_damage, lost_results};
 pub use self::needs::BackupContents;
 use crate::Server;
 use crate::auth::Auth;

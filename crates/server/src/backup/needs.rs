@@ -29,7 +29,7 @@ pub(super) fn under(catalogue: &Catalogue, owner: Owner) -> Vec<Result<Need, Api
 }
 
 /// The blobs that the catalogue names for one trace, run or summary.
-fn of(catalogue: &Catalogue, owner: Owner) -> Vec<Result<Need, ApiError>> {
+pub(super) fn of(catalogue: &Catalogue, owner: Owner) -> Vec<Result<Need, ApiError>> {
     let of_run = |id| run::need(catalogue, &*catalogue.runs.get(&id)?);
     match (owner, catalogue.traces.get(&TraceId(owner.id()))) {
         (Owner::Run(_), _) => Vec::from_iter(of_run(RunId(owner.number()))),

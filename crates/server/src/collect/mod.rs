@@ -76,6 +76,7 @@ pub(crate) fn register(server: &Arc<Server>) {
     warrant::register(server);
     server.control.govern(&server.store);
     server.spawn(retire_when_drained(server.clone()));
+    server.spawn(crate::backup::audit_after_damage(server.clone()));
     server.spawn(seal::seal_whole_traces(server.clone()));
 }
 

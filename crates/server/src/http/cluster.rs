@@ -193,7 +193,10 @@ async fn status(
         (unchecked > 0)
             .then(|| format!("traces that cannot be checked for lost chunks now: {unchecked}")),
     ];
-    let problems: Vec<_> = problems.into_iter().flatten().collect();
+    let mut problems: Vec<_> = problems.into_iter().flatten().collect();
+    if problems.is_empty() {
+        problems.extend(crate::backup::lost_results(&server, &caller).await);
+    }
     let mut queue =
         describe::runs(&server, &catalogue, &catalogue.unfinished_runs_for(&caller)).await;
     queue.sort_by_key(|run| run.queue_position);
