@@ -1,6 +1,7 @@
 //! The rank's timeline, with the regions and steps that the program marks.
 
 use ripplecast_timeline::Thread;
+use ripplecast_trace::setup::{CLIPPED_REGIONS, MERGED_REGIONS};
 use ripplecast_trace::{Nanos, RankId, RankWriter, RegionKey, Step, WriteError};
 use rustc_hash::FxHashMap;
 
@@ -10,6 +11,8 @@ use crate::events::{Events, Store};
 const PATIENCE: usize = 512;
 /// A program that never leaves its regions must not make paths without end.
 const MAX_DEPTH: usize = 32;
+/// The library passes on no more of a name.
+const MAX_NAME_BYTES: usize = 200;
 
 pub type Line<'a> = ripplecast_timeline::Timeline<Events<'a>>;
 
@@ -77,7 +80,10 @@ impl<'a> Timeline<'a> {
     pub fn enter(&mut self, name: &str) {
         if self.open.len() == MAX_DEPTH {
             self.too_deep += 1;
-            return self.writer().count("regions nested too deeply, merged with their parent", 1);
+            return self.writer().count(MERGED_REGIONS, 1);
+        }
+        if name.len() >= MAX_NAME_BYTES {
+            self.writer().count(CLIPPED_REGIONS, 1);
         }
         let parent = self.line.region;
         let children = self.children.entry(parent).or_default();

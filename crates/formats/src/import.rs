@@ -16,6 +16,8 @@ use crate::{otf2, paraver, table};
 
 /// No time is further from zero, so that sums and differences of times cannot overflow.
 pub(crate) const MAX_TIME_NS: i64 = 4_000_000_000_000_000_000;
+/// So many nested regions always make a path. Recursion would give one for each level.
+pub(crate) const PATH_LEVELS: usize = 128;
 pub(crate) const MISSING_RANKS: &str = "defect: missing ranks";
 pub(crate) const RANKS_CUT_OFF: &str = "defect: ranks cut off";
 pub(crate) const TRY_PARTIAL: &str = "or add --partial to keep the steps that are complete";

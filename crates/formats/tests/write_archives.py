@@ -7,12 +7,13 @@ write_archives.py gaps FOLDER    Score-P 8.1's records of nothing, and calls tha
 write_archives.py tau FOLDER     TAU's names, and calls for which TAU or EZTrace write no record
 write_archives.py race FOLDER    calls of two threads that overlap
 write_archives.py files FOLDER   waits and tests for file requests, with and without records
+write_archives.py deep FOLDER    130 levels of long names, and two names that differ only at their ends
 """
 
 import importlib
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
 otf2: Any = importlib.import_module("otf2")
@@ -326,9 +327,19 @@ def files(job: Job) -> None:
     call("Wait")
 
 
+def deep(job: Job) -> None:
+    rank = job.ranks[0]
+    with ExitStack() as stack:
+        for level in range(130):
+            stack.enter_context(job.visit(rank, f"level{level}".rjust(200, "x"), level, 200))
+    for now in (200, 201):
+        with job.visit(rank, "y" * 200 + str(now), now, now + 1):
+            pass
+
+
 def main() -> None:
     archives = ((odd, 4), (eight, 3), (long, 2), (gaps, 2), (tau, 1), (race, 2))
-    archives += ((overtaken, 2), (polling, 2), (files, 2))
+    archives += ((overtaken, 2), (polling, 2), (files, 2), (deep, 1))
     write, ranks = next(one for one in archives if one[0].__name__ == sys.argv[1])
     with otf2.writer.open(sys.argv[2], archive_name="job", timer_resolution=10**6) as trace:
         write(Job(trace, ranks))

@@ -9,6 +9,12 @@ pub const KEPT_RANKS: &str = "ranks that a tool kept for itself";
 pub const OVERLAPPING_CALLS: &str = "not modelled: calls that overlapped on several threads";
 /// In these two, a thread was in MPI while its rank's line shows none.
 pub const BACKGROUND_CALLS: &str = "not modelled: waits of background threads";
+/// Counts visits to regions that are past a limit on paths.
+pub const MERGED_REGIONS: &str =
+    "not modelled: visits to regions too deep or too many, taken for the region around them";
+/// Counts visits to regions that may have lost what tells their names apart.
+pub const CLIPPED_REGIONS: &str =
+    "not modelled: visits to regions with long names, taken for one if their first 200 bytes agree";
 pub const DROPPED_POLLS: &str = "empty polls of helper threads, left out";
 /// What recording cost. The first two overlap, since a rank lends its core while it waits.
 pub const TRACER_TIME: &str = "microseconds for which ranks waited for the recorder's agents";

@@ -60,6 +60,8 @@ pub(super) struct Region {
     /// `None` for a region of the program's own.
     pub function: Option<MpiCall>,
     pub is_step: bool,
+    /// Whether another has the same name only because it is clipped.
+    pub is_confused: bool,
 }
 
 pub(super) struct Communicator {
@@ -301,6 +303,11 @@ impl Raw {
     fn regions(&self, step: Option<&str>) -> Vec<Region> {
         // EZTrace marks no region as MPI's, so there the names have to tell.
         let marked = self.regions.iter().any(|region| region.paradigm == PARADIGM_MPI);
+        // By clipped name, the only whole one.
+        let mut wholes = FxHashMap::default();
+        for whole in self.regions.iter().map(|raw| self.string(raw.names[0]).trim_end()) {
+            wholes.entry(clip(whole)).or_insert(Some(whole)).take_if(|first| *first != whole);
+        }
         let region = |raw: &RawRegion| {
             let names = raw.names.map(|id| self.string(id));
             let function = function(names[0], marked.then_some(raw.paradigm == PARADIGM_MPI));
@@ -308,7 +315,12 @@ impl Raw {
             let name = clip(names[0]).replace('/', "|");
             let name = if name.is_empty() { format!("region {}", raw.id) } else { name };
             let is_step = step.is_some_and(|step| step == name || names.contains(&step));
-            Region { name, function, is_step }
+            Region {
+                name,
+                function,
+                is_step,
+                is_confused: wholes.get(clip(names[0])) == Some(&None),
+            }
         };
         self.regions.iter().map(region).collect()
     }

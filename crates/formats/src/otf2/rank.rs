@@ -2,6 +2,7 @@
 //!
 //! The main thread gives the regions and steps.
 
+use ripplecast_trace::setup::{CLIPPED_REGIONS, MERGED_REGIONS};
 use ripplecast_trace::{MpiCall, Nanos, Op, RankId, RankWriter, RegionKey, Step};
 use rustc_hash::FxHashMap;
 
@@ -10,11 +11,13 @@ use super::definitions::Region;
 use super::stream::{MAIN, Stream};
 use super::thread::{Call, Item, Thread, UNBALANCED};
 use crate::ImportError;
-use crate::import::{Counters, Job, RANKS_CUT_OFF, TRY_PARTIAL, refuse};
+use crate::import::{Counters, Job, PATH_LEVELS, RANKS_CUT_OFF, TRY_PARTIAL, refuse};
 
-/// Deeper or further regions take the path around them. Recursion would give a path per level.
-const MAX_PATH_BYTES: usize = 1024;
+/// A shorter path may have more than [`PATH_LEVELS`].
+const SHORT_PATH_BYTES: usize = 1024;
+/// A rank's further regions take the path around them.
 const MAX_PATHS: usize = 1 << 14;
+const MAX_BYTES_OF_PATHS: usize = 32 << 20;
 const MAX_DEPTH: usize = 1 << 20;
 /// How far up the stack a region that is left out of order is looked for.
 const MAX_UNWIND: usize = 64;
@@ -75,6 +78,7 @@ pub(super) fn convert(
         regions: &archive.definitions.regions,
         stream: Stream::new((writer, job.sink), counters, 1 + workers.len(), start),
         paths: vec![(RegionKey::NONE, String::new())],
+        bytes_of_paths: 0,
         children: FxHashMap::default(),
         stack: Vec::new(),
         next_step: job.options.first_step.unwrap_or(1),
@@ -185,6 +189,7 @@ struct Line<'a> {
     regions: &'a [Region],
     stream: Stream<'a>,
     paths: Vec<(RegionKey, String)>,
+    bytes_of_paths: usize,
     /// The path that a region makes within a path, as indices.
     children: FxHashMap<(u32, u32), u32>,
     /// The open regions, each with its path.
@@ -209,6 +214,9 @@ impl Line<'_> {
         if self.stack.len() == MAX_DEPTH {
             refuse!("a rank enters {MAX_DEPTH} regions without leaving one; the trace is damaged");
         }
+        if self.regions[region as usize].is_confused {
+            self.stream.counters().add(CLIPPED_REGIONS);
+        }
         let path = match self.stack.last() {
             Some(&(top, path)) if top == region => path,
             top => self.child(top.map_or(0, |top| top.1), region),
@@ -223,11 +231,16 @@ impl Line<'_> {
             return path;
         }
         let (around, name) = (&self.paths[parent as usize].1, &self.regions[region as usize].name);
-        if self.paths.len() == MAX_PATHS || around.len() + name.len() >= MAX_PATH_BYTES {
-            self.stream.counters().add("region visits merged into the region around them");
+        let is_too_deep = self.stack.len() >= PATH_LEVELS
+            && around.len() + name.len() >= SHORT_PATH_BYTES
+            && around.split('/').count() >= PATH_LEVELS;
+        if is_too_deep || self.paths.len() == MAX_PATHS || self.bytes_of_paths > MAX_BYTES_OF_PATHS
+        {
+            self.stream.counters().add(MERGED_REGIONS);
             return parent;
         }
         let path = if parent == 0 { name.clone() } else { format!("{around}/{name}") };
+        self.bytes_of_paths += path.len();
         self.paths.push((self.stream.timeline.output.writer.region(&path), path));
         self.children.insert((parent, region), self.paths.len() as u32 - 1);
         self.paths.len() as u32 - 1

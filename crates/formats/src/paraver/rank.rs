@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use ripplecast_trace::setup::MERGED_REGIONS;
 use ripplecast_trace::{Collective, CommId, MpiCall, Op, Part, PartKind, Quirk, RankId, Step};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -16,6 +17,7 @@ use crate::ImportError;
 use crate::calls::{
     self, EAGER_BYTES, FILE_CALL, SWITCHED_OFF, UNAWAITED, UNRECORDED, VARYING_ALLTOALLS,
 };
+use crate::import::{Counters, PATH_LEVELS};
 use crate::table::row::{Names, Row};
 use crate::table::spill::{BINS, Bins};
 use crate::table::{Fault, Table};
@@ -35,6 +37,7 @@ struct Context<'a> {
     names: &'a Names,
     bins: Bins,
     signs: Signs,
+    counters: Counters,
     rows: u64,
 }
 
@@ -97,7 +100,14 @@ impl Rank {
                 if call.is_none() {
                     self.compute_until(time_ns, "", context)?;
                 }
-                if value == 0 { _ = self.functions.pop() } else { self.functions.push(value) }
+                if value == 0 {
+                    _ = self.functions.pop()
+                } else {
+                    self.functions.push(value)
+                }
+                if value != 0 && self.functions.len() > PATH_LEVELS {
+                    context.counters.add(MERGED_REGIONS);
+                }
             }
             (Mark::Polls(kind, figure), _) => self.polls.note(kind, figure, time_ns),
             (Mark::Unseen(end_ns), call) => {
@@ -127,9 +137,8 @@ impl Rank {
 
     /// The user's functions, or else the name that its caller gives.
     fn region(&self, site: &str, context: &Context) -> Result<u32, String> {
-        const DEEPEST: usize = 32;
         let name = |&value: &u64| context.labels.functions.get(&(USER_FUNCTION, value));
-        let names = self.functions.iter().take(DEEPEST).filter_map(name).map(String::as_str);
+        let names = self.functions.iter().take(PATH_LEVELS).filter_map(name).map(String::as_str);
         let path = Vec::from_iter(names).join("/");
         context.names.index(if path.is_empty() { site } else { &path })
     }
@@ -415,6 +424,7 @@ pub(super) fn add_rows(
         names,
         bins: Bins::default(),
         signs: Signs::default(),
+        counters: Counters::default(),
         rows: 0,
     };
     let path = *path;
@@ -451,6 +461,7 @@ pub(super) fn add_rows(
     spill.append(std::mem::take(&mut context.bins))?;
     table.rows = context.rows;
     table.counters.extend((open_loops > 0).then(|| (polls::UNPLACED.to_owned(), open_loops)));
-    table.counters.extend(records.counters.iter().map(|(name, total)| (name.to_owned(), total)));
+    let counters = records.counters.iter().chain(context.counters.iter());
+    table.counters.extend(counters.map(|(name, total)| (name.to_owned(), total)));
     Ok(std::mem::take(&mut context.signs))
 }

@@ -6,6 +6,7 @@ use std::path::Path;
 use proptest::prelude::*;
 use ripplecast_formats::ImportOptions;
 use ripplecast_trace::TracePart;
+use ripplecast_trace::setup::{CLIPPED_REGIONS, MERGED_REGIONS};
 use tempfile::TempDir;
 
 use crate::support::*;
@@ -284,4 +285,14 @@ fn waits_and_tests_for_file_requests_are_file_calls() {
     assert_eq!(ops[8..13], ["irecv", file, file, file, "wait"]);
     // A loop with probes polls a message, and the first wait is for `MPI_PROC_NULL`.
     assert_eq!(Vec::from_iter((13..ops.len()).filter(|&at| ops[at] == file)), [14, 20]);
+}
+
+#[test]
+fn regions_under_long_paths_are_kept_or_counted() {
+    let dir = TempDir::new().unwrap();
+    let path = dir.path().join("deep");
+    let Some(_) = python("otf2", "write_archives.py", "deep", &path) else { return };
+    let trace = read(&path, &ImportOptions::default()).unwrap();
+    assert!(trace.csv().contains("level127,"));
+    assert_eq!([MERGED_REGIONS, CLIPPED_REGIONS].map(|name| trace.counters()[name]), [2, 2]);
 }

@@ -171,3 +171,11 @@ fn sizes_that_may_be_scaled_are_refused_until_their_unit_is_given() {
             .any(|it| it.contains("--size-unit"))
     );
 }
+
+#[test]
+fn deep_functions_are_kept_or_counted() {
+    let enter = "2:1:1:1:1:0:60000019:1\n";
+    let trace = plain(&records().replace(enter, &enter.repeat(130))).unwrap();
+    assert!(trace.csv().contains(&["advance"; 128].join("/")));
+    assert_eq!(trace.counters()[ripplecast_trace::setup::MERGED_REGIONS], 2);
+}
