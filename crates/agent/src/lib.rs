@@ -46,6 +46,7 @@ pub mod spool;
 mod stacks;
 mod suspension;
 mod symbols;
+mod tail_calls;
 mod timeline;
 mod upload;
 mod watch;

@@ -51,6 +51,16 @@ pub fn map(name: &str) -> Option<(String, &'static [u8])> {
     Some((name, bytes))
 }
 
+/// The files whose code the rank has loaded, from the one named `first` on. Only that, if the rank is gone.
+pub fn paths_of_code(first: &str) -> Vec<String> {
+    let maps = fs::read(format!("/proc/{}/maps", RANK_PROCESS.load(Relaxed))).unwrap_or_default();
+    let maps = String::from_utf8_lossy(&maps);
+    let code = maps.lines().filter(|line| line.contains(" r-xp "));
+    let paths = code.filter_map(|line| Some(&line[line.find('/')?..]));
+    let others = paths.filter(|path| path_of(path) != path_of(first));
+    [first].into_iter().chain(others).map(str::to_owned).collect()
+}
+
 fn fingerprint(elf: &ElfFile64<Endianness>) -> u64 {
     let (headers, endian) = (elf.elf_program_headers(), elf.endian());
     let notes = headers.iter().filter(|header| header.p_type(endian) == object::elf::PT_NOTE);

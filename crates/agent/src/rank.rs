@@ -330,6 +330,7 @@ impl<'a> Rank<'a> {
             (record::CALLED_BACK, []) => timeline.writer().count(CALLED_BACK, 1),
             (record::STACK, words) => {
                 let frames = text(words).lines().map_while(RawFrame::parse).collect();
+                let frames = sites.with_maker(frames, None);
                 self.stacks.push(timeline.line.output.listing.stacks.add(frames));
             }
             (record::COMM, &[handle, parent, tag, ref ranks @ ..]) => {

@@ -10,7 +10,7 @@ use std::path::Path;
 
 use addr2line::Context;
 use addr2line::gimli::{self, Dwarf, EndianSlice, LittleEndian, Section};
-use object::read::elf::ElfFile64;
+use object::read::elf::{ElfFile64, ElfSymbol64};
 use object::{Endianness, Object, ObjectSection, ObjectSymbol, SymbolKind};
 use ripplecast_trace::CallSite;
 use rustc_hash::FxHashMap;
@@ -21,7 +21,8 @@ use crate::loaded;
 const MOST_UNPACKED_BYTES: u64 = 4 << 20;
 const PARSED_UNITS: usize = 4;
 
-type Elf = ElfFile64<'static, Endianness>;
+pub type Elf = ElfFile64<'static, Endianness>;
+pub type Symbol<'a> = ElfSymbol64<'static, 'a, Endianness>;
 type Reader = EndianSlice<'static, LittleEndian>;
 
 /// The symbol tables of the files that have been asked about.
@@ -38,19 +39,21 @@ impl Symbols {
 
     /// The function that a call returns to at `address`, or else the file and that address.
     pub fn function(&mut self, path: &str, address: u64) -> String {
-        let named = self.elf(path).and_then(|elf| {
-            // The value of a thread-local variable is an offset, which looks like a low address.
-            let symbols = elf.symbols().chain(elf.dynamic_symbols());
-            let mut symbols = symbols.filter(|symbol| symbol.kind() == SymbolKind::Text);
-            let call = address.wrapping_sub(1);
-            let symbol =
-                symbols.find(|symbol| call.wrapping_sub(symbol.address()) < symbol.size())?;
-            Some(plain(symbol.name().ok()?))
-        });
+        let named = self
+            .elf(path)
+            .and_then(|elf| Some(plain(function_at(elf, address.wrapping_sub(1))?.name().ok()?)));
         let file_name =
             Path::new(loaded::path_of(path)).file_name().unwrap_or_default().to_string_lossy();
         named.unwrap_or_else(|| format!("{file_name}+{address:#x}"))
     }
+}
+
+/// The function whose code holds `address`.
+pub fn function_at(elf: &Elf, address: u64) -> Option<Symbol<'_>> {
+    // The value of a thread-local variable is an offset, which looks like a low address.
+    let symbols = elf.symbols().chain(elf.dynamic_symbols());
+    let mut symbols = symbols.filter(|symbol| symbol.kind() == SymbolKind::Text);
+    symbols.find(|symbol| address.wrapping_sub(symbol.address()) < symbol.size())
 }
 
 /// One source file's debug information.

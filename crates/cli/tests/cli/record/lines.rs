@@ -1,5 +1,6 @@
 //! Answers name the lines of the program's source.
 
+use ripplecast_trace::{Collective, Op};
 use serde_json::{Value, json};
 
 use super::{MPIS, PROGRAMS, RECORDER, compile, launcher};
@@ -141,5 +142,35 @@ fn assert_placed_by_samples(site: &Site) {
     ] {
         let sampled = frames(&origin(site, step)["sampled_call_path"]);
         assert!(sampled == expected || !is_allowed && sampled.is_empty(), "{sampled:?}");
+    }
+}
+
+#[test]
+fn a_call_that_ends_its_function_is_in_that_function_or_is_counted() {
+    let (site, source) = (Site::embedded(), format!("{PROGRAMS}/tails.c"));
+    let styles = ["-g", "-fno-plt", "-fno-pie -no-pie", "-fcf-protection -Wl,-z,ibtplt"];
+    for (number, (style, mpi)) in styles.into_iter().zip(MPIS.into_iter().cycle()).enumerate() {
+        let build = |flags: &str| {
+            let arguments = Vec::from_iter(["-O2", &source].into_iter().chain(flags.split(' ')));
+            compile(&site, &format!("/usr/bin/mpicc.{mpi}"), &arguments)
+        };
+        if !build("-DLIBRARY -shared -fPIC -o libtails.so") {
+            continue;
+        }
+        build(&format!("{style} -L. -ltails -Wl,-rpath,$ORIGIN -o job"));
+        let name = format!("t{number}");
+        super::recorded::record(&site, &name, &format!("{} ./job", launcher(mpi, 2)));
+        let rank = super::recorded::Recorded::new(&site, &name, 0);
+        let moving = rank
+            .calls
+            .iter()
+            .filter(|call| matches!(call.1, Op::Collective(kind) if kind != Collective::Sync));
+        assert_eq!(
+            Vec::from_iter(moving.map(|call| &call.0)),
+            ["sum", "inner", "bare", "in_library", "main", "MPI_Bcast", "MPI_Allreduce"],
+            "{style}"
+        );
+        let untraced = rank.counters.iter().find(|it| it.0.starts_with("not modelled: tail calls"));
+        assert_eq!(untraced.map(|it| *it.1), Some(2), "{style}");
     }
 }
