@@ -290,7 +290,11 @@ impl Calls {
             how.set_up = (self.persistent.get(&raw.handle))
                 .and_then(|(_, purpose)| purpose.set_up.filter(|&at| at <= call.start));
         }
-        self.handles.end(line, raw, how)
+        let awaited = self.handles.end(line, raw, how);
+        if awaited == Some(Unmodelled::FileIo) {
+            line.end_file_request();
+        }
+        awaited
     }
 
     /// Whether a call with many parts is an all-to-all that cannot name its peers. Between groups, the

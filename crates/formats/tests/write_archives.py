@@ -7,7 +7,8 @@ write_archives.py gaps FOLDER    Score-P 8.1's records of nothing, and calls tha
 write_archives.py tau FOLDER     TAU's names, and calls for which TAU or EZTrace write no record
 write_archives.py race FOLDER    calls of two threads that overlap
 write_archives.py files FOLDER   waits and tests for file requests, with and without records
-write_archives.py deep FOLDER    130 levels of long names, and two names that differ only at their ends
+write_archives.py deep FOLDER    130 levels of long names, and two that differ only at the end
+write_archives.py mixed FOLDER   waits for a message and a file request together
 """
 
 import importlib
@@ -327,6 +328,21 @@ def files(job: Job) -> None:
     call("Wait")
 
 
+def mixed(job: Job) -> None:
+    rank, peer = job.ranks
+    for now, size, is_recorded in ((0, 8, False), (1000, 8, True), (2000, 1 << 20, True)):
+        with job.visit(peer, "MPI_Send", now, now + 1):
+            peer.mpi_send(now, 0, job.world, 3, size)
+        with job.visit(rank, "MPI_Irecv", now, now + 1):
+            rank.mpi_irecv_request(now, 7)
+        with job.visit(rank, "MPI_File_iwrite", now + 1, now + 2):
+            pass
+        with job.visit(rank, "MPI_Waitall", now + 2, now + 900):
+            rank.mpi_irecv(now + 900, 1, job.world, 3, size, 7)
+            if is_recorded:
+                raw.EvtWriter_IoOperationComplete(rank.handle, None, now + 900, 0, 8, 1)
+
+
 def deep(job: Job) -> None:
     rank = job.ranks[0]
     with ExitStack() as stack:
@@ -339,7 +355,7 @@ def deep(job: Job) -> None:
 
 def main() -> None:
     archives = ((odd, 4), (eight, 3), (long, 2), (gaps, 2), (tau, 1), (race, 2))
-    archives += ((overtaken, 2), (polling, 2), (files, 2), (deep, 1))
+    archives += ((overtaken, 2), (polling, 2), (files, 2), (deep, 1), (mixed, 2))
     write, ranks = next(one for one in archives if one[0].__name__ == sys.argv[1])
     with otf2.writer.open(sys.argv[2], archive_name="job", timer_resolution=10**6) as trace:
         write(Job(trace, ranks))

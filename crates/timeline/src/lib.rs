@@ -354,7 +354,10 @@ impl<O: Output> Timeline<O> {
     }
 
     #[inline(always)]
-    fn add_call(&mut self, call: Call, polls_files: bool) -> Result<(), WriteError> {
+    fn add_call(&mut self, mut call: Call, polls_files: bool) -> Result<(), WriteError> {
+        if self.requests.ends_file {
+            call.op = self.op_with_file(call.op);
+        }
         let end = call.end.max(self.last_end);
         let held = self.describe(Call { start: call.start.min(end), end, ..call });
         let held = Held { polls_files, ..held };

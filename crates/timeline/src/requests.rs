@@ -5,7 +5,8 @@
 
 use std::ops::Range;
 
-use ripplecast_trace::{Nanos, Part, PartKind, RankId, RequestNumbers};
+use ripplecast_trace::file_waits::OtherRequests;
+use ripplecast_trace::{Nanos, Op, Part, PartKind, RankId, RequestNumbers};
 
 use crate::slots::Slots;
 use crate::{Held, Moment, Output, Place, Thread, Timeline};
@@ -64,6 +65,8 @@ pub(crate) struct Open {
     /// Whether the trace has ended it before the program, so that its later parts are left out.
     is_void: bool,
     is_forgotten: bool,
+    /// Whether a collective file call made it.
+    is_of_file: bool,
 }
 
 impl Open {
@@ -79,6 +82,7 @@ impl Open {
         number: None,
         is_void: false,
         is_forgotten: false,
+        is_of_file: false,
     };
 
     fn new(part: Option<Part>, slot: u64) -> Self {
@@ -102,6 +106,8 @@ pub(crate) struct Requests {
     slots: Slots,
     /// The first slot of the call that is being put together.
     next_slot: u64,
+    /// Whether that call ends a file request.
+    pub ends_file: bool,
     pub open: Vec<Open>,
     unused: Vec<usize>,
     pub numbers: RequestNumbers,
@@ -173,8 +179,37 @@ impl<O: Output> Timeline<O> {
             _ => {}
         }
         open.is_pending = false;
+        self.requests.ends_file |= open.is_of_file;
         self.requests.push(Entry::End(index, kind));
         !is_lost
+    }
+
+    /// Says that the next call ends a file request that has no part.
+    pub fn end_file_request(&mut self) {
+        self.requests.ends_file = true;
+    }
+
+    /// The op of the next call, which ends a file request.
+    #[cold]
+    pub(crate) fn op_with_file(&mut self, named: Op) -> Op {
+        self.requests.ends_file = false;
+        let requests = &self.requests;
+        let ended = (requests.next_slot..requests.slots_end()).filter_map(|slot| {
+            match requests.get(slot) {
+                Entry::End(index, PartKind::Complete | PartKind::Matched) => {
+                    Some(&requests.open[index])
+                }
+                _ => None,
+            }
+        });
+        let others = ended.filter(|open| !open.is_of_file).filter_map(|open| open.part.as_ref());
+        match OtherRequests::beside_file(others.map(OtherRequests::of)) {
+            Some((op, counter)) if named == Op::Wait => {
+                self.output.count(counter, 1);
+                op
+            }
+            _ => named,
+        }
     }
 
     /// Stops holding a post back, since nothing more will be learnt of it.
@@ -289,6 +324,7 @@ impl Requests {
             let open = &mut self.open[index];
             (open.thread, open.start, open.returned, open.place) =
                 (held.call.thread, held.call.start, held.call.end, place);
+            open.is_of_file = matches!(held.call.op, Op::Named(function) if function.is_on_file());
         }
     }
 

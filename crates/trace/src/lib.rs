@@ -10,6 +10,7 @@ mod codec;
 mod cpu;
 mod event;
 pub mod evidence;
+pub mod file_waits;
 mod function;
 pub mod host;
 mod ids;

@@ -149,6 +149,42 @@ fn the_wait_for_a_file_request_in_a_table_follows_slow_io_alone() {
     assert_eq!(["--slow-io", "--slow-comm"].map(total_ms), [300, 150]);
 }
 
+/// Rank 1 sends 5 ms late in each of 10 steps, and all waits end 10 ms after that.
+#[test]
+fn a_wait_for_a_file_and_messages_is_the_files_unless_they_are_large() {
+    for (bytes, expected) in [(8, [250, 150, 170]), (50_000_000, [150, 250, 170])] {
+        let site = Site::embedded();
+        let mut rows = "rank,step,op,start_ns,end_ns,peer,bytes,request\n".to_owned();
+        for (rank, step) in (0..20).map(|at| (at / 10, at % 10)) {
+            let (start, end) = (step * 15_000_000, (step + 1) * 15_000_000);
+            let posted = start + 1000 + rank * 4_990_000;
+            rows += &format!("{rank},{step},compute,{start},{posted},,,\n");
+            for (op, request) in [("irecv", 1), ("isend", 2)] {
+                rows += &format!(
+                    "{rank},{step},{op},{posted},{posted},{},{bytes},{request}\n",
+                    1 - rank
+                );
+            }
+            rows += &format!("{rank},{step},MPI_File_iwrite_at,{posted},{posted},,,3\n");
+            rows += &format!("{rank},{step},MPI_Waitall,{posted},{end},,,1 2 3\n");
+        }
+        std::fs::write(site.path("t.csv"), rows).unwrap();
+        assert!(site.text("import t.csv --name t").contains("waits for a file and"));
+        site.json("export t -o again.csv");
+        // An export names no file request, so only a file call still shows that it ended one.
+        let again = site.text("import again.csv --name again");
+        assert_eq!(again.contains("waits for a file and"), bytes == 8);
+        for trace in ["t", "again"] {
+            let changes =
+                ["--slow-io by=100%", "--slow-comm by=100%", "--delay rank=1,step=3,for=20ms"];
+            let total_ms = |it| {
+                (int(&site.json(&format!("run {trace} {it}"))["total_ns"]) + 500_000) / 1_000_000
+            };
+            assert_eq!(changes.map(total_ms), expected, "{bytes} bytes in {trace}");
+        }
+    }
+}
+
 #[test]
 fn a_change_of_nothing_gives_a_slower_network_no_other_stalls() {
     let site = Site::embedded();

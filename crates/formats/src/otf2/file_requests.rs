@@ -27,11 +27,19 @@ pub(super) struct FileRequests {
     polling: Option<(bool, bool)>,
     /// Whether a loop of tests has polled the last request, and so has seen it end.
     was_polled: bool,
+    /// Whether the tracer has recorded any file operation.
+    has_records: bool,
 }
 
 impl FileRequests {
     pub fn note_record(&mut self, is_done: bool) {
         *self.recorded.get_or_insert(0) += u32::from(is_done);
+        self.has_records = true;
+    }
+
+    /// Whether one may be open whose end will have no record.
+    pub fn may_end_unseen(&self) -> bool {
+        self.open > 0 && !self.has_records
     }
 
     /// Takes a call that has ended, and says whether it waited for a file request or polled one.

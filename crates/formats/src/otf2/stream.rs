@@ -143,6 +143,9 @@ impl<'a> Stream<'a> {
             None => {}
         }
         self.add_parts(thread, call);
+        if call.ends_file {
+            self.timeline.end_file_request();
+        }
         let op = match call.function.op {
             Op::Collective(_) | Op::Icollective(_) if !self.timeline.has_parts() => Op::Other,
             op => op,
@@ -349,6 +352,7 @@ fn op_of(named: Op, parts: &[Part]) -> Op {
         | (Op::Named(_) | Op::Collective(_), [Part { kind: Collective(_), request: None, .. }])
         | (Op::Icollective(_), [Part { kind: Collective(_), request: Some(_), .. }]) => named,
         (Op::Named(function), _) if function.is_on_file() => named,
+        _ if named.is_file_call() && parts.iter().all(|part| part.kind.ends_request()) => named,
         _ => op_of_parts(parts),
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Items come in the order of their times, which never go back.
 
+use ripplecast_trace::file_waits::MAY_END_FILE;
 use ripplecast_trace::{MpiCall, Nanos, Op, Quirk, RankId, Unmodelled};
 
 use super::Archive;
@@ -43,6 +44,8 @@ pub(super) struct Call {
     pub acts: Vec<Act>,
     /// A buffer flush within the call, which delayed either the real call or the return from it.
     pub flush: Option<Flush>,
+    /// Whether it has the record of a file operation's end.
+    pub ends_file: bool,
     /// Whether the call has any record of communication.
     recorded: bool,
     /// Whether any says more than that a collective begins, which is all that EZTrace has for some.
@@ -103,7 +106,17 @@ impl<'a> Thread<'a> {
             translator: Translator::new(archive, rank),
             records: Records::open(archive, at.id)?,
             location: at,
-            call: Call { function, is_step: false, start, end, acts, flush, recorded, described },
+            call: Call {
+                function,
+                is_step: false,
+                start,
+                end,
+                acts,
+                flush,
+                ends_file: false,
+                recorded,
+                described,
+            },
             first: None,
             now: Nanos(i64::MIN),
             damage: None,
@@ -226,7 +239,10 @@ impl<'a> Thread<'a> {
                     self.call.acts.extend(self.translator.synchronise(handle));
                 }
             }
-            Record::FileProgress { is_done } if in_call => self.file_requests.note_record(is_done),
+            Record::FileProgress { is_done } if in_call => {
+                self.call.ends_file |= is_done;
+                self.file_requests.note_record(is_done);
+            }
             Record::RecordingOff => self.off = true,
             Record::RecordingOn if std::mem::take(&mut self.off) => {
                 counters.add(calls::SWITCHED_OFF);
@@ -272,6 +288,7 @@ impl<'a> Thread<'a> {
         let call = &mut self.call;
         (call.function, call.is_step, call.start) = (function, is_step, self.now);
         (call.flush, call.recorded, call.described, self.bare) = (None, false, false, false);
+        call.ends_file = false;
         call.acts.clear();
     }
 
@@ -299,6 +316,12 @@ impl<'a> Thread<'a> {
                 || ends_with_file(records.clone(), regions)
                     .unwrap_or_else(|damage| damage_ahead.set(damage).is_ok())
         });
+        if (op, others) == (Op::Wait, Others::Recorded)
+            && !is_brief
+            && file_requests.may_end_unseen()
+        {
+            counters.add(MAY_END_FILE);
+        }
         if is_of_file {
             self.call.function.op = calls::FILE_CALL;
         } else if self.call.acts.is_empty()

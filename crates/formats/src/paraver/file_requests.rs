@@ -28,6 +28,10 @@ impl FileRequests {
         self.files = self.files.saturating_add(1);
     }
 
+    pub fn may_be_open(&self) -> bool {
+        self.files > 0
+    }
+
     pub fn start_other(&mut self, may_wait: bool) {
         let own = if may_wait { &mut self.large } else { &mut self.small };
         *own = own.saturating_add(1);

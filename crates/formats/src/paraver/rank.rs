@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use ripplecast_trace::file_waits::MAY_END_FILE;
 use ripplecast_trace::setup::MERGED_REGIONS;
 use ripplecast_trace::{Collective, CommId, MpiCall, Op, Part, PartKind, Quirk, RankId, Step};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -336,6 +337,10 @@ impl Rank {
             Awaited::Either if parts.is_empty() => (BLIND, FILE_OR_SEND),
             _ => self.settle(&call, end_ns, &parts),
         };
+        let outlasts =
+            received.is_some_and(|(sent_ns, _)| end_ns - sent_ns.max(call.start_ns) > NULL_NS);
+        let may_end_file = call.ends_all && outlasts && self.file_requests.may_be_open();
+        let counter = if may_end_file && counter.is_empty() { MAY_END_FILE } else { counter };
         let row = Row { counter: context.names.index(counter)?, ..self.row(op, region, times) };
         if parts.is_empty() && matches!(function.quirk, Quirk::Probe { blocks: true, .. }) {
             self.release(None, context);

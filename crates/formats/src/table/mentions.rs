@@ -50,6 +50,10 @@ pub(super) struct Mentions {
 }
 
 impl Mentions {
+    pub fn is_pending_file(&self, request: u64) -> bool {
+        self.pending_files.contains(&request)
+    }
+
     /// A wait or a test that completes only file requests is a file call itself. Its parts, which
     /// are not settled yet, would no longer show that. So is a test that fails while no other is open.
     pub fn op_of(

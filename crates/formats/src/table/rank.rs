@@ -6,9 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 
 use rayon::prelude::*;
+use ripplecast_trace::file_waits::OtherRequests;
 use ripplecast_trace::setup::{KEPT_RANKS, NO_NODE, OVERLAPPING_CALLS};
 use ripplecast_trace::words::{count, near_names};
-use ripplecast_trace::{Event, Nanos, Part, PartKind, RankId, RankWriter, RegionKey, Step};
+use ripplecast_trace::{Event, Nanos, Op, Part, PartKind, RankId, RankWriter, RegionKey, Step};
 use rustc_hash::{FxHashMap, FxHasher};
 
 use super::cells::NO_EVENTS;
@@ -21,7 +22,8 @@ use super::sizes::Sizes;
 use super::spill::BINS;
 use super::visits::Visits;
 use super::{Fault, Table};
-use crate::import::{Job, MISSING_RANKS, RANKS_CUT_OFF, TRY_PARTIAL, ranks_have, refuse};
+use crate::calls::FILE_CALL;
+use crate::import::{Counters, Job, MISSING_RANKS, RANKS_CUT_OFF, TRY_PARTIAL, ranks_have, refuse};
 use crate::{Clocks, ImportError, ImportOptions, Imported};
 
 const MAX_OPEN_REQUESTS: usize = 1 << 20;
@@ -45,8 +47,9 @@ struct Checker {
     step_rows: (u64, Option<u64>),
     /// The first line without a step that came after one with.
     after_steps: Option<u64>,
-    /// The line that opened each request, and whether its peer is still to be given.
-    open: FxHashMap<u64, (u64, bool)>,
+    /// The line that opened each request, whether its peer is still to be given, and what it is unless a file's.
+    open: FxHashMap<u64, (u64, bool, Option<OtherRequests>)>,
+    counters: Counters,
     mentions: Mentions,
     file_polls: FilePolls,
     probes: Probes,
@@ -54,6 +57,7 @@ struct Checker {
     unopened: u64,
     highest_peer: u32,
     has_collectives: bool,
+    has_file_calls: bool,
     visits: Visits,
     /// Of all that its rows mean.
     content: FxHasher,
@@ -104,6 +108,7 @@ impl Checker {
             Some(inside) => self.visits.push(row, inside[row.region as usize]),
             None => self.check_step(row)?,
         }
+        self.has_file_calls |= row.op.is_file_call();
         let is_open = |request| self.open.contains_key(&request) || self.probes.is_open(request);
         let taken = self.mentions.op_of(row.op, parts, is_open, !self.open.is_empty());
         self.file_polls.push(
@@ -112,6 +117,10 @@ impl Checker {
             parts,
             !self.open.is_empty(),
         );
+        if let Some((op, counter)) = self.beside_file(taken, parts) {
+            row.op = op;
+            self.counters.add(counter);
+        }
         parts.retain_mut(|part| self.mentions.settle(part, is_open));
         self.probes.number(parts);
         parts.iter().for_each(|part| self.sizes.note(rank, part));
@@ -125,6 +134,23 @@ impl Checker {
             })
         });
         fault.map_or(Ok(()), Err)
+    }
+
+    /// The op and the counter of a wait for a file request and others. An export has it as a file call already.
+    fn beside_file(&self, op: Op, parts: &[Part]) -> Option<(Op, &'static str)> {
+        (op == Op::Wait && self.has_file_calls || op == FILE_CALL).then_some(())?;
+        let ended =
+            parts.iter().filter(|part| matches!(part.kind, PartKind::Complete | PartKind::Matched));
+        let is_of_file = |request| match self.open.get(&request) {
+            Some((.., other)) => other.is_none(),
+            None => self.mentions.is_pending_file(request),
+        };
+        (op == FILE_CALL || ended.clone().filter_map(|part| part.request).any(is_of_file))
+            .then_some(())?;
+        OtherRequests::beside_file(ended.filter_map(|part| match part.kind {
+            PartKind::Matched => Some(OtherRequests::of(part)),
+            _ => self.open.get(&part.request?)?.2,
+        }))
     }
 
     fn check_step(&mut self, &Row { line, rank, step, .. }: &Row) -> Result<(), String> {
@@ -163,8 +189,9 @@ impl Checker {
         }
         if !part.kind.ends_request() {
             let needs_peer = part.kind == PartKind::Recv && !has_peer;
-            return match self.open.insert(request, (row.line, needs_peer)) {
-                Some((line, _)) => Err(format!(
+            let other = (!row.op.is_file_call()).then(|| OtherRequests::of(part));
+            return match self.open.insert(request, (row.line, needs_peer, other)) {
+                Some((line, ..)) => Err(format!(
                     "rank {rank} starts request {request}, which is still open from line {line}; \
                      a number may be used again only after its wait"
                 )),
@@ -175,7 +202,8 @@ impl Checker {
             };
         }
         match (self.open.remove(&request), part.kind) {
-            (Some((line, true)), PartKind::Complete) | (Some((line, false)), PartKind::Matched) => {
+            (Some((line, true, _)), PartKind::Complete)
+            | (Some((line, false, _)), PartKind::Matched) => {
                 Err(format!("request {request} needs its peer either on line {line} or here"))
             }
             (Some(_), _) => Ok(true),
@@ -295,6 +323,9 @@ impl Context<'_> {
             (RANKS_CUT_OFF, u64::from(rank.0 == 0 && self.table.cut_off)),
         ];
         counters.iter().filter(|c| c.1 > 0).for_each(|&(name, total)| writer.count(name, total));
+        for (name, total) in whole.iter().flat_map(|whole| whole.counters.iter()) {
+            writer.count(name, total);
+        }
         for (name, total) in self.table.counters.iter().filter(|_| rank.0 == 0) {
             writer.count(name, *total);
         }

@@ -296,3 +296,12 @@ fn regions_under_long_paths_are_kept_or_counted() {
     assert!(trace.csv().contains("level127,"));
     assert_eq!([MERGED_REGIONS, CLIPPED_REGIONS].map(|name| trace.counters()[name]), [2, 2]);
 }
+
+#[test]
+fn a_wait_for_a_file_and_a_message_is_counted_and_is_a_file_call_if_that_is_small() {
+    let Some((calls, counts)) = calls_of("mixed") else { return };
+    let waits = calls.split(", ").skip(2).step_by(3).map(|call| call.split(' ').next().unwrap());
+    assert_eq!(Vec::from_iter(waits), ["wait", "file_io", "wait"]);
+    let doubts = counts.iter().filter(|it| it.0.starts_with("waits for")).map(|it| it.1);
+    assert_eq!(Vec::from_iter(doubts), [1, 1, 1]);
+}

@@ -65,6 +65,8 @@ impl Sign {
             Op::Send | Op::Ssend | Op::Isend | Op::Issend | Op::Bsend | Op::Ibsend => 1,
             Op::Recv | Op::Irecv => 2,
             Op::Wait | Op::Test => 3,
+            // A loop's wait may end a file request in some steps only.
+            Op::Unmodelled(_) if first.is_some_and(|part| part.kind.ends_request()) => 3,
             Op::Compute => 4,
             _ => 5,
         };

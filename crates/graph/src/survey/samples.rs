@@ -94,7 +94,9 @@ impl Samples {
             let moved_ns = sample.moved_ns.min(start_ns);
             let sample = Sample { call, start_ns, end_ns, closes, receives, moved_ns, ..sample };
             found.samples.extend((sample.key <= spec.sample_below).then_some(sample));
-            found.fit_samples.extend(spec.sampling.wants(&sample).then_some(sample));
+            // A file may have kept the call long after its message came.
+            let is_timed = !kind.op.is_file_call();
+            found.fit_samples.extend((is_timed && spec.sampling.wants(&sample)).then_some(sample));
         };
         let next_progress = |first: usize| {
             let kind = |call: usize| &batch.kinds.items[batch.kind[call] as usize];

@@ -20,3 +20,17 @@ fn polls_are_file_calls_only_if_they_can_be_for_nothing_else() {
         }
     }
 }
+
+#[test]
+fn a_wait_for_a_file_and_small_messages_is_a_file_call() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if build(&site, mpi, "together") {
+            record(&site, "t", &format!("{} ./together", launcher(mpi, 2)));
+            let calls = super::recorded::Recorded::new(&site, "t", 0).calls;
+            let file_calls =
+                |name| calls.iter().filter(|it| it.0 == name && it.1.is_file_call()).count();
+            assert_eq!(["small", "collective", "large"].map(file_calls), [40, 40, 20], "{mpi}");
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! Names a wait that ends a file request together with others. No trace says which of them ended last.
+//!
+//! A file call keeps the edges of the messages that it completes, so their senders can still hold it up.
+//! Only the time that they leave over is the file's.
+
+use crate::{Op, Part, PartKind, Unmodelled};
+
+/// Messages of so many bytes in all take hardly longer than their latency.
+const SMALL_BYTES: u64 = 16 << 10;
+
+const WITH_SMALL: &str = "not modelled: waits for a file and small messages together, whose time beyond \
+    the messages' usual cost is taken for the file's and may be the network's";
+const WITH_OTHERS: &str = "not modelled: waits for a file and large messages or collectives together, \
+    whose time is taken for communication and may be the file's";
+/// Counts the long waits for messages beside an open file request, if the tracer does not record its end.
+pub const MAY_END_FILE: &str = "not modelled: waits for messages that may also end a file request, \
+    whose time is taken for communication and may be the file's";
+
+/// Requests that are no file's, by how long they may take.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OtherRequests {
+    bytes: u64,
+}
+
+impl OtherRequests {
+    /// The one that `post` starts.
+    pub fn of(post: &Part) -> Self {
+        use PartKind::{Matched, MatchedRecv, Recv};
+        let is_message = post.kind.sends() || matches!(post.kind, Recv | MatchedRecv | Matched);
+        Self { bytes: if is_message { post.bytes } else { u64::MAX } }
+    }
+
+    /// The op of a wait for `all` of them and for a file request, and its counter. None if there are none.
+    pub fn beside_file(all: impl Iterator<Item = Self>) -> Option<(Op, &'static str)> {
+        Some(match all.map(|it| it.bytes).reduce(u64::saturating_add)? {
+            ..=SMALL_BYTES => (Op::Unmodelled(Unmodelled::FileIo), WITH_SMALL),
+            _ => (Op::Wait, WITH_OTHERS),
+        })
+    }
+}
