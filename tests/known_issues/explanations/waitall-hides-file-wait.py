@@ -2,7 +2,7 @@
 
 from kit import ask, conclude
 
-lines = ["rank,step,op,start_ns,end_ns,peer,bytes,request"]
+lines = ["rank,step,op,start_ns,end_ns,peer,bytes,request\n"]
 for rank in (0, 1):
     now = 0
     for step in range(10):
@@ -16,7 +16,7 @@ for rank in (0, 1):
             ("compute", 10**9, ",,"),
             ("wait", 10**8, ",,1 2 3"),
         ]:
-            lines.append(f"{rank},{step},{op},{now},{now + length},{rest}")
+            lines.append(f"{rank},{step},{op},{now},{now + length},{rest}\n")
             now += length
 added = ask(lines, "run", "--slow-io", "by=100%")["total_ns"] - now
 conclude(added > 9 * 10**8, "1 s more from slower files", f"{added} ns")
