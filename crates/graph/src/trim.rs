@@ -47,7 +47,8 @@ pub(crate) async fn to_complete_steps(
     input: &Input,
 ) -> Result<Survey, BuildError> {
     let finished = |rank: &RankSurvey| finished(rank, input);
-    let Some(common) = all.ranks.iter().filter_map(finished).map(|(step, _)| step).min() else {
+    let last_step = |rank| Some((has_ended(rank, input), finished(rank)?.0));
+    let Some((_, common)) = all.ranks.iter().filter_map(last_step).min() else {
         return Err(too_early("no rank has finished one"));
     };
     refuse_lagging(all, input)?;
@@ -56,7 +57,8 @@ pub(crate) async fn to_complete_steps(
         all.ranks.iter().filter_map(finished).map(|(_, end_ns)| end_ns).min().unwrap_or(0);
     let counts_faster = |rank: &RankSurvey| {
         finished(rank).zip(rank.pace.median_ns()).is_some_and(|((step, end_ns), step_ns)| {
-            i64::from(step.0 - common.0) > 2 * (end_ns - first_ns) / step_ns.max(1) + NEAR_STEPS
+            i64::from(step.0.saturating_sub(common.0))
+                > 2 * (end_ns - first_ns) / step_ns.max(1) + NEAR_STEPS
         })
     };
     if all
@@ -66,7 +68,7 @@ pub(crate) async fn to_complete_steps(
     {
         spec.reading.trims = vec![Trim::Step(common); all.ranks.len()];
         let trimmed = workers.look(spec).await?;
-        if ends_together(&trimmed) {
+        if ends_together(&trimmed, all) {
             return Ok(trimmed);
         }
     }
@@ -119,7 +121,9 @@ pub(crate) async fn to_one_time(
     let (groups, rank_group) = steps::groups(&paces, &begun.step_lists);
     let mut last_steps = vec![Step::NONE; groups.len()];
     for ((rank, begun), &group) in all.ranks.iter().zip(&begun.ranks).zip(&rank_group) {
-        let own = begun.last_step.min(finished(rank, input).map(|(step, _)| step));
+        let is_done = has_ended(rank, input) && rank.end_ns <= end_ns;
+        let own =
+            begun.last_step.min(finished(rank, input).map(|(step, _)| step)).filter(|_| !is_done);
         let last = &mut last_steps[usize::from(group)];
         *last = own.unwrap_or(Step::NONE).min(*last);
     }
@@ -143,8 +147,8 @@ pub(crate) async fn to_one_time(
     // Polls that have found nothing yet would wait for nobody, and so fix the time at which a run ends.
     let to_last_exchange =
         |rank: &RankSurvey| Trim::Time(rank.exchanged_ns.unwrap_or(rank.start_ns));
-    let trim = |(&group, rank): (&u8, _)| match last_steps[usize::from(group)] {
-        Step::NONE => to_last_exchange(rank),
+    let trim = |(&group, rank): (&u8, &RankSurvey)| match last_steps[usize::from(group)] {
+        Step::NONE => rank.last_step.map_or_else(|| to_last_exchange(rank), Trim::Step),
         step => Trim::Step(step),
     };
     spec.reading.trims = rank_group.iter().zip(&begun.ranks).map(trim).collect();
@@ -193,6 +197,7 @@ pub(crate) async fn until(
     let mut early = workers.look(spec).await?;
     for (own, whole) in early.ranks.iter_mut().zip(&all.ranks) {
         own.cut_off = whole.cut_off || own.events < whole.events;
+        own.has_finalized = whole.has_finalized && own.events >= whole.events;
         own.reported_ns = heard_until_ns(whole).min(Some(time_ns));
     }
     Ok(early)
@@ -223,7 +228,8 @@ pub(crate) fn label(trimmed: &Survey, rule: Option<&steps::Rule>) -> String {
 }
 
 pub(crate) fn has_ended(rank: &RankSurvey, input: &Input) -> bool {
-    !rank.cut_off && input.undeclared.binary_search(&RankId(rank.rank)).is_err()
+    rank.has_finalized
+        || !rank.cut_off && input.undeclared.binary_search(&RankId(rank.rank)).is_err()
 }
 
 fn too_early(reason: &str) -> BuildError {
@@ -241,8 +247,8 @@ fn heard_until_ns(rank: &RankSurvey) -> Option<i64> {
 
 /// Whether all ranks end within two steps of each other. A coupler may be a few more ahead, which in an
 /// older job cannot come of counting faster.
-pub(crate) fn ends_together(survey: &Survey) -> bool {
-    let present = || survey.ranks.iter().filter(|rank| rank.events > 0);
+pub(crate) fn ends_together(survey: &Survey, all: &Survey) -> bool {
+    let present = || survey.ranks.iter().filter(|rank| all.ranks[rank.rank as usize].events > 0);
     let ends_ns = || present().map(|rank| rank.end_ns);
     let spread_ns = ends_ns().max().zip(ends_ns().min()).map_or(0, |(last, first)| last - first);
     let steps_ns = || present().map(|rank| rank.pace.median_ns());

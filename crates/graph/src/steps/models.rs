@@ -89,17 +89,17 @@ fn count_alike(behind: Contact, ahead: Contact) -> bool {
     let slack = u32::from(behind.posts.min(steps.into()) >= SETTLED_STEPS.into());
     let share = (behind.posts - 1) as f64 / (ahead.posts - 1).max(1) as f64;
     let due = share * f64::from(more_steps);
-    // Steps may have unlike numbers of posts.
+    // Steps may have unlike numbers of posts, but no lag excuses another rate.
     let error = if behind.posts == ahead.posts {
         0.
     } else {
-        0.5 + (f64::from(more_steps) - due).abs() / 4.
+        0.5 + (f64::from(more_steps) - due).abs().min(due / 2.) / 4.
     };
     behind.first_step.abs_diff(ahead.first_step) <= slack
         && (f64::from(steps) - due).abs() <= f64::from(slack) + error
 }
 
-/// The members that compute in the same regions, fastest first.
+/// The members that compute in the same regions and begin with the same step, fastest first.
 fn alike_members(survey: &Survey, models: &UnionFind<u32>) -> Vec<Vec<Member>> {
     let mut by_model = BTreeMap::<u32, Vec<u32>>::new();
     for rank in survey.ranks.iter().filter(|it| it.last_step.is_some()) {
@@ -117,7 +117,8 @@ fn alike_members(survey: &Survey, models: &UnionFind<u32>) -> Vec<Vec<Member>> {
         let own = || ranks.iter().map(|&rank| &survey.ranks[rank as usize]);
         let regions = BTreeSet::from_iter(own().flat_map(|it| &survey.blocks[&it.blocks].regions));
         let step_ns = own().filter_map(|it| it.pace.median_ns()).max().unwrap_or(0);
-        by_regions.entry(regions).or_default().push(Member { step_ns, ranks });
+        let first_step = own().filter_map(|it| it.first_step).min();
+        by_regions.entry((regions, first_step)).or_default().push(Member { step_ns, ranks });
     }
     let mut all = Vec::from_iter(by_regions.into_values());
     all.iter_mut().for_each(|members| members.sort_by_key(|it| (it.step_ns, it.ranks[0])));

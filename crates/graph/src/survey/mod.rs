@@ -74,6 +74,7 @@ pub(crate) struct RankSurvey {
     /// The end of its last call that posts or completes anything.
     pub exchanged_ns: Option<i64>,
     pub pace: Pace,
+    pub first_step: Option<Step>,
     pub last_step: Option<Step>,
     /// The last step that it has left, and when.
     pub finished: Option<(Step, i64)>,
@@ -85,6 +86,8 @@ pub(crate) struct RankSurvey {
     pub most_step_calls: Option<u64>,
     /// Whether its writer said that it is cut off.
     pub cut_off: bool,
+    /// Whether it has reported from `MPI_Finalize`, where it may wait for long before it declares its end.
+    pub has_finalized: bool,
     /// Whether its writer said that it is whole without any event.
     pub is_kept: bool,
     /// For alignment: a time at which it computed, in its last chunk that has calls.

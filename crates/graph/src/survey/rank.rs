@@ -208,6 +208,7 @@ impl<'a> Surveyor<'a> {
             let (at_ns, lasted_ns) = (report.at.0, report.lasted.0);
             let is_in_call = matches!(report.doing, Doing::InCall | Doing::Polling);
             let outside_ns = if is_in_call { at_ns.saturating_sub(lasted_ns) } else { at_ns };
+            self.rank.has_finalized |= report.doing == Doing::Finalized;
             self.rank.reported_ns = self.rank.reported_ns.max(Some(at_ns));
             self.rank.outside_mpi_ns = (lasted_ns >= SAVED_AFTER_NS).then_some(outside_ns);
         }
@@ -331,6 +332,7 @@ impl<'a> Surveyor<'a> {
         self.rank.left_last_step = step == Step::NONE;
         if step != Step::NONE {
             let calls = std::mem::take(&mut self.rank.last_step_calls);
+            self.rank.first_step.get_or_insert(step);
             let before = self.rank.last_step.replace(step).map(|_| calls);
             self.rank.fewest_step_calls =
                 self.rank.fewest_step_calls.into_iter().chain(before).min();

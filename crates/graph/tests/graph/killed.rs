@@ -268,3 +268,36 @@ fn a_rank_that_stalls_or_lags_gets_the_steps_of_the_others_without_marks_too() {
         [[50; 6], [51; 6], [52; 6]]
     );
 }
+
+/// Pairs of ranks that never meet, each with these steps of 10 ms.
+fn pairs(steps: &[std::ops::Range<u32>]) -> MemoryTrace {
+    let mut job = TraceBuilder::new(2 * steps.len() as u32);
+    for rank in 0..2 * steps.len() {
+        for (turn, step) in (1..).zip(steps[rank / 2].clone()) {
+            let own = job.rank(rank as u32).step(step).comm(1 + rank as u64 / 2);
+            own.compute(9 * MS).allreduce(turn * 10 * MS);
+        }
+    }
+    job.finish()
+}
+
+#[test]
+fn members_that_count_from_other_steps_keep_theirs() {
+    let found = cut_at(&pairs(&[1..200, 1001..1200]), 1005).map(last_steps);
+    assert_eq!(found, [[99, 99, 1099, 1099]; 2]);
+}
+
+#[test]
+fn a_server_that_lags_far_is_not_taken_for_a_rank_of_the_model() {
+    let mut job = TraceBuilder::new(2);
+    for step in 0..300 {
+        let own = job.rank(0).step(step).bytes(8).compute(10 * MS);
+        if step % 3 == 0 {
+            let sent_ns = own.now_ns() + 500;
+            own.send(1, sent_ns);
+            let end_ns = job.rank(1).now_ns().max(sent_ns) + HOP_NS;
+            job.rank(1).step(step / 3).bytes(8).recv(0, end_ns).compute(150 * MS);
+        }
+    }
+    assert!(cut_at(&job.finish(), 2005).map(last_steps).iter().all(|steps| steps[0] > 175));
+}

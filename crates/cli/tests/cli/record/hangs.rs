@@ -234,3 +234,14 @@ fn what_a_monitor_does_during_a_hang_is_left_out_of_a_job_without_marks() {
     let table = fs::read_to_string(site.path("t.csv")).unwrap();
     assert!(table.contains(",allreduce,") && !table.contains(",0,77,"), "{table}");
 }
+
+#[test]
+fn ranks_that_have_finished_do_not_cut_a_killed_jobs_other_ranks_short() {
+    let site = Site::embedded();
+    if !build(&site, "mpich", "members") {
+        return;
+    }
+    site.command("record --name job --partial -- mpirun.mpich -n 4 ./members").output().unwrap();
+    let trace = site.json("traces job");
+    assert!(trace["last_step"].as_i64() >= Some(37), "{trace}");
+}
