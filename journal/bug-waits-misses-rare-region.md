@@ -11,6 +11,6 @@ ranks have the work, or how often. Ranks that share no steps, such as a server a
 where the waiters had as much `sea`, and took 21 s for 600 regions. The waiter's own work is now set off, and each two roles are compared once a step.
 Keeping only the 64 largest regions charged half of 200 to the region after them, so all are kept.
 
-**Tests.** The last six in `sums::`.
+**Tests.** Six in `sums::`, from `one_ranks_rare_output_...` on.
 
 **Cost.** Not measured. Where ranks differ in their work, each wait looks at those regions in two steps, and a task of `waits` carries those medians and a number for each rank.

@@ -407,3 +407,47 @@ fn one_ranks_own_work_is_charged_in_any_number_of_regions() {
     let field = found.regions.iter().find(|it| it.region.starts_with("field")).unwrap();
     assert_near(field.caused_ns.0, 9 * MS, MS);
 }
+
+const FIELDS: [&str; 6] = ["u", "v", "w", "t", "q", "p"];
+
+#[test]
+fn a_turn_in_several_regions_is_charged_to_each() {
+    for lengths in [&[5., 5., 5., 5.][..], &[12., 4., 4.], &[1.; 6]] {
+        let fields = FIELDS.into_iter().zip(lengths.iter().copied());
+        let built = lockstep([4, 60], |rank, step| {
+            fields.clone().filter(|_| rank == step % 4).chain([("work", 10.)]).collect()
+        });
+        let found = waits(&built, None);
+        fields
+            .for_each(|(name, ms)| assert_near(caused_in(&found, name), 180 * ms as i64 * MS, MS));
+    }
+}
+
+#[test]
+fn other_ranks_shorter_turns_are_not_charged_beside_a_long_duty() {
+    for is_in_turn in [false, true] {
+        let built = lockstep([8, 64], |rank, step| {
+            let turn = (rank + step) as usize % 8;
+            let writes = if is_in_turn { turn == 7 } else { rank == 0 };
+            let own =
+                if writes { Some(("output", 20.)) } else { FIELDS.get(turn).map(|&it| (it, 3.)) };
+            own.into_iter().chain([("work", 100.)]).collect()
+        });
+        let found = waits(&built, None);
+        let fields_ns = FIELDS.iter().map(|it| caused_in(&found, it)).sum::<i64>();
+        assert!(fields_ns < caused_in(&found, "output") / 100, "{:?}", found.regions);
+    }
+}
+
+/// The open part of waits-misses-duty-in-turn.
+#[test]
+#[should_panic(expected = "the sound region is charged")]
+fn turns_side_by_side_in_several_regions_each_are_not_charged_to_the_work_after_them() {
+    let fields = Vec::from_iter((0..12).map(|at| &*format!("field{at}").leak()));
+    let built = lockstep([8, 64], |rank, step| {
+        let turn = (rank + step) as usize % 8;
+        let own = fields.iter().skip(4 * turn).take(4).map(|&it| (it, 5. - turn as f64 / 2.));
+        own.chain([("work", 10.)]).collect()
+    });
+    assert!(caused_in(&waits(&built, None), "work") < 640 * MS, "the sound region is charged");
+}

@@ -161,7 +161,18 @@ impl Surplus {
         // A rank's own piece may be shorter than the median.
         let fitting = self.duties.iter().filter(|duty| duty.piece_ns / 2 <= free_ns);
         if self.span_ns / 2 <= free_ns {
-            let all = fitting.filter(|duty| !duty.is_in_turn || is_like(duty.ns, late_ns));
+            let sum_ns = |has: &dyn Fn(&Duty) -> bool| {
+                fitting.clone().filter(|duty| has(duty)).map(|duty| duty.ns).sum::<i64>()
+            };
+            // A turn is one region or several, whichever is nearer to what the fixed duties leave.
+            let left_ns = late_ns - sum_ns(&|duty| !duty.is_in_turn);
+            let is_whole = |duty: &Duty| duty.is_in_turn && is_like(duty.ns, late_ns);
+            let is_part = |duty: &Duty| duty.is_in_turn && duty.ns / 2 <= left_ns;
+            let (whole_ns, parts_ns) = (sum_ns(&is_whole), sum_ns(&is_part));
+            let has_parts = is_like(parts_ns, left_ns)
+                && (parts_ns - left_ns).abs() < (whole_ns - left_ns).abs();
+            let is_its = |duty: &Duty| if has_parts { is_part(duty) } else { is_whole(duty) };
+            let all = fitting.filter(|duty| !duty.is_in_turn || is_its(duty));
             return all.map(|duty| (duty.region, duty.ns)).collect();
         }
         let like = fitting.filter(|duty| is_like(duty.ns, late_ns)).exactly_one().ok();
