@@ -1,4 +1,4 @@
-# "No fault was found" beside a large loss
+# "No fault was found" beside a large loss (partly fixed)
 
 **Found by** testers of the answers (models) that had not written the code, and by the judge. `diagnose` said that under 1% was lost where 32 to 85% was.
 
@@ -25,6 +25,10 @@ finding has `judged_cost_ns` besides. Mending only the server's pieces that lie 
 
 The same holds after a warm-up, which a tester (a model) showed to be missing, and for the first times of what only some steps have, such as a coupling. There the quick ones must not come back in a row, or they are a rhythm. Asking that of each single step let one light step bring "no fault" back.
 A first attempt called that a slower network, and a tester (a model) showed it false of a coupling whose messages grow. `denials::a_rare_call_...` builds both.
+
+**Open.** In seed 122000386 a coupling is slower from its seventh time, which costs 340 ms. `diagnose` has both readings, but `stalls` and `why` say only that those steps have more work.
+The slower network is a finding on one of the two models alone, since the other's table takes it for usual, so its gain is 9 ns with a range up to 166 ms. A tester (a model) found both.
+Nothing was tried beyond the first attempt above. `judged::` has an expected failure for each.
 
 **Tests.** `denials::` in `crates/blame`, and the judge's marks `Denied` and `Counted`. `judged::` has the seeds.
 

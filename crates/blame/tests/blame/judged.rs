@@ -217,6 +217,23 @@ fn another_models_ordinary_work_does_not_lead() {
     }
 }
 
+/// This and the next are the open part of no-fault-beside-a-loss: a coupling is slower from its seventh time.
+#[test]
+#[should_panic(expected = "the loss is denied")]
+fn stalls_does_not_deny_a_coupling_that_turned_slow_early() {
+    assert_ne!(score(122000386).0, Outcome::FalseHealthy, "the loss is denied");
+}
+
+#[test]
+#[should_panic(expected = "the range ends below the true loss")]
+fn the_range_of_a_coupling_that_turned_slow_early_holds_its_cost() {
+    let case = Case::simulated(122000386);
+    let found = Built::new(&case.disturbed.table.import().unwrap()).run.diagnose().unwrap();
+    let slower = found.findings.iter().find(|it| it.text.contains("slower network")).unwrap();
+    let most_ns = slower.gain_range_ns.map_or(slower.gain_ns, |ends| ends[1]).0;
+    assert!(10 * most_ns >= 9 * true_loss_ns(&case), "the range ends below the true loss");
+}
+
 #[test]
 fn delays_that_a_replay_of_the_step_does_not_show_are_named() {
     assert_outcomes(MISSED_BY_REPLAY_ALONE, |all| all.iter().all(|it| it.1 == Outcome::Right));
