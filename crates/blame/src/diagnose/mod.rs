@@ -18,6 +18,7 @@ mod overheads;
 mod paces;
 mod price;
 mod range;
+mod stages;
 mod stretches;
 mod suspects;
 mod thresholds;
@@ -146,7 +147,7 @@ impl Case<'_> {
         let accounted = accounted.cloned().map_or_else(|| self.run.summary.phases(None), Ok)?;
         let replay = self.run.mended(&ideal, (!awaitable.is_empty()).then_some(accounted))?;
         let mut bottlenecks = Vec::new();
-        for found in self.bottlenecks(awaitable, &replay.account) {
+        for found in self.bottlenecks(awaitable, &replay.account)? {
             bottlenecks
                 .extend((self.steps.is_none() || !self.is_own_work(&found)?).then_some(found));
         }

@@ -12,6 +12,7 @@ use ripplecast_trace::{Nanos, RankId};
 use super::candidate::{Candidate, just_above, most};
 use super::case::Case;
 use super::price::{Pricer, together};
+use super::stages::Stages;
 use super::suspects::{Entries, Spared, Suspect, stretches_of};
 use super::thresholds::{
     HEADROOM, LEAST_PARTS, ONE_REGION, SERIAL_PARTS, SLIGHT_PARTS, WIDE_SCATTER,
@@ -28,11 +29,27 @@ const SHARE_PARTS: i64 = 8;
 
 /// Ordinary work that the other ranks may have to wait for.
 pub(super) struct Work {
-    ranks: Vec<RankId>,
+    /// Ascending.
+    pub ranks: Vec<RankId>,
     /// `None` is all that they compute.
-    region: Option<RegionId>,
+    pub region: Option<RegionId>,
     /// Summed over the ranks.
     busy_ns: i64,
+}
+
+impl Work {
+    /// Takes a figure for each rank.
+    pub fn sum_of(&self, column: &[i64]) -> i64 {
+        self.ranks.iter().filter_map(|rank| column.get(rank.index())).sum()
+    }
+}
+
+/// Who waits for a bottleneck.
+#[derive(Clone, Copy)]
+pub(super) enum Waiter {
+    Others,
+    EachOther,
+    Run,
 }
 
 impl Case<'_> {
@@ -50,7 +67,7 @@ impl Case<'_> {
     }
 
     /// Each rank's time of one kind, by region.
-    fn totals(&self, kind: TimeKind) -> impl Iterator<Item = (RankId, RegionId, i64)> + Clone {
+    pub fn totals(&self, kind: TimeKind) -> impl Iterator<Item = (RankId, RegionId, i64)> + Clone {
         let ranks = (0..).map(RankId).zip(self.table.totals());
         ranks.flat_map(move |(rank, totals)| {
             let own = totals.iter().filter(move |(column, _)| column.kind == kind);
@@ -98,29 +115,40 @@ impl Case<'_> {
         found
     }
 
-    /// How long some work holds the critical path and the share of it that must go, if others wait for it.
-    fn awaited(&self, work: &Work, account: &Account) -> Option<(i64, f64)> {
+    /// How long some work holds the critical path and the share of it that must go, if others wait for it,
+    /// or else the end of the run does.
+    fn awaited(&self, work: &Work, stages: &mut Stages) -> Result<Option<(i64, (f64, Waiter))>> {
         let (all, least_ns) = (i64::from(self.plan.ranks()), self.judged_ns / LEAST_PARTS);
-        let of_ranks = |column: &[i64]| {
-            work.ranks.iter().filter_map(|rank| column.get(rank.index())).sum::<i64>()
-        };
-        let held_ns = of_ranks(&account.path_ns).min(work.busy_ns);
+        let (account, surplus_ns) = (stages.account, stages.surplus_ns(work));
+        let held_ns = work.sum_of(&account.path_ns).min(work.busy_ns);
         let (ranks, busy_ns) = (work.ranks.len() as i64, work.busy_ns as f64);
-        let waited_ns = of_ranks(&account.caused_ns) / (all - ranks);
+        let waited_ns = work.sum_of(&account.caused_ns) / (all - ranks);
         // A server's own waiting is charged to those who keep it idle, but its clients wait for it.
-        let most_ns = waited_ns.max(of_ranks(&account.direct_ns) / (all - ranks));
-        let keeps_up = 1. - (most_ns * ranks) as f64 / busy_ns;
-        (held_ns >= least_ns && 2 * waited_ns >= least_ns)
-            .then(|| (held_ns, 1. - HEADROOM * keeps_up.max(0.)))
+        let most_ns = waited_ns.max(work.sum_of(&account.direct_ns) / (all - ranks));
+        let keeps_up = 1. - (most_ns.max(surplus_ns) * ranks) as f64 / busy_ns;
+        let is_awaited = held_ns >= least_ns && 2 * waited_ns >= least_ns;
+        let waiter = match (is_awaited, surplus_ns >= least_ns.max(1)) {
+            (true, is_heavier) if is_heavier || !stages.only_fills(work)? => Waiter::Others,
+            // The cut decides which group ends last.
+            (false, true) if !self.ends_amid_groups() => Waiter::Run,
+            _ => return Ok(None),
+        };
+        let held_ns = held_ns.max(surplus_ns.min(work.busy_ns));
+        Ok(Some((held_ns, (1. - HEADROOM * keeps_up.max(0.), waiter))))
     }
 
     /// Takes the account of a replay in which no fault holds the path. Those that hold it longest come first.
-    pub fn bottlenecks(&self, all: Vec<Work>, account: &Account) -> Vec<Candidate> {
-        let awaited =
-            all.into_iter().filter_map(|work| Some((self.awaited(&work, account)?, work)));
-        let (mut kept, mut few) = (Vec::<(f64, Work)>::new(), BTreeSet::new());
-        for ((_, share), work) in awaited.sorted_by_key(|((held_ns, _), _)| Reverse(*held_ns)) {
-            let covers = |(_, other): &(f64, Work)| {
+    pub fn bottlenecks(&self, all: Vec<Work>, account: &Account) -> Result<Vec<Candidate>> {
+        if all.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (mut stages, mut awaited) = (Stages::new(self, account), Vec::new());
+        for work in all {
+            awaited.extend(self.awaited(&work, &mut stages)?.map(|it| (it, work)));
+        }
+        let (mut kept, mut few) = (Vec::new(), BTreeSet::new());
+        for ((_, how), work) in awaited.into_iter().sorted_by_key(|it| Reverse(it.0.0)) {
+            let covers = |(_, other): &(_, Work)| {
                 other.region.zip(work.region).is_none_or(|(one, two)| one == two)
                     && other.ranks.contains(&work.ranks[0])
             };
@@ -128,19 +156,22 @@ impl Case<'_> {
             let are_few = 2 * (few.len() + more) <= self.plan.ranks() as usize;
             if kept.len() < MOST_BOTTLENECKS && are_few && !kept.iter().any(covers) {
                 few.extend(work.ranks.iter().copied());
-                kept.push((share, work));
+                kept.push((how, work));
             }
         }
-        kept.iter().map(|(share, work)| self.bottleneck(work, *share)).collect()
+        Ok(kept.iter().map(|(how, work)| self.bottleneck(work, *how)).collect())
     }
 
-    fn bottleneck(&self, Work { ranks, region, .. }: &Work, share: f64) -> Candidate {
+    fn bottleneck(
+        &self,
+        Work { ranks, region, .. }: &Work,
+        (share, waiter): (f64, Waiter),
+    ) -> Candidate {
         let mend = Mend::by((100. * share).ceil() / 100.).ranks(self.plan, ranks);
         let mend = region.iter().fold(mend, |mend, &region| mend.regions(self.plan, &[region]));
         let mut finding = self.blank(FindingKind::Bottleneck, ranks.clone());
         finding.set_region(region.map(|region| self.plan.regions[region.index()].path.clone()));
-        finding.text =
-            words::bottleneck(self, &finding, 2 * ranks.len() > self.plan.ranks() as usize);
+        finding.text = words::bottleneck(self, &finding, waiter);
         self.overhead(finding, Mend::scenario(&[self.in_judged_steps(mend)]))
     }
 
@@ -162,13 +193,13 @@ impl Case<'_> {
         }
         let regions = self.regions().filter(is_wanted).sorted_by_key(|work| Reverse(work.busy_ns));
         let regions = regions.take(2 * MOST_BOTTLENECKS).collect_vec();
-        let without = regions.iter().map(|work| together([lost, &self.bottleneck(work, 1.).mend]));
+        let in_turn = |work, share| self.bottleneck(work, (share, Waiter::EachOther));
+        let without = regions.iter().map(|work| together([lost, &in_turn(work, 1.).mend]));
         let gains_ns = pricer.gains_ns(&without.collect_vec())?;
         let serial = regions.iter().zip(gains_ns).filter_map(|(work, gain_ns)| {
             let own = self.totals(TimeKind::Compute).filter(|it| Some(it.1) == work.region);
             let (each_ns, held_ns) = (own.map(|it| it.2).max()?, gain_ns - lost_ns);
-            (held_ns >= 2 * each_ns)
-                .then(|| self.bottleneck(work, 1. - each_ns as f64 / held_ns as f64))
+            (held_ns >= 2 * each_ns).then(|| in_turn(work, 1. - each_ns as f64 / held_ns as f64))
         });
         Ok(serial.take(MOST_BOTTLENECKS).collect())
     }

@@ -39,7 +39,7 @@ impl Case<'_> {
     }
 
     /// Whether the trace ends before the job did, and has several groups, with steps or without.
-    fn ends_amid_groups(&self) -> bool {
+    pub fn ends_amid_groups(&self) -> bool {
         self.plan.groups.len() > 1
             && self.run.chunks.as_ref().is_some_and(|trace| trace.is_cut_off())
     }

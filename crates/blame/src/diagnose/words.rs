@@ -6,6 +6,7 @@ use ripplecast_trace::Nanos;
 use ripplecast_trace::words::{count, counted, ranks, time};
 
 use super::case::Case;
+use super::overheads::Waiter;
 use super::thresholds::LEAST_PARTS;
 use crate::answer::{
     Diagnosis, Evidence, Finding, FindingKind, OffCpuCause, Outside, Reference, TimeSpent,
@@ -235,13 +236,14 @@ pub(super) fn slow_transfers(case: &Case, finding: &Finding) -> String {
     )
 }
 
-pub(super) fn bottleneck(case: &Case, finding: &Finding, is_serial: bool) -> String {
+pub(super) fn bottleneck(case: &Case, finding: &Finding, waiter: Waiter) -> String {
     let (who, place) = (who(case, finding).0, place(finding));
-    match is_serial {
-        true => format!(
+    match waiter {
+        Waiter::EachOther => format!(
             "ranks wait for each other's ordinary work{place}, which few of them do at a time"
         ),
-        false => format!("the others wait for the ordinary work of {who}{place}"),
+        Waiter::Others => format!("the others wait for the ordinary work of {who}{place}"),
+        Waiter::Run => format!("the run's length is set by the ordinary work of {who}{place}"),
     }
 }
 

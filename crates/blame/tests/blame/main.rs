@@ -23,6 +23,7 @@ mod seeded;
 mod several;
 mod shapes;
 mod sizes;
+mod stages;
 mod statements;
 mod sums;
 mod support;
