@@ -30,6 +30,8 @@ The suite then used up to 5,300 of 32,768 process ids a second. That this hit th
 so those ports now lie below the system's own. The third showed [a real bug](bug-gap-loses-clock-offset.md). It also called a step lost when all its calls were there.
 Its ranks once ended at different steps, as [a late stall made them](bug-late-stall-splits-one-model.md). The test allows no step for that.
 
+**`a_saved_slab_that_began_from_a_wrong_baton_is_never_published`** found no baton to falsify at a load of 200. A run has one only if a sweep is ahead of its task. The test now checks up to 50 runs, and falsifies the first baton.
+
 **Tests lost the ports that they had picked.** The S3 server's eight came from the system's own range, where any connection could take one before the server listened: 6 of 321 starts under load failed so.
 MPICH's launcher once aborted with "cannot find proxy", probably since it had been given the port of another test's closed address, and took that test's call for its own. That cause is inferred.
 `support::free_port` now claims ports below that range, each for one test at a time.

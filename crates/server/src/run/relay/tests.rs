@@ -19,15 +19,22 @@ async fn a_saved_slab_that_began_from_a_wrong_baton_is_never_published() {
     let mut scenario = Scenario::default();
     scenario.add_flag("jitter", "share=2%,pattern=periodic").unwrap();
     scenario.add_flag("noise-clock", "exact").unwrap();
-    let request = RunRequest { scenario, ..RunRequest::default() };
-    let id = run::submit(&server, Caller::admin(), &trace, request).await.unwrap();
-    let ended = |all: &Arc<Catalogue>| {
-        all.runs.get(&id).filter(|_| !all.jobs.contains_key(&JobId::Run(id)))
+    let request = RunRequest { scenario, fresh: true, ..RunRequest::default() };
+    // A task that overtakes its sweep needs no baton, so not every run has one to falsify.
+    let mut tries = 1..50;
+    let (spec, published) = loop {
+        let id = run::submit(&server, Caller::admin(), &trace, request.clone()).await.unwrap();
+        let ended = |all: &Arc<Catalogue>| {
+            all.runs.get(&id).filter(|_| !all.jobs.contains_key(&JobId::Run(id)))
+        };
+        let spec = Spec::of(&*server.control.until(ended).await).unwrap();
+        let published = run::open(&server, id).await.unwrap();
+        super::check_batons(published.stretches.iter()).unwrap();
+        if published.stretches.iter().any(|own| own.baton.is_some()) || tries.next().is_none() {
+            break (spec, published);
+        }
     };
-    let spec = Spec::of(&*server.control.until(ended).await).unwrap();
-    let published = run::open(&server, id).await.unwrap();
     let mut stretches = published.stretches.clone();
-    super::check_batons(stretches.iter()).unwrap();
 
     // The later slabs were saved by one attempt, and a team's head sends the rest to the next.
     let at = stretches.iter().position(|own| own.baton.is_some()).expect("it was relayed");
