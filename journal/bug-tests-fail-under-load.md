@@ -36,4 +36,4 @@ Its ranks once ended at different steps, as [a late stall made them](bug-late-st
 MPICH's launcher once aborted with "cannot find proxy", probably since it had been given the port of another test's closed address, and took that test's call for its own. That cause is inferred.
 `support::free_port` now claims ports below that range, each for one test at a time.
 
-**Left.** In 3 of 132 runs under load, `record` gave up on a spool that had not answered for 3.5 s.
+In 3 of 132 runs under load, `record` [gave up on a healthy spool](bug-busy-host-loses-recording.md).
