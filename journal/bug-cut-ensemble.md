@@ -14,3 +14,5 @@ Without a majority, as with two members, each keeps its own steps and they are n
 **Tests.** `killed::a_rank_or_an_ensembles_member_that_lags_ends_with_the_same_step_as_the_others` and `two_members_that_have_not_met_keep_their_own_steps_and_get_both_readings` in `crates/graph`.
 
 **Cost.** The other members' later steps are left out, with any stall in them. No time was measured.
+
+**Open.** A second reader (a model) found that the two readings are missing if most members are the slow ones, since only the median member is compared with the slowest. No fix was tried, and no test shows it.
