@@ -47,3 +47,5 @@ In the simulated backlog of 96 changes on six servers, the leader sends each 13 
 **Tests.** `scenarios::load`, `catalogue::new_traces_are_refused_...` and `catalogue::admission_from_the_heads_...` in `crates/control`.
 
 **Cost.** A read that finds another under way waits for that one first, so it takes up to two round trips. Jobs of one user and size no longer pass each other where only the later one counts as small. A change beside two others of its server takes a read more. None was timed.
+
+**Shown again in a simulation,** which is not among the tests. With slow voters at twice their capacity, 70 and 100 servers kept their leader, and 200 and 300 kept electing. The cause is not traced.
