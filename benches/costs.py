@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times what a user does first, on a large trace and a small one, to compare two releases."""
+"""Times the usual commands on a large trace and a small one, to compare two releases."""
 
 from __future__ import annotations
 
@@ -10,12 +10,12 @@ from cluster import Cluster, arguments, cluster, embedded_once
 STALL = "--stall rank=7,step=8,for=300ms"
 
 
-def first_steps(site: Cluster, size: str) -> list[str]:
+def each_command(site: Cluster, size: str, folder: str) -> list[str]:
     """Each command once, in the order given, and its seconds."""
     times = []
 
-    def timed(name: str, command: str) -> dict[str, object]:
-        done = site.call(command)
+    def timed(name: str, command: str, home: str | None = None) -> dict[str, object]:
+        done = (embedded_once(site.binary, home) if home else site).call(command)
         times.append(f"{name} {done.seconds:.3f}")
         return done.reply
 
@@ -28,6 +28,17 @@ def first_steps(site: Cluster, size: str) -> list[str]:
             raise SystemExit(f"why names {origin}")
     timed("diagnose", "diagnose t")
     timed("why-on-halos", f"why {halos} --step 8")
+    for question in ["steps", "stalls", "waits"]:
+        timed(question, f"{question} t")
+    timed("upload", f"generate ocean --name sound {size}")
+    timed("diff", "diff sound t")
+    timed("nodes", "nodes")
+    timed("export", f"export t --steps 8..9 --output {folder}/t.csv")
+    timed("import", f"import {folder}/t.csv --name u")
+    timed("backup", f"backup {folder}/backups --keep 1")
+    timed("delete", "delete sound")
+    timed("second-backup", f"backup {folder}/backups --keep 1")
+    timed("restore", f"cluster init --from {folder}/backups", f"{folder}/restored")
     return times
 
 
@@ -36,16 +47,14 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=200)
     options = parser.parse_args()
     seed = f"--seed {options.seed}"
-    with cluster(options, 8) as site:
-        times = first_steps(site, f"--ranks {options.ranks} --steps {options.steps} {seed}")
+    with cluster(options, 8) as site, tempfile.TemporaryDirectory(dir=options.dir) as folder:
+        times = each_command(
+            site, f"--ranks {options.ranks} --steps {options.steps} {seed}", folder
+        )
         print("large:", ", ".join(times), f"and {site.take_peak_mib()} MiB a server")
-    with tempfile.TemporaryDirectory(dir=options.dir) as home:
-        site = embedded_once(options.binary, home)
-        times = first_steps(site, f"--ranks 256 --steps 50 {seed}")
-        table = f"{home}/t.csv"
-        times.append(f"export {site.call(f'export t --output {table}').seconds:.3f}")
-        times.append(f"import {site.call(f'import {table} --name u').seconds:.3f}")
-        print("small:", ", ".join(times))
+    with tempfile.TemporaryDirectory(dir=options.dir) as folder:
+        site = embedded_once(options.binary, f"{folder}/home")
+        print("small:", ", ".join(each_command(site, f"--ranks 256 --steps 50 {seed}", folder)))
 
 
 if __name__ == "__main__":
