@@ -65,14 +65,20 @@ That still left 11 s in one of two tries, since a hedged call could begin after 
 
 Fifteen snapshots beside a paused server then took 1.3 to 2.0 s, and 0.4 to 0.6 without, in a debug build on a busy machine. The test is `a_prefix_does_not_wait_…` in `crates/store`.
 
+## A zone that is cut off with the leader
+
+In `ripplecast-seeded zones 1`, an upload lost 8 s. Its server was cut off together with the old leader, took that one's echo for a sign of a majority, and let calls run into their time limit.
+Now only most voters' echoes count, or a leader that answers calls. Such a server ends its calls within 2 s, and one that reaches only a working leader still serves: `a_server_that_hears_only_its_leader_…` in `crates/control`.
+The cost is a 503 from a server that is cut from most voters, if its leader also takes over 1.2 s to answer.
+
 ## What stays open
 
 | Fault | Costs | Why | Expected failure |
 |---|---|---|---|
 | An export's server fails late | 1 s, and the time that the export had taken | The next makes it again up to the break. A Parquet file's footer describes all before it | `one-fault-costs-seconds.export` |
 | A builder or a build's leader fails | 3.1 s for a one-way cut on real processes, and up to 4.9 s in `large-delays` | Its task is done again whole, after a second of silence | `one-fault-costs-seconds.build` |
-| A zone is lost | In `zones` 0 and 3, an import with two runs and two questions lost 4.2 and 2.5 virtual seconds. The seeds that once took up to 20 s were not run again | Not traced. | None |
+| A zone is lost | In `zones 0..12`, an import with two runs and two questions lost up to 8.4 virtual seconds | In the two worst, the upload alone took 8 s while two of its client's servers were silent. That is twice the client's patience with one | None |
 | A builder has a slow link, among over 48 servers | Perhaps still 22 s | The rule above needs a prompt ping, which a large build's busy links do not give. Not tried | None |
 | A large run's leader has a slow link | 3.7 s in one round | Probably since every task's results go to it, and nothing replaces a leader that answers | None |
 
-**Expected failure.** `one-fault-costs-seconds.export`. Builds and runs have none.
+**Expected failure.** `one-fault-costs-seconds.export` and `.build`. Runs and zones have none.

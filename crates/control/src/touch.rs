@@ -147,7 +147,7 @@ impl Control {
             || timeout(PROMPT, self.read()).await.is_ok_and(|read| read.is_ok())
     }
 
-    /// Resolves within 2 s of a cut that leaves this server neither its leader nor most voters.
+    /// Resolves within 2 s of a cut that leaves this server neither most voters nor a leader that answers calls.
     ///
     /// An echo needs no disk and no election, so voters that are only slow to commit still answer it.
     pub async fn unheard(&self) -> ApiError {
@@ -179,15 +179,16 @@ impl Control {
         is_recent(&self.0.touch.answered)
     }
 
+    /// The leader's echo alone is not enough, since it may be cut off together with this server.
     async fn hears_voters(&self) -> bool {
         let voters = self.catalogue().voters.clone();
-        let echo = async |id| (id, self.0.net.call(id, &raft::Echo, HEARING_TIMEOUT).await);
+        let echo = |id| self.0.net.call(id, &raft::Echo, HEARING_TIMEOUT);
         let (mut echoes, mut heard) =
             (FuturesUnordered::from_iter(voters.iter().copied().map(echo)), 0);
-        let (leader, deadline) = (self.leader().map(|it| it.0), Instant::now() + HEARING_TIMEOUT);
-        while let Some((id, reply)) = echoes.next().await {
+        let deadline = Instant::now() + HEARING_TIMEOUT;
+        while let Some(reply) = echoes.next().await {
             heard += usize::from(reply.is_ok());
-            if 2 * heard > voters.len() || reply.is_ok() && Some(id) == leader && id != self.id() {
+            if 2 * heard > voters.len() {
                 return true;
             }
         }

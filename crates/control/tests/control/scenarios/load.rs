@@ -90,3 +90,24 @@ fn a_server_that_sees_changes_commit_does_not_say_that_most_voters_are_gone() {
         world.network.heal();
     });
 }
+
+#[test]
+fn a_server_that_hears_only_its_leader_ends_its_calls_if_that_is_cut_off_too() {
+    on_each_seed(&[0, 1, 2, 3, 4], async |world| {
+        for is_leader_cut_off in [false, true] {
+            let leader = world.leader().unwrap();
+            let index = (leader + 1) % 5;
+            for other in (0..5).filter(|it| ![leader, index].contains(it)) {
+                super::cut_both_ways(world, index, other);
+                if is_leader_cut_off {
+                    super::cut_both_ways(world, leader, other);
+                }
+            }
+            let patience = ms(if is_leader_cut_off { 2000 } else { 6000 });
+            let ended = timeout(patience, world.get(index).unwrap().unheard()).await;
+            assert_eq!(ended.is_ok(), is_leader_cut_off);
+            world.network.heal();
+            world.settle().await;
+        }
+    });
+}
