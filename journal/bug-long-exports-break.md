@@ -8,4 +8,7 @@ It now pins all that `stored_under` lists, which costs one more pin. The test is
 **Open: 503 after 20 s over HTTP/1.0.** The command, Python and the pages all send an end mark now, and get the file at once. Another client needs the length first, since HTTP/1.0 has no other way to show a cut.
 So its first byte cannot come before the count ends. [A reset of the socket](bug-cut-export-looks-whole.md) does not pass through relays, and [waiting in silence](bug-long-export-behind-nginx.md) ends in a proxy's 504. A retry joins the count.
 
+**Tried.** `Content-Encoding: gzip` has an end of its own, and needs no length. But curl 7.88 saved half of such a reply from a mock server, and exited with 0.
+A direct client could wait in silence, but its request is the same as that of a proxy which cannot.
+
 **Expected failure.** `tests/known_issues/cluster/long-exports-break.py`.
