@@ -1,4 +1,4 @@
-# Many jobs left a cluster without a leader (closed on one machine, and untried on 300)
+# Many jobs left a cluster without a leader (partly open)
 
 **Found by** `benches/watching.py --jobs 200` on 300 one-core servers. A tester of overload (a model) that had not written the code then showed two ways to the same symptom on one machine.
 
@@ -48,4 +48,7 @@ In the simulated backlog of 96 changes on six servers, the leader sends each 13 
 
 **Cost.** A read that finds another under way waits for that one first, so it takes up to two round trips. Jobs of one user and size no longer pass each other where only the later one counts as small. A change beside two others of its server takes a read more. None was timed.
 
-**Shown again in a simulation,** which is not among the tests. With slow voters at twice their capacity, 70 and 100 servers kept their leader, and 200 and 300 kept electing. The cause is not traced.
+**Open.** `ripplecast-seeded overload` times a burst of 40 imports, and then offers 400 at twice that rate. With voters at about a fifteenth of a core, 70 and 100 servers have no election, and every job ends.
+200 and 300 servers have one election after another, and so do 70 whose voters are three times slower still. The cause was not traced, and no fix was tried.
+
+**Expected failure.** `tests/known_issues/cluster/many-jobs-unseat-the-leader.py`.

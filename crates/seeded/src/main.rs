@@ -19,6 +19,7 @@ mod histories;
 mod kernel;
 mod log;
 mod network;
+mod overload;
 mod promises;
 mod restarts;
 mod scale;
@@ -99,6 +100,8 @@ enum Check {
     Growth,
     /// Many servers join five whose cores are slow, with no election and no pause over 2 s
     Rush,
+    /// Such voters get twice the jobs that they can take, with no election and no failed job
+    Overload,
     /// Runs go on while a tenth of the machines is cut off
     Outage,
     /// A build whose slices take no proxy gives the same graph through a machine's fault
@@ -296,6 +299,7 @@ impl Cli {
             Check::Stoppage => {
                 scale::stoppage(scale::settings(servers.or(Some(30))), &history, seed, rng)?
             }
+            Check::Overload => overload::run(scale::settings(servers), &history, seed, rng)?,
             Check::Rush => scale::rush(scale::settings(servers), &history)?,
             Check::Outage => scale::outage(scale::settings(servers), &history, rng)?,
         };

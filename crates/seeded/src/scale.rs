@@ -29,7 +29,7 @@ const MOST_PEERS: usize = 99;
 const WIDE_SLOWDOWN: u64 = 1;
 const RUN_SLOWDOWN: u64 = 300;
 /// At 10, a join costs the leader what it does on a real core, about 3 ms.
-const VOTER_SLOWDOWN: u64 = 150;
+pub const VOTER_SLOWDOWN: u64 = 150;
 /// By then a cluster has made the copies that it makes after a build.
 const SETTLING: Duration = Duration::from_secs(15);
 const OUTAGE: Duration = Duration::from_secs(20);
@@ -170,7 +170,7 @@ impl Site {
     }
 }
 
-fn term(cluster: &Cluster) -> Option<u64> {
+pub fn term(cluster: &Cluster) -> Option<u64> {
     let terms = cluster.all().filter_map(|it| cluster.server(it)?.control.leader());
     terms.map(|(_, term)| term).max()
 }

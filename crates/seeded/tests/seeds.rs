@@ -104,6 +104,11 @@ fn hundreds_of_servers_join_slow_voters_with_no_election() {
 }
 
 #[test]
+fn twice_the_jobs_that_slow_voters_can_take_bring_no_election() {
+    run(&["overload", "0"]);
+}
+
+#[test]
 fn lost_tiles_are_copied_again_by_servers_that_have_restarted() {
     run(&["losses", "0..4"]);
 }
