@@ -66,7 +66,7 @@ enum Unfit {
     InAnotherCluster,
     CannotCall,
     FailedDisk,
-    /// It is up, but cannot write its log, as on a full disk.
+    /// It is up, but its disk refuses to write its log, as a full one does.
     StalledLog {
         boot: u64,
     },
@@ -123,7 +123,7 @@ pub(super) fn register(node: &Arc<Node>) {
             return Err(Unfit::FailedDisk);
         }
         let boot = node.settings.profile.boot;
-        if node.log.is_stalled() && node.replica.get().protocol >= STALLING_PROTOCOL {
+        if node.log.is_refused() && node.replica.get().protocol >= STALLING_PROTOCOL {
             return Err(Unfit::StalledLog { boot });
         }
         Ok(boot)

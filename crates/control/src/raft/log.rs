@@ -164,6 +164,8 @@ struct State {
     callbacks: Vec<IOFlushed<Types>>,
     writing_since: Option<Instant>,
     last_write_time: Duration,
+    /// Whether the last write that has ended was refused.
+    has_failed: bool,
     /// As of the last write.
     room: Room,
     disk: Option<Arc<dyn Disk>>,
@@ -301,6 +303,11 @@ impl Log {
         self.state.lock().writing_since.is_some_and(|since| since.elapsed() > STALL)
     }
 
+    /// Whether it is stalled because the disk refuses writes, and not because they take long.
+    pub fn is_refused(&self) -> bool {
+        self.is_stalled() && self.state.lock().has_failed
+    }
+
     /// How long the last write took, or the present one if that is longer.
     pub(super) fn write_time(&self) -> Duration {
         let state = self.state.lock();
@@ -400,7 +407,7 @@ impl Log {
     pub async fn write_to(self, disk: Arc<dyn Disk>) {
         self.state.lock().disk = Some(disk.clone());
         let mut file: Option<RecordFile> = None;
-        let (mut callbacks, mut failed) = (Vec::new(), false);
+        let mut callbacks = Vec::new();
         loop {
             tokio::select! { biased; () = self.edited.notified() => {}, () = self.commit_is_overdue() => {} }
             let (edits, mut record, ahead) = {
@@ -443,9 +450,9 @@ impl Log {
             };
             match offload(&disk, move || write().map(|it| (it, Room::measure(&*measured)))).await {
                 Ok((written, room)) => {
-                    (file, failed) = (Some(written), false);
+                    file = Some(written);
                     let mut state = self.state.lock();
-                    state.room = room;
+                    (state.room, state.has_failed) = (room, false);
                     let since = state.writing_since.take();
                     state.last_write_time = since.map_or(STALL, |since| since.elapsed()).min(STALL);
                     drop(state);
@@ -455,7 +462,7 @@ impl Log {
                 Err(error) => {
                     // Nothing is confirmed meanwhile. A full disk may get room again.
                     tracing::error!(%error, "cannot write the Raft log");
-                    if std::mem::replace(&mut failed, true) {
+                    if std::mem::replace(&mut self.state.lock().has_failed, true) {
                         let cause = format!("the catalogue cannot be written: {error}");
                         self.trouble.send_replace(Some(match is_full(&error) {
                             true => ApiError::new(ErrorKind::Full, cause)

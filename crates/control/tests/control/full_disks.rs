@@ -218,3 +218,19 @@ fn a_voter_that_cannot_write_its_log_has_no_seat_until_it_can_and_stays_up() {
         });
     }
 }
+
+#[test]
+fn a_voter_of_three_whose_write_is_only_slow_keeps_its_seat_and_can_replace_a_dead_leader() {
+    on_virtual_clock(0, async {
+        let world = World::new(0, &[0, 1, 2]).await;
+        let leader = world.leader().unwrap();
+        let slow = (leader + 1) % 3;
+        world.slow_disks_ms.lock().insert(slow, 9000);
+        world.get(leader).unwrap().propose(create("t")).await.unwrap();
+        tokio::time::sleep(ms(8000)).await;
+        world.slow_disks_ms.lock().clear();
+        world.kill(leader, SimDisk::restart);
+        tokio::time::sleep(ms(30_000)).await;
+        world.get(slow).unwrap().propose(create("u")).await.unwrap();
+    });
+}

@@ -50,7 +50,7 @@ pub fn on_virtual_clock<T>(seed: u64, test: impl Future<Output = T>) -> T {
     result
 }
 
-struct Slow(SimDisk, Arc<AtomicU64>);
+struct Slow(SimDisk, Box<dyn Fn() -> u64 + Send + Sync>);
 
 impl Disk for Slow {
     fn list(&self) -> io::Result<Vec<String>> {
@@ -78,7 +78,7 @@ impl Disk for Slow {
         self.0.space()
     }
     fn simulated_delay(&self) -> Option<Duration> {
-        Some(self.0.simulated_delay()? + ms(self.1.load(Relaxed)))
+        Some(self.0.simulated_delay()? + ms(self.1()))
     }
 }
 
@@ -98,6 +98,8 @@ pub struct World {
     pub dice: Dice,
     /// Added to every write of every disk.
     pub disk_delay_ms: Arc<AtomicU64>,
+    /// The same for some servers.
+    pub slow_disks_ms: Arc<Mutex<BTreeMap<usize, u64>>>,
     /// Whether the server at the first address is given others to join, too.
     pub all_join: AtomicBool,
     /// Whether servers are started with `--alone`.
@@ -146,6 +148,7 @@ impl World {
             network: MemoryNetwork::new(dice.roll()),
             slots: Mutex::new(machines.iter().enumerate().map(slot).collect()),
             disk_delay_ms: Arc::default(),
+            slow_disks_ms: Arc::default(),
             all_join: false.into(),
             alone: false.into(),
             clock_errors_ms: Arc::default(),
@@ -266,9 +269,11 @@ impl World {
             ..Settings::default()
         };
         let net = self.network.attach(identity.id, &address(index));
+        let (all, some) = (self.disk_delay_ms.clone(), self.slow_disks_ms.clone());
+        let delay_ms = move || all.load(Relaxed) + some.lock().get(&index).unwrap_or(&0);
         let control = Control::start(
             net.clone(),
-            Arc::new(Slow(slot.disk.clone(), self.disk_delay_ms.clone())),
+            Arc::new(Slow(slot.disk.clone(), Box::new(delay_ms))),
             identity,
             settings,
         )
