@@ -9,6 +9,7 @@ use object::{
     Object, ObjectSection, ObjectSymbol, ObjectSymbolTable, RelocationFlags, RelocationTarget,
     SectionKind,
 };
+use ripplecast_trace::MpiCall;
 use rustc_hash::FxHashMap;
 
 use crate::loaded;
@@ -31,7 +32,7 @@ enum Target {
     Named(&'static str),
 }
 
-/// Such as `waitall`, if the symbol is a function of MPI in any language.
+/// Such as `waitall`, if the symbol is named like a function of MPI in any language.
 fn mpi_word(symbol: &str) -> Option<String> {
     let lower = symbol.trim_matches('_').to_ascii_lowercase();
     let prefixes = ["mpi_", "pmpi_", "mpix_", "pmpix_", "ompi_", "zn3mpi", "znk3mpi"];
@@ -40,12 +41,29 @@ fn mpi_word(symbol: &str) -> Option<String> {
     Some(endings.iter().fold(word, |word, end| word.strip_suffix(end).unwrap_or(word)).to_owned())
 }
 
+/// Whether only MPI or a tool in front of it can have a function of this name, with that word.
+fn is_reserved(symbol: &str, word: &str) -> bool {
+    let is_recorded = MpiCall::of_word(word).is_some_and(|it| it != MpiCall::LOCAL)
+        || ["comm_free", "pcontrol"].contains(&word);
+    // Programs in C have wrappers such as `mpi_barrier`.
+    let is_plain = symbol.starts_with("mpi_") && !symbol.ends_with('_');
+    let starts = ["_ZN3MPI", "_ZNK3MPI", "ompi_"];
+    is_recorded && !is_plain || starts.iter().any(|it| symbol.starts_with(it))
+}
+
+/// Whether a function may end with a jump to an address that it has loaded.
+fn jumps_by_register(body: &[u8]) -> bool {
+    body.windows(2).any(|it| matches!(it, [0xff, 0xe0..=0xe7 | 0x20..=0x24]))
+}
+
 struct Code {
     elf: Elf,
     /// Each section of code, with its address.
     text: Vec<(u64, &'static [u8])>,
     /// The symbols whose addresses the dynamic linker writes, by where it does.
     slots: FxHashMap<u64, &'static str>,
+    /// The start of the table of those, from which code that can be moved counts its far addresses.
+    table: u64,
 }
 
 impl Code {
@@ -62,7 +80,23 @@ impl Code {
                 ) => Some((slot, symbols.symbol_by_index(index).ok()?.name().ok()?)),
                 _ => None,
             });
-        Some(Self { slots: slots.collect(), text, elf })
+        let table = elf.section_by_name(".got.plt").or_else(|| elf.section_by_name(".got"));
+        let table = table.map_or(0, |it| it.address());
+        Some(Self { slots: slots.collect(), table, text, elf })
+    }
+
+    /// Every library of MPI has its functions under the profiling names too.
+    fn is_mpi(&self) -> bool {
+        let names = self.elf.dynamic_symbols().filter(Symbol::is_definition);
+        let mut starts = names.filter_map(|it| it.name().ok()?.get(..4));
+        starts.any(|start| start.eq_ignore_ascii_case("pmpi"))
+    }
+
+    /// The name, the start and the bytes of the function that holds `address`.
+    fn function(&self, address: u64) -> Option<(&'static str, u64, &'static [u8])> {
+        let it = function_at(&self.elf, address)?;
+        let body = self.bytes_from(it.address())?.get(..it.size() as usize)?;
+        Some((it.name().ok()?, it.address(), body))
     }
 
     /// To the end of its section.
@@ -127,6 +161,25 @@ impl Code {
         })
     }
 
+    /// The same for the functions whose whole addresses are loaded, as for all calls under `-mcmodel=large`.
+    fn loads(&self, start: u64, bytes: &'static [u8]) -> impl Iterator<Item = (u64, Target)> {
+        bytes.windows(10).zip(start + 10..).filter_map(|(instruction, end)| {
+            let [0x48 | 0x49, 0xb8..=0xbf, number @ ..] = instruction else { return None };
+            let number = u64::from_le_bytes(*number.first_chunk()?);
+            let moved = number.wrapping_add(self.table);
+            let target = self.direct(number, 0).or_else(|| self.direct(moved, 0));
+            Some((end, target.or_else(|| self.through_slot(moved, [0; 4]))?))
+        })
+    }
+
+    /// Of a target that is the start of a function.
+    fn name(&self, target: Target) -> Option<&'static str> {
+        match target {
+            Target::Named(name) => Some(name),
+            Target::Code(at) => self.function(at).filter(|it| it.1 == at).map(|it| it.0),
+        }
+    }
+
     fn exported(&self, name: &str) -> Option<u64> {
         let is_it = |it: &Symbol| it.is_definition() && it.name() == Ok(name);
         self.elf.dynamic_symbols().find(is_it).map(|it| it.address())
@@ -154,15 +207,32 @@ impl TailCalls {
             return known.clone();
         }
         let maker = match (self.code(path).map(|code| code.called(address)), key.2.as_deref()) {
-            (Some(Some(Target::Named(name))), _) if mpi_word(name).is_some() => {
-                return Maker::Caller;
+            (Some(Some(target @ Target::Named(name))), _)
+                if self.word(path, target, name).is_some() =>
+            {
+                Maker::Caller
             }
             (Some(Some(target)), word) => self.follow(path, target, word).unwrap_or(Maker::Unknown),
             // The pointer may have been to MPI's function, or to any that jumps there.
-            (Some(None), Some(word)) if self.is_jumped_to(path, word) => Maker::Unknown,
+            (Some(None), Some(word))
+                if self.is_jumped_to(path, word) && !self.loads_only(path, address, word) =>
+            {
+                Maker::Unknown
+            }
             _ => Maker::Caller,
         };
         self.makers.entry(key).or_insert(maker).clone()
+    }
+
+    /// The word of a target of this name in `path`, if it is MPI's and not just named like that.
+    fn word(&mut self, path: &str, target: Target, name: &str) -> Option<String> {
+        mpi_word(name).filter(|word| {
+            is_reserved(name, word)
+                || match self.place(path, target) {
+                    Some((path, _)) => self.code(&path).is_some_and(Code::is_mpi),
+                    None => MpiCall::of_word(word).is_some(),
+                }
+        })
     }
 
     fn is_jumped_to(&mut self, path: &str, word: &str) -> bool {
@@ -172,48 +242,66 @@ impl TailCalls {
         let is_it = |name: &str| mpi_word(name).as_deref() == Some(word);
         let found = loaded::paths_of_code(path).iter().any(|path| {
             let code = self.code(path).filter(|code| code.slots.values().any(|name| is_it(name)));
-            code.is_some_and(|code| {
-                let mut jumps =
-                    code.text.iter().flat_map(|&(start, bytes)| code.jumps(start, bytes));
-                jumps.any(|(end, target)| {
-                    matches!(target, Target::Named(name) if is_it(name))
-                        && function_at(&code.elf, end - 1).is_some_and(|it| !is_of_mpi(&it))
-                })
-            })
+            let Some(code) = code else { return false };
+            let holder = |(end, target): (u64, Target)| match target {
+                Target::Named(name) if is_it(name) => code.function(end - 1),
+                _ => None,
+            };
+            let jumpers = Vec::from_iter(code.text.iter().flat_map(|&(start, bytes)| {
+                let loaders = code.loads(start, bytes).filter_map(holder);
+                let near = code.jumps(start, bytes).filter_map(holder);
+                near.chain(loaders.filter(|it| jumps_by_register(it.2)))
+            }));
+            jumpers.iter().any(|it| self.word(path, Target::Code(it.1), it.0).is_none())
         });
         *self.is_jumped_to.entry(word.to_owned()).or_insert(found)
     }
 
-    /// None unless exactly one function that `first` leads to jumps to the call.
+    /// Whether the function at `address` loads the call's address, and that of no function which jumps there.
+    fn loads_only(&mut self, path: &str, address: u64, word: &str) -> bool {
+        let Some(code) = self.code(path) else { return false };
+        let Some((_, start, body)) = code.function(address - 1) else { return false };
+        let named = |(_, target)| Some((target, code.name(target)?));
+        let mut has_call = false;
+        for (target, name) in Vec::from_iter(code.loads(start, body).filter_map(named)) {
+            match self.word(path, target, name) {
+                Some(own) => has_call |= own == word,
+                None if self.follow(path, target, Some(word)).is_some() => return false,
+                None => {}
+            }
+        }
+        has_call
+    }
+
+    /// None if no function that `first` leads to is seen to jump to the call.
     fn follow(&mut self, path: &str, first: Target, word: Option<&str>) -> Option<Maker> {
         let is_call = |own: String| word.is_none_or(|word| word == own);
         let (mut reached, mut next) = (vec![self.place(path, first)?], 0);
         let (mut maker, mut ends) = (None, Vec::new());
         while let Some((path, start)) = reached.get(next).cloned() {
             let code = self.code(&path)?;
-            let starting = |at| function_at(&code.elf, at).filter(|it| it.address() == at);
-            let function = starting(start)?;
-            if is_of_mpi(&function) {
+            let (name, _, body) = code.function(start).filter(|it| it.1 == start)?;
+            let far = jumps_by_register(body).then(|| code.loads(start, body));
+            let exits = code.jumps(start, body).chain(far.into_iter().flatten());
+            let exits = Vec::from_iter(exits.filter_map(|(end, target)| match target {
+                Target::Code(at) if at.wrapping_sub(start) < body.len() as u64 => None,
+                _ => Some((end, target, code.name(target)?)),
+            }));
+            if self.word(&path, Target::Code(start), name).is_some() {
                 // A binding or a tool that is linked in. Only the first can be one.
                 return Some(Maker::Caller);
             }
-            let mut onward = Vec::new();
-            let body = code.bytes_from(start)?.get(..function.size() as usize)?;
-            for (end, target) in code.jumps(start, body) {
-                let name = match target {
-                    Target::Named(name) => Some(name),
-                    Target::Code(at) if at.wrapping_sub(start) < function.size() => None,
-                    Target::Code(at) => starting(at).and_then(|it| it.name().ok()),
-                };
-                match name.map(|name| mpi_word(name).map(is_call)) {
-                    Some(Some(true)) if *maker.get_or_insert(next) != next => return None,
-                    Some(Some(true)) => ends.push(end),
-                    Some(None) => onward.push(target),
-                    _ => {}
+            for (end, target, name) in exits {
+                match self.word(&path, target, name).map(is_call) {
+                    Some(true) if *maker.get_or_insert(next) != next => {
+                        return Some(Maker::Unknown);
+                    }
+                    Some(true) => ends.push(end),
+                    Some(false) => {}
+                    None => {
+                        reached.extend(self.place(&path, target).filter(|it| !reached.contains(it)))
+                    }
                 }
-            }
-            for target in onward {
-                reached.extend(self.place(&path, target).filter(|it| !reached.contains(it)));
             }
             next += 1;
         }
@@ -230,8 +318,4 @@ impl TailCalls {
             }),
         }
     }
-}
-
-fn is_of_mpi(function: &Symbol) -> bool {
-    function.name().ok().and_then(mpi_word).is_some()
 }

@@ -174,3 +174,41 @@ fn a_call_that_ends_its_function_is_in_that_function_or_is_counted() {
         assert_eq!(untraced.map(|it| *it.1), Some(2), "{style}");
     }
 }
+
+/// The regions of the collectives in `names.c`, and how many sites have lost theirs.
+fn regions_of_names(mpi: &str, style: &str) -> Option<(Vec<String>, Option<u64>)> {
+    let (site, source) = (Site::embedded(), format!("{PROGRAMS}/names.c"));
+    let build = |flags: &str| {
+        let arguments = Vec::from_iter(["-O2", &source].into_iter().chain(flags.split(' ')));
+        compile(&site, &format!("/usr/bin/mpicc.{mpi}"), &arguments)
+    };
+    build("-DLIBRARY -shared -fPIC -o libnames.so").then_some(())?;
+    build(&format!("{style} -L. -lnames -Wl,-rpath,$ORIGIN -o job"));
+    super::recorded::record(&site, "t", &format!("{} ./job", launcher(mpi, 2)));
+    let rank = super::recorded::Recorded::new(&site, "t", 0);
+    let moving = rank.calls.iter().filter(|call| matches!(call.1, Op::Collective(_)));
+    let untraced = rank.counters.iter().find(|it| it.0.starts_with("not modelled: tail calls"));
+    Some((moving.map(|call| call.0.clone()).collect(), untraced.map(|it| *it.1)))
+}
+
+#[test]
+fn a_function_that_is_only_named_like_mpis_keeps_its_last_call() {
+    for (regions, untraced) in MPIS.into_iter().filter_map(|mpi| regions_of_names(mpi, "-g")) {
+        let own = ["mpi_halo", "mpi_barrier", "MPI_Halo", "edges", "mpi::halo", "mpi_group_sum_"];
+        assert_eq!(regions, [&own[..], &["plain"]].concat());
+        assert_eq!(untraced, None);
+    }
+}
+
+#[test]
+fn last_calls_in_a_large_code_model_are_counted_and_others_keep_their_region() {
+    let styles = ["-g", "-fno-plt", "-fno-pie -no-pie", "-Wl,-z,now"];
+    for (style, mpi) in styles.into_iter().zip(MPIS.into_iter().cycle()) {
+        let Some((regions, untraced)) = regions_of_names(mpi, &format!("-mcmodel=large {style}"))
+        else {
+            continue;
+        };
+        assert_eq!(regions, [&["MPI_Barrier"; 6][..], &["plain"]].concat(), "{style}");
+        assert_eq!(untraced, Some(6), "{style}");
+    }
+}
