@@ -22,6 +22,8 @@ const PATIENCE: Duration = Duration::from_secs(4);
 const SHARED_PATIENCE: Duration = Duration::from_millis(600);
 /// What an agent gets to start, and to end, when the patience is used up.
 const GRACE: Duration = Duration::from_millis(200);
+/// The same for one that is still at work on its rank's end.
+const WORKING_GRACE: Duration = Duration::from_millis(700);
 const NAP: Duration = Duration::from_micros(200);
 /// A nap counts for no more than this, since the rank may have been suspended along with its agent.
 const LONGEST_NAP: Duration = Duration::from_millis(20);
@@ -138,12 +140,16 @@ impl Link {
         self.patience = self.patience.saturating_sub(waited).max(GRACE);
     }
 
-    /// Whether the agent runs, or lacks only a core. A wait for such a one is the cost of recording,
-    /// and no failure.
-    fn is_agent_at_work(&self) -> bool {
+    /// Whether the agent runs or lacks only a core, and for how long it has run. A wait for such a one
+    /// is the cost of recording, and no failure.
+    fn agents_work(&self) -> (bool, Duration) {
+        const TICK: Duration = Duration::from_millis(10);
         let agent = self.ring.agent.load(Relaxed);
         let stat = std::fs::read(format!("/proc/{agent}/task/{agent}/stat")).unwrap_or_default();
-        stat.rsplit(|&byte| byte == b')').next().is_some_and(|state| state.starts_with(b" R"))
+        let stat = stat.rsplit(|&byte| byte == b')').next().unwrap_or_default();
+        let fields = str::from_utf8(stat).unwrap_or_default().split(' ');
+        let ticks = fields.skip(12).take(2).filter_map(|it| it.parse::<u32>().ok());
+        (stat.starts_with(b" R"), ticks.map(|ticks| TICK * ticks).sum())
     }
 
     /// For how long the agent has been seen not to come to the ring.
@@ -263,7 +269,7 @@ impl Link {
                 return false;
             }
             let stands_still = self.standstill() > PATIENCE;
-            let is_at_work = !stands_still && self.is_agent_at_work();
+            let is_at_work = !stands_still && self.agents_work().0;
             if !is_at_work && self.unread_pieces().len() < self.pieces {
                 break;
             }
@@ -313,20 +319,34 @@ impl Link {
 
     /// Waits for the agent to end, since the launcher might otherwise kill it. Returns whether it
     /// has saved the rank.
+    ///
+    /// Two things are the cost of recording, and use no patience: the agent's work on what is left in
+    /// the ring, and its waits for a core. Other time on a core does, since a file system may spin.
     pub fn wait_for_agent(mut self) -> bool {
-        let (began, until_ns) = (Instant::now(), &self.ring.stays_until_ns);
-        let mut is_saving = false;
-        while is_saving || began.elapsed() < GRACE || sys::now_ns() < until_ns.load(Relaxed) {
+        let (began, ring, until_ns) = (Instant::now(), self.ring, &self.ring.stays_until_ns);
+        let (mut unread, mut ran) = (self.unread(), self.agents_work().1);
+        let (mut grace, mut excused, mut spun) = (GRACE, Duration::ZERO, Duration::ZERO);
+        while began.elapsed() < excused + grace || sys::now_ns() < until_ns.load(Relaxed) {
             let look = Instant::now();
             if self.has_ended(20) {
                 break;
             }
-            is_saving = self.ring.stage.load(Acquire) != stage::SAVED
+            let (is_at_work, has_run) = self.agents_work();
+            let is_saving = ring.stage.load(Acquire) != stage::SAVED
                 && self.standstill() < PATIENCE
-                && self.is_agent_at_work();
+                && is_at_work;
+            grace = if is_saving { WORKING_GRACE } else { GRACE };
             if is_saving {
-                until_ns.fetch_add(look.elapsed().as_nanos() as u64, Relaxed);
+                if self.unread() >= unread {
+                    spun += has_run.saturating_sub(ran);
+                }
+                // The kernel counts in ticks, so what one look cannot take is left for the next.
+                let length = look.elapsed();
+                let cost = length.saturating_sub(spun);
+                (excused, spun) = (excused + cost, spun.saturating_sub(length));
+                until_ns.fetch_add(cost.as_nanos() as u64, Relaxed);
             }
+            (unread, ran) = (unread.min(self.unread()), has_run);
         }
         self.relay();
         self.ring.stage.load(Acquire) == stage::SAVED

@@ -37,16 +37,27 @@ fn a_file_system_that_spins_does_not_hold_the_job() {
     assert_eq!((record.status.code(), &record.stdout[..]), (Some(1), &b"ran\n"[..]));
 }
 
+/// Whether a job succeeds if its agents meet `fault` when they sync their ranks' ends, and what it says.
+fn end_with(site: &Site, fault: &str) -> (bool, String) {
+    let tool = env!("CARGO_BIN_EXE_ripplecast");
+    script(site, "agent", &format!("{fault} LD_PRELOAD=./starved.so exec {tool} \"$@\""));
+    let job = "RIPPLECAST_AGENT=./agent mpirun.mpich -n 2 ./steps 9 pause";
+    let wait = "until [ -s s/rank-0.spool -a -s s/rank-1.spool -o ! -e job ]; do sleep 0.05; done";
+    script(site, "job", &format!("{job} & {wait}; touch ending go-on; wait"));
+    let record = site.command("record --name t --offline --spool s -- ./job").output().unwrap();
+    (record.status.success(), String::from_utf8_lossy(&record.stderr).into_owned())
+}
+
 #[test]
 fn a_rank_stays_for_an_agent_that_lacks_only_a_core_to_save_it() {
     let Some(site) = site() else { return };
-    let tool = env!("CARGO_BIN_EXE_ripplecast");
-    let agent = format!("FAULT=starve HOLD_S=5 LD_PRELOAD=./starved.so exec {tool} \"$@\"");
-    script(&site, "agent", &agent);
-    let job = "RIPPLECAST_AGENT=./agent mpirun.mpich -n 2 ./steps 9 pause";
-    let wait = "until [ -s s/rank-0.spool -a -s s/rank-1.spool -o ! -e job ]; do sleep 0.05; done";
-    script(&site, "job", &format!("{job} & {wait}; touch ending go-on; wait"));
-    let record = site.command("record --name t --offline --spool s -- ./job").output().unwrap();
-    let said = String::from_utf8_lossy(&record.stderr);
-    assert!(record.status.success() && !said.contains("cut off"), "{said}");
+    let (has_succeeded, said) = end_with(&site, "FAULT=starve HOLD_S=5");
+    assert!(has_succeeded && !said.contains("cut off"), "{said}");
+}
+
+#[test]
+fn a_rank_does_not_stay_longer_for_an_agent_that_spins() {
+    let Some(site) = site() else { return };
+    let (has_succeeded, said) = end_with(&site, "FAULT=burn HOLD_S=6");
+    assert!(has_succeeded && said.contains("may be cut off"), "{said}");
 }

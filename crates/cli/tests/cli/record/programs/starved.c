@@ -1,6 +1,7 @@
 /* Preloaded, it holds a process up once, where that makes the folder "held" or has its main thread sync a
  * rank's file after the job has made "ending". FAULT says how: "starve" leaves it next to no share of its
- * core for HOLD_S, "suspend" stops it and its parent for so long, and "spin" keeps it busy while "job" exists. */
+ * core for HOLD_S, "suspend" stops it and its parent for so long, and "spin" keeps it busy while "job" exists.
+ * "burn" keeps it busy until it has had its core for HOLD_S. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <sched.h>
@@ -43,6 +44,7 @@ static void hold(void) {
         }
         while (now() < end) usleep(10000);
     }
+    while (is("burn") && clock() < seconds * CLOCKS_PER_SEC) {}
     while (is("spin") && !access("job", F_OK)) {}
 }
 
