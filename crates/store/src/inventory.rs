@@ -201,7 +201,11 @@ impl Store {
     }
 
     /// What one server has. This server's own copy, if it has one, tells how much to expect.
-    async fn list(&self, server: ServerId, selection: Selection) -> Result<Listed, StoreError> {
+    pub(crate) async fn list(
+        &self,
+        server: ServerId,
+        selection: Selection,
+    ) -> Result<Listed, StoreError> {
         let groups =
             selection.groups.iter().map(|it| Group { owner: selection.owner, number: it.0 });
         match groups.map(|group| u64::from(self.0.packs.tally(group).records)).sum() {

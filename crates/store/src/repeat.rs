@@ -4,13 +4,15 @@
 //! upload left. With no room, that vote takes [spare room](crate::spare). A *final* vote for each id
 //! follows, after which a repeat needs none. So each id uses its share of that room only once.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use futures::future::join_all;
 use ripplecast_trace::ServerId;
 
 use crate::disk::is_full;
-use crate::inventory::Selection;
+use crate::inventory::{Selection, Sightings};
 use crate::keep::Purpose;
+use crate::layout::Layout;
 use crate::record::{Group, Id, Key, Record};
 use crate::vote::{FINAL, groups, vote};
 use crate::warrant::TokenHash;
@@ -46,16 +48,20 @@ impl Store {
     ) -> Result<Option<BTreeSet<ServerId>>, StoreError> {
         let (layout, ids) = (self.layout(), Vec::from_iter(records.iter().map(|it| it.id)));
         let keys = ids.iter().map(|id| (id.group(), Some(id.key).into())).collect();
-        let stored = self.list_holders(Selection { owner, groups: keys }).await?.0;
-        let copies =
-            |id| stored.get(id).map_or(0, |it| layout.machines(it.servers.iter().copied()));
-        let away = |id: &Id| {
-            let witnesses = layout.witnesses(Group { owner, number: id.group() });
-            layout.machines(layout.down().into_iter().filter(|it| witnesses.contains(it)))
+        let selection = Selection { owner, groups: keys };
+        // First, since records move towards their holders.
+        let (earlier, silent) = self.list_earlier_holders(&layout, &selection).await;
+        let stored = self.list_holders(selection).await?;
+        let having = |seen: &Sightings, id: &Id| {
+            seen.0.get(id).map_or(Vec::new(), |it| Vec::from_iter(it.servers.iter().copied()))
         };
-        if ids.iter().any(|id| copies(id) + away(id) < self.quorum()) {
+        let possible_copies = |id: &Id| {
+            let away = silent.iter().filter(|it| it.0 == id.group()).map(|it| it.1);
+            layout.machines([having(&stored, id), having(&earlier, id), away.collect()].concat())
+        };
+        if ids.iter().any(|id| possible_copies(id) < self.quorum()) {
             return Ok(None);
-        } else if ids.iter().any(|id| copies(id) < self.quorum()) {
+        } else if ids.iter().any(|id| layout.machines(having(&stored, id)) < self.quorum()) {
             return Err(short_of_holders());
         }
         let key = |group| (group, Some(Key::Vote { group, term: FINAL }).into());
@@ -70,6 +76,39 @@ impl Store {
         let (layout, finals) = (self.layout(), unproven.iter().map(final_vote));
         let records = records.into_iter().chain(finals).collect();
         self.save_chosen(&layout, owner, records, Fence::Repeat, Some(admission)).await.map(Some)
+    }
+
+    /// What those have that may once have been holders. Also each group's that cannot say.
+    async fn list_earlier_holders(
+        &self,
+        layout: &Layout,
+        Selection { owner, groups }: &Selection,
+    ) -> (Sightings, Vec<(u32, ServerId)>) {
+        let (owner, live, down) = (*owner, layout.live(), layout.down());
+        let (mut shares, mut silent) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for part @ &(number, _) in groups {
+            let group = Group { owner, number };
+            let holders = layout.holders(group);
+            for server in layout.witnesses(group).into_iter().filter(|it| !holders.contains(it)) {
+                if down.contains(&server) {
+                    silent.push((number, server));
+                } else if live.contains(&server) {
+                    shares.entry(server).or_default().push(part.clone());
+                }
+            }
+        }
+        let ask = |(server, groups): (ServerId, Vec<_>)| async move {
+            let selection = Selection { owner, groups };
+            (server, self.list(server, selection.clone()).await, selection.groups)
+        };
+        let mut seen = Sightings::default();
+        for (server, listed, groups) in join_all(shares.into_iter().map(ask)).await {
+            match listed {
+                Ok((_, entries)) => seen.add(server, entries),
+                Err(_) => silent.extend(groups.iter().map(|it| (it.0, server))),
+            }
+        }
+        (seen, silent)
     }
 
     /// Keeps a repeat's records. If only its votes are new here, they may take spare room.

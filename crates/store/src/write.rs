@@ -172,8 +172,8 @@ struct Tally {
 
 /// One full disk is no final refusal, if the holder that could make up for it is only down.
 pub(crate) fn short_of_holders() -> StoreError {
-    let cause =
-        "one server's disk is full, and another machine is down; start that one, or make room";
+    let cause = "a server's disk is full, and another machine is down or has to hand its data over; \
+        start any that is down, or make room";
     StoreError::Unavailable(cause.into())
 }
 
@@ -297,7 +297,13 @@ impl Store {
             let beyond = records.iter().filter(|it| beyond.contains(&it.id)).cloned().collect();
             self.take(owner, beyond, admission.clone()).await?;
         }
-        self.replicate(owner, records, Some(admission)).await
+        let saved = self.replicate(owner, records, Some(admission)).await;
+        // The seal shows that they were taken, so those that lack room stand in for others.
+        if lacks_room(&saved) && !self.0.settings.single_copy {
+            Err(short_of_holders())
+        } else {
+            saved
+        }
     }
 
     /// Makes one attempt to get every record onto a quorum of its holders.

@@ -245,6 +245,41 @@ fn one_full_disk_beside_a_server_that_is_down_refuses_nothing_for_good() {
 }
 
 #[test]
+fn a_repeat_is_not_refused_for_good_by_a_full_disk_that_stands_in_for_its_holder() {
+    for (seed, is_sealed) in (0..8).flat_map(|seed| [(seed, false), (seed, true)]) {
+        simulate(async {
+            let world = World::start(seed, &[1, 2, 3, 4]).await;
+            let store = world.store(1);
+            let repeat = || whole(TRACE, 0..RANKS);
+            world.disk(1).set_capacity(0);
+            store.upload(TRACE, RANKS, repeat(), store.admit(100).await.unwrap()).await.unwrap();
+            let mut sealed = None;
+            if is_sealed {
+                let sealing = store.seal(TRACE, RANKS, false).await;
+                let Ok(Sealing::Sealed(seal)) = sealing else { panic!("{sealing:?}") };
+                sealed = Some(store.open_trace(&seal).await.unwrap());
+            }
+            (2..=4).for_each(|id| world.disk(id).set_capacity(0));
+            world.set_standing(4, Standing::Draining);
+            pause_ms(1_000).await;
+            let admission = store.admit(100).await.unwrap();
+            let outcome = match &sealed {
+                Some(sealed) => store.upload_again(sealed, repeat(), admission).await,
+                None => store.upload(TRACE, RANKS, repeat(), admission).await.map(drop),
+            };
+            assert!(outcome.as_ref().err().is_none_or(StoreError::is_transient), "{outcome:?}");
+            let (new, admission) =
+                (single(chunk(TRACE, 1, 99, 0)), store.admit(100).await.unwrap());
+            if !is_sealed {
+                assert!(
+                    !store.upload(TRACE, RANKS, new, admission).await.unwrap_err().is_transient()
+                );
+            }
+        });
+    }
+}
+
+#[test]
 fn a_pin_on_one_server_keeps_a_deleted_run_on_all() {
     simulate(async {
         let world = World::start(7, &[1, 2, 3, 4, 5]).await;
