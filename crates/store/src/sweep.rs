@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::spread::Spread;
-use crate::{Owner, Store};
+use crate::{Owner, Store, StoreError};
 
 const SWEEP_PERIOD: Duration = Duration::from_millis(500);
 /// How long data outlives its deletion, or the last word from a server that has it pinned.
@@ -169,6 +169,15 @@ impl Store {
     /// Checks every copy on this server now. Repair replaces those that turn out to be damaged.
     pub async fn scrub(&self) {
         self.scrub_resting(0).await;
+    }
+
+    /// Has a server without peers check the packs in which it had found damage before its start.
+    pub async fn recall_damage(&self) -> Result<(), StoreError> {
+        if self.0.settings.single_copy {
+            let store = self.clone();
+            self.offload(move || store.0.packs.recall_damage()).await?;
+        }
+        Ok(())
     }
 
     pub(crate) async fn scrub_forever(self) {

@@ -187,3 +187,27 @@ fn the_status_names_results_that_no_server_has_until_they_are_back_or_deleted() 
     });
     await_status(&site, "");
 }
+
+#[test]
+fn the_status_of_a_home_names_damage_that_an_earlier_command_found() {
+    let site = Site::embedded();
+    site.json("generate ocean --name t --ranks 128 --steps 20");
+    site.json("run t --jitter share=2% --seeds 4");
+    let of_run = || {
+        let mut all = crate::accidents::files(&site.path("home"));
+        all.retain(|path| path.to_str().unwrap().contains("run-2-"));
+        all
+    };
+    let pack = of_run().into_iter().find(|it| it.extension().unwrap() == "pack").unwrap();
+    let mut bytes = fs::read(&pack).unwrap();
+    let at = bytes.len() / 5;
+    bytes[at] ^= 1;
+    fs::write(&pack, bytes).unwrap();
+    assert!(site.error("backup backups").contains("damaged or lost"));
+    for _ in 0..2 {
+        let problems = site.json("cluster status")["problems"].to_string();
+        assert!(problems.contains("every server: run-2;"), "{problems}");
+    }
+    site.json("delete run-2");
+    assert_eq!(site.json("cluster status")["problems"], json!([]));
+}

@@ -134,6 +134,7 @@ async fn status(
         let cure = "start the other servers; the admin's first token shows what this one last knew";
         return Err(ApiError::unavailable(cause).cure(cure).into());
     }
+    let unread = server.store.recall_damage().await.err();
     let (stored, are_in_flight) = match confirmed {
         true => count_copies(&server).await,
         false if unready.is_some() => Default::default(),
@@ -159,6 +160,7 @@ async fn status(
     let cure = if unready.is_none() { format!("; {NO_MAJORITY_CURE}") } else { String::new() };
     let problems = [
         unready.or(mismatch.map(ApiError::from)).map(|error| error.to_string()),
+        unread.map(|error| error.to_string()),
         (!confirmed).then(|| {
             format!("{NO_MAJORITY}, so nothing can change, and this report may be old{cure}")
         }),

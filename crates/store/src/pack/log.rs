@@ -168,6 +168,8 @@ impl Log {
                         .newly_damaged
                         .lock()
                         .extend(damaged.iter().map(|&id| (self.owner, id)));
+                    drop(index);
+                    self.folder.mark_damaged(&file);
                 }
                 return outcome;
             }

@@ -7,6 +7,7 @@ mod format;
 mod index;
 mod loading;
 mod log;
+mod marks;
 mod recovery;
 mod roll;
 mod tally;
@@ -60,6 +61,7 @@ struct Folder {
     changes: Changes,
     /// Whether an index has been loaded from packs that no longer give all that they had.
     has_gone_blind: AtomicBool,
+    keeps_marks: bool,
 }
 
 impl Folder {
@@ -92,6 +94,7 @@ pub struct Packs {
     pub loaded_bytes: AtomicU64,
     index_bytes: u64,
     idle_sweeps: u64,
+    has_recalled: Mutex<bool>,
 }
 
 impl Packs {
@@ -100,7 +103,7 @@ impl Packs {
         disk: Arc<dyn Disk>,
         roll: Option<Arc<dyn Disk>>,
         spare: Option<Arc<SpareDisk>>,
-        &Settings { index_bytes, idle_sweeps, .. }: &Settings,
+        &Settings { index_bytes, idle_sweeps, single_copy, .. }: &Settings,
     ) -> io::Result<Self> {
         let (next_pack, known, damaged_records, newly_damaged, changes) = Default::default();
         let (roll, has_read_failed, has_gone_blind) = (Roll(roll), false.into(), false.into());
@@ -115,9 +118,19 @@ impl Packs {
             newly_damaged,
             changes,
             has_gone_blind,
+            keeps_marks: single_copy,
         });
-        let (owners, turns, sweeps, loaded_bytes) = Default::default();
-        let packs = Self { folder, owners, turns, sweeps, loaded_bytes, index_bytes, idle_sweeps };
+        let (owners, turns, sweeps, loaded_bytes, has_recalled) = Default::default();
+        let packs = Self {
+            folder,
+            owners,
+            turns,
+            sweeps,
+            loaded_bytes,
+            index_bytes,
+            idle_sweeps,
+            has_recalled,
+        };
         packs.take_stock()?;
         Ok(packs)
     }
