@@ -186,9 +186,10 @@ pub(crate) fn find(
         let Lacks { sends, receives } = lacks_messages[rank.rank as usize];
         let is_sure = input.header.partial
             || (!found_steps && (is_behind(rank) || all_are_early && is_early(rank)));
+        // A rank that has reached `MPI_Finalize` leaves later messages unread.
         may_stop(rank)
             && (sends && (is_early(rank) || outlived[rank.rank as usize].sends)
-                || (sends || receives) && is_sure)
+                || (sends || receives && !rank.has_finalized) && is_sure)
     };
     let stops_reading = |rank: &&RankSurvey| {
         let at = rank.rank as usize;

@@ -391,6 +391,10 @@ pub(crate) async fn settle_end(
         && let Some(readings) = steps::two_readings(&survey)
     {
         *label += &format!(". {readings}");
+    } else if findings.partial.is_none() && input.header.partial && !input.header.is_recording() {
+        // Where each member ends with a whole step, nothing shows whether an import is cut off.
+        let label = |readings| format!("it may be cut off between two steps. {readings}");
+        findings.partial = steps::two_readings(&survey).map(label);
     }
     spec.reading.limits = findings.count_unmatched(&survey, spec.reading.is_running)?;
     Ok((spec, survey, findings))
@@ -431,20 +435,21 @@ async fn settle_steps(
         glance.ranks.iter_mut().filter_map(|rank| Some(*rank.clues.take()?)).collect();
     let (seems_ragged, paths) = (defects::may_be_cut_off(&glance, input), glance.paths);
     drop(glance.ranks);
-    let mut choose = |ragged| {
+    let choose = |clues: &mut [_], ragged| {
         let paths = paths.values().map(String::as_str);
         match ragged && input.header.partial {
-            true => steps::choose_for_part((input, choice), &mut clues, paths, ragged),
-            false => {
-                steps::Rule::choose(choice, &mut clues, paths, input.header.first_step, ragged)
-            }
+            true => steps::choose_for_part((input, choice), clues, paths, ragged),
+            false => steps::Rule::choose(choice, clues, paths, input.header.first_step, ragged),
         }
     };
-    let guess = choose(seems_ragged);
+    let guess = choose(&mut clues, seems_ragged);
     spec.reading.rule = Some(guess.as_ref().cloned().unwrap_or_default());
     let survey = workers.look(spec).await?;
     let ragged = defects::may_be_cut_off(&survey, input);
-    let rule = Some(if ragged == seems_ragged { guess } else { choose(ragged) }?);
+    steps::Clues::link(&mut clues, &survey);
+    // Without those links, an ensemble looks like a task farm.
+    let stands = ragged == seems_ragged && guess.as_ref().is_ok_and(|rule| !rule.is_one_step());
+    let rule = Some(if stands { guess } else { choose(&mut clues, ragged) }?);
     let is_stale = spec.reading.rule != rule;
     spec.reading.rule = rule;
     Ok((survey, is_stale))

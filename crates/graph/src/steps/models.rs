@@ -47,14 +47,17 @@ pub(crate) fn models(survey: &Survey) -> Vec<u32> {
 /// Sentences on members whose longer steps only the job's end would explain.
 pub(crate) fn two_readings(survey: &Survey) -> Option<String> {
     let all = alike_members(survey, &by_contacts(survey));
-    let mut ends = all.iter().map(|it| (&it[(it.len() - 1) / 2], &it[it.len() - 1]));
-    let (usual, slowest) = ends.find(|(usual, it)| it.is_slower_than(usual))?;
-    let [slow, usual] = [slowest, usual].map(|it| {
-        let ranks = words::ranks(it.ranks.iter().copied());
-        format!("{} on {ranks}", words::time(Nanos(it.step_ns)))
-    });
+    let members = all.iter().find(|it| it[it.len() - 1].is_slower_than(&it[0]))?;
+    let (fastest, slowest) = (&members[0], &members[members.len() - 1]);
+    let describe = |member: &Member, is_alike: &dyn Fn(&&Member) -> bool| {
+        let ranks = members.iter().filter(is_alike).flat_map(|it| it.ranks.iter().copied());
+        let ranks = words::ranks(BTreeSet::from_iter(ranks).into_iter());
+        format!("{} on {ranks}", words::time(Nanos(member.step_ns)))
+    };
+    let slow = describe(slowest, &|it| it.is_slower_than(fastest) && !slowest.is_slower_than(it));
+    let fast = describe(fastest, &|it| !it.is_slower_than(fastest) && slowest.is_slower_than(it));
     Some(format!(
-        "A step takes {slow} and {usual}, in the same regions, and they have met in no step. Either \
+        "A step takes about {slow} and {fast}, in the same regions, and they have met in no step. Either \
          the first are slow, or they are another model with fewer steps: only the job's end shows which"
     ))
 }

@@ -4,8 +4,9 @@
 //! among themselves, so each model of a coupled job gets its own.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use petgraph::unionfind::UnionFind;
 use ripplecast_trace::words::{count, near_names, time};
 use ripplecast_trace::{ChunkBody, Op, RankId, Step, StepChoice, with_newer_instructions};
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,7 @@ use super::level::{self, Level};
 use super::marks::{KIND_COUNT, Marks};
 use super::period::{Cut, Period, RankPattern, Shape};
 use super::visits::{BY_MARKS, Visits};
-use crate::BuildError;
+use crate::{BuildError, Survey};
 
 const NAMED_COUNTS: usize = 5;
 /// After so many events, it is settled how a region's visits are counted.
@@ -36,6 +37,17 @@ pub(crate) struct Clues {
     pub(super) pattern: RankPattern,
     /// As in [`Visits::entered`].
     visits: [u32; 3],
+}
+
+impl Clues {
+    /// Tells the ranks' clues which of them are linked by messages.
+    pub fn link(all: &mut [Self], survey: &Survey) {
+        let mut circles = UnionFind::new(all.len());
+        for rank in &survey.ranks {
+            rank.peers.iter().for_each(|&(peer, _)| _ = circles.try_union(rank.rank, peer));
+        }
+        (0..).zip(all).for_each(|(rank, own)| own.pattern.circle = circles.find_mut(rank));
+    }
 }
 
 impl Seeker {
@@ -258,6 +270,10 @@ impl Rule {
         self.region.is_none()
     }
 
+    pub fn is_one_step(&self) -> bool {
+        matches!(self.ways.first(), Some(Some((Way::Whole, _))))
+    }
+
     /// Whether a job that has grown from `sought_events` should seek its steps again. A loop around
     /// the one that was found may show at any age, and a wide job has many events within its first step.
     pub fn is_outgrown(&self, sought_events: u64, events: u64) -> bool {
@@ -287,10 +303,16 @@ fn programs(patterns: &[&RankPattern]) -> Vec<Vec<usize>> {
 }
 
 /// Whether nothing holds the level's ranks together, and one goes round its loop more or less often.
+/// One that no messages link to them gets no tasks from their dealer, and is another member of an ensemble.
 fn is_farm(patterns: &[&RankPattern], level: &Level) -> bool {
+    let has_level = |pattern: &&&RankPattern| {
+        pattern.periods.iter().any(|period| period.shape.count == level.shape.count)
+    };
+    let circles = BTreeSet::from_iter(patterns.iter().filter(has_level).map(|it| it.circle));
     let differs = |pattern: &&RankPattern| {
         let mut shapes = pattern.periods.iter().map(|period| &period.shape);
-        shapes.clone().all(|shape| shape.count != level.shape.count)
+        circles.contains(&pattern.circle)
+            && !has_level(&pattern)
             && shapes.any(|shape| shape.has_message && shape.is_same_loop(&level.shape))
     };
     !level.shape.has_collective && patterns.iter().any(differs)

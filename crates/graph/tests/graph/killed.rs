@@ -242,10 +242,9 @@ fn two_members_that_have_not_met_keep_their_own_steps_and_get_both_readings() {
     for (ranks, fast_ranks) in [(3, 3), (2, 2)] {
         let work_ms = |rank, _| if rank < fast_ranks { 10 } else { 40 };
         for graph in cut_at(&stepping(Dealings::Sums { ranks, every: 1 }, work_ms), 1005) {
-            assert!(
-                ranks == 2
-                    || graph.report.partial.as_ref().unwrap().contains("Either the first are slow")
-            );
+            let label = graph.report.partial.as_ref().unwrap();
+            assert!(label.contains("Either the first are slow"), "{label}");
+            assert!(label.contains(&format!("ms on ranks {fast_ranks}..5 and 10.0")), "{label}");
             let steps = last_steps(graph);
             assert_eq!([steps[0], steps[5]], [95, 24]);
         }
@@ -300,4 +299,25 @@ fn a_server_that_lags_far_is_not_taken_for_a_rank_of_the_model() {
         }
     }
     assert!(cut_at(&job.finish(), 2005).map(last_steps).iter().all(|steps| steps[0] > 175));
+}
+
+/// The slow member's table is the same if it was cut off, and if it had only 50 steps to make.
+#[test]
+fn an_unmarked_ensemble_that_ends_between_steps_is_no_farm_and_gets_both_readings() {
+    for may_be_cut_off in [true, false] {
+        let mut job = TraceBuilder::new(6);
+        for rank in 0..6 {
+            let (steps, length_ns) = if rank < 4 { (100, 10 * MS) } else { (50, 20 * MS) };
+            for end_ns in (1..=steps).map(|step| step * length_ns) {
+                let own = job.rank(rank).step(Step::NONE.0).compute_until(end_ns - 2 * HOP_NS);
+                own.send(rank ^ 1, end_ns - HOP_NS).recv(rank ^ 1, end_ns);
+            }
+        }
+        let job = job.finish();
+        job.begin(&TraceHeader { partial: may_be_cut_off, ..job.header() }).unwrap();
+        let graph = build(&job, None);
+        let has_both = |label: &String| label.contains("Either the first are slow");
+        assert_eq!(graph.report.partial.as_ref().map(has_both), may_be_cut_off.then_some(true));
+        assert_eq!(last_steps(graph), [100, 100, 100, 100, 50, 50]);
+    }
 }

@@ -241,7 +241,12 @@ fn ranks_that_have_finished_do_not_cut_a_killed_jobs_other_ranks_short() {
     if !build(&site, "mpich", "members") {
         return;
     }
-    site.command("record --name job --partial -- mpirun.mpich -n 4 ./members").output().unwrap();
-    let trace = site.json("traces job");
-    assert!(trace["last_step"].as_i64() >= Some(37), "{trace}");
+    for (name, argument) in [("job", ""), ("unread", " sends")] {
+        let job =
+            format!("record --name {name} --partial -- mpirun.mpich -n 4 ./members{argument}");
+        site.command(&job).output().unwrap();
+        let trace = site.json(&format!("traces {name}"));
+        assert!(trace["last_step"].as_i64() >= Some(37), "{trace}");
+        ["done-2", "done-3"].iter().for_each(|it| std::fs::remove_file(site.path(it)).unwrap());
+    }
 }
