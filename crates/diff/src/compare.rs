@@ -14,7 +14,7 @@ use crate::stats::{common, spread};
 use crate::summary::{Kind, RankTime, TraceSummary};
 use crate::thresholds::{LISTED_PART_SHARE, NAMED_PARTS, RANK_ERRORS};
 use crate::uncovered::Uncovered;
-use crate::{NEW, OLD, Plan, SIDES, UnlikeSteps, calls, like_steps, once, renames};
+use crate::{NEW, OLD, Plan, SIDES, UnlikeSteps, calls, like_steps, once, renames, words};
 
 /// What differs between two runs.
 #[derive(Debug)]
@@ -57,7 +57,7 @@ impl Comparison {
     }
 
     /// `has_events` says which runs can be replayed. The others have no routes.
-    pub fn plan(self, mut routes: [Vec<Route>; 2], has_events: [bool; 2]) -> Plan {
+    pub fn plan(mut self, mut routes: [Vec<Route>; 2], has_events: [bool; 2]) -> Plan {
         let paths =
             BTreeMap::from_iter(self.runs[OLD].own_paths.iter().map(|(new, old)| (old, new)));
         for route in &mut routes[OLD] {
@@ -110,6 +110,8 @@ impl Comparison {
         for change in changes.iter_mut().filter(|it| it.label.cause == DiffCause::Transfers) {
             change.uncovered = Uncovered::of(change, &self.runs, &routes);
         }
+        let note = words::other_pieces(&self.runs, &self.factors);
+        self.runs[NEW].notes.extend(note);
         let scatters = self.factors.iter().filter_map(Scatter::of).collect();
         Plan::new(
             self.runs,

@@ -138,6 +138,8 @@ pub struct Factors {
     pub has_moved: bool,
     /// What other numbers of pieces add to the mean rank's step, if they are within their own scatter.
     pub chance_ns: f64,
+    /// What they add to the median rank's step beyond its count, if each is the same work as before.
+    pub uncounted_ns: f64,
     pub margins: Margins,
 }
 
@@ -330,7 +332,8 @@ impl Factors {
             // However its tasks vary, both runs may have had the same ones.
             margins.of_ranks = margins.of_ranks.min(ALIKE_SHARE);
         }
-        let mut factors = Self { key, pairs, is_farm, has_moved: false, chance_ns: 0., margins };
+        let (has_moved, chance_ns, uncounted_ns) = Default::default();
+        let mut factors = Self { key, pairs, is_farm, has_moved, chance_ns, uncounted_ns, margins };
         factors.fold_delays_of_every_visit(&both);
         factors.drop_like_delays(runs.map(TraceSummary::step_count));
         factors.drop_wandering_delays(noise);
@@ -508,6 +511,13 @@ impl Factors {
         let is_waiting = matches!(self.key.1, Kind::Polling | Kind::Calls)
             && both.runs.iter().any(|run| run.series(&polls).is_some());
         let ranks = self.pairs.len() as f64;
+        let uncounted_ns = |pair: &Pair| {
+            let share = libm::exp(pair.pieces()) - libm::exp(pair.count);
+            let is_clear = pair.pieces().abs() > chance.max(LEAST_COUNT_SHARE);
+            if is_clear { share * pair.times[OLD].steady_ns } else { 0. }
+        };
+        self.uncounted_ns =
+            median(self.pairs.iter().filter(|it| it.is_in_both()).map(uncounted_ns));
         for pair in &mut self.pairs {
             if self.is_farm && pair.is_in_both() {
                 pair.dealt = pair.count - factor(mean_pieces);

@@ -5,12 +5,15 @@ use ripplecast_trace::Nanos;
 use ripplecast_trace::words::{count, counted, ranks, time};
 use ripplecast_wire::{Diff, DiffCause, DiffFinding, FindingKind};
 
+use crate::answer::nanos;
 use crate::change::Change;
+use crate::factors::Factors;
 use crate::summary::{Kind, SeriesKey, Steps, TraceSummary};
 use crate::thresholds::{LEAST_RANK_SHARE, LISTED_SHARE};
-use crate::{NEW, Plan, SIDES, Source};
+use crate::{NEW, OLD, Plan, SIDES, Source};
 
 const NAMED_HOSTS: usize = 3;
+const NAMED_REGIONS: usize = 3;
 /// A larger factor is hard to read as a percentage.
 const FAR_LONGER: f64 = 11.;
 /// Other causes are mentioned from one part in so many of a finding's own change.
@@ -198,7 +201,10 @@ pub fn answer(plan: &Plan, diff: &Diff) -> String {
     };
     let is_slight = (change_ns.0.abs() as f64) < LISTED_SHARE * old.mean_step_ns.0 as f64;
     match diff.findings.iter().find(|it| (it.step_ns.0 > 0) == (change_ns.0 > 0)) {
-        None if is_slight => answer += " No cause makes 1% of a difference.",
+        None if is_slight && diff.findings.is_empty() => {
+            answer += " No cause makes 1% of a difference."
+        }
+        None if is_slight => answer += " The causes that were found go the other way.",
         None if 2. * plan.chance.step_ns / change_ns.0 as f64 > 1. => {
             answer += " No cause of that stands out from the scatter within the runs."
         }
@@ -234,6 +240,26 @@ fn with_both_readings(plan: &Plan, answer: String) -> String {
     format!(
         "The runs fit two readings. Suppose that the time in {premise} with the number of steps. {answer} {otherwise}."
     )
+}
+
+/// The same work in other pieces has the rows of other iterations at another pace, so this gives the second reading.
+pub fn other_pieces(runs: &[TraceSummary; 2], all: &[Factors]) -> Option<String> {
+    let least_ns = LISTED_SHARE * runs[OLD].mean_step_ns();
+    let open =
+        all.iter().filter(|it| it.key.1 == Kind::Compute && it.uncounted_ns.abs() >= least_ns);
+    let each = open.sorted_by_key(|it| -nanos(it.uncounted_ns).0.abs()).map(|it| {
+        let sign = if it.uncounted_ns > 0. { "+" } else { "-" };
+        let place = if it.key.0.is_empty() { "no region" } else { &it.key.0 };
+        format!("{sign}{} in {place}", size(nanos(it.uncounted_ns)))
+    });
+    let each = each.take(NAMED_REGIONS).join(", ");
+    (!each.is_empty()).then(|| {
+        format!(
+            "Some compute comes in another number of pieces, which the findings take for the work divided \
+             otherwise. If each piece is the same work as before, their number also changes the median \
+             rank's step by {each}, and their pace by as much the other way."
+        )
+    })
 }
 
 pub fn notes(plan: &Plan, diff: &Diff, sources: &[Source; 2]) -> Vec<String> {

@@ -381,3 +381,52 @@ fn a_run_that_ends_between_two_outputs_is_no_quicker() {
         assert_eq!(diff["findings"], json!([]), "{diff}");
     }
 }
+
+#[test]
+fn outputs_at_several_periods_weigh_alike_in_runs_of_other_lengths() {
+    let site = Site::embedded();
+    // The runs' steps, and each output's region, period, writers and milliseconds.
+    type Output = (&'static str, u32, u32, f64);
+    let cases: [([u32; 2], &[Output]); 5] = [
+        ([75, 200], &[("history", 10, 4, 400.), ("restart", 50, 4, 2000.)]),
+        ([75, 200], &[("io", 10, 4, 400.), ("io", 50, 4, 2000.)]),
+        ([75, 200], &[("log", 7, 1, 40.), ("restart", 50, 4, 2000.)]),
+        ([75, 100], &[("restart", 50, 4, 2000.)]),
+        ([75, 110], &[("restart", 50, 1, 2000.)]),
+    ];
+    for (case, ([short, long], outputs)) in cases.into_iter().enumerate() {
+        for (name, steps, pace) in [("short", short, 1.), ("long", long, 1.), ("slow", short, 1.2)]
+        {
+            import(&site, &format!("{name}{case}"), [4, steps], host, |rank, step| {
+                let due = outputs.iter().filter(|it| step % it.1 == 0 && rank < it.2);
+                let writes = due.map(|it| (Some(step), "MPI_File_write", it.0, it.3));
+                model(step, pace).into_iter().chain(writes).collect()
+            });
+        }
+        let diff = site.json(&format!("diff short{case} long{case} --max-slowdown 1%"));
+        assert_eq!(diff["findings"], json!([]), "{diff}");
+        let diff = site.json(&format!("diff long{case} slow{case}"));
+        assert!((int(&diff["mean_step_change_ns"]) - 10_000_000).abs() < 500_000, "{diff}");
+    }
+}
+
+/// Both twins have five pieces of 8 ms where there were four of 10.
+#[test]
+fn the_same_work_in_more_pieces_and_more_iterations_at_a_quicker_pace_get_both_readings() {
+    let site = Site::embedded();
+    let job = |name: &str, pieces: u32, ms: f64| {
+        import(&site, name, [4, 40 * pieces], host, |_, round| {
+            vec![(Some((round - 1) / pieces), "compute", "solve", ms)]
+        })
+    };
+    job("before", 4, 10.);
+    job("divided", 5, 40. / 5.);
+    job("quicker", 5, 10. * 0.8);
+    for twin in ["divided", "quicker"] {
+        let diff = site.json(&format!("diff before {twin}"));
+        assert_eq!(diff["findings"], json!([]), "{diff}");
+        assert!(diff["notes"].to_string().contains("step by +10.0"), "{diff}");
+    }
+    job("longer", 5, 10.);
+    assert!(!site.json("diff before longer")["notes"].to_string().contains("pieces"));
+}

@@ -220,41 +220,62 @@ impl Spreader {
         }
     }
 
-    /// Gives the shorter run as many beats of a common rhythm for each step as the longer one has, wherever
-    /// between two beats it ended. Gives the time that this adds.
-    fn even_out_rhythm(&self, runs: &mut [TraceSummary; 2], long: &[Vec<Peak>; 2]) -> Option<i64> {
-        let (shorter, longer) = (self.shorter(), 1 - self.shorter());
-        let rhythm = Rhythm::of(&long[longer])
-            .filter(|&it| Rhythm::of(&long[shorter]).is_none_or(|own| own == it))?;
-        let beats = [rhythm.beats(&long[OLD])?, rhythm.beats(&long[NEW])?];
-        let usual = beats.each_ref().map(|it| Rhythm::usual(it));
-        let opening = long[shorter].first().filter(|it| it.position.0 == 0 && rhythm.has(0));
-        let opens =
-            opening.is_some_and(|it| 2 * (it.ns - self.found_ns(it.position)) > usual[shorter].ns);
-        let counts = beats.map(|it| (it.len() + usize::from(opens)) as f64);
-        let missing = (1. - self.shares[shorter]) * counts[longer] - counts[shorter];
-        let more_ns = part(usual[shorter].ns, missing);
-        (counts[OLD] != counts[NEW] && more_ns.abs() > self.least_ns).then_some(())?;
-        for both in paired(runs) {
-            let all = peaks(&self.numberings[longer], &both[longer].steps, self.least_ns);
-            let Some(beat) = rhythm.beats(&all).map(|it| Rhythm::usual(&it)) else { continue };
-            let sum =
-                |of: fn(&StepTime) -> f64| both[longer].steps.iter().map(of).sum::<f64>().max(1.);
-            let share =
-                more_ns as f64 / usual[longer].ns as f64 * beat.ns as f64 / sum(|it| it.ns as f64);
-            let pieces = missing * beat.pieces as f64 / sum(|it| it.pieces as f64);
-            let mut counts = [0.; 2];
-            for places in common_ranks(&both) {
-                let other = both[longer].ranks[places[longer]];
-                let own = &mut both[shorter].ranks[places[shorter]];
-                own.steady_ns = (own.steady_ns + part(other.steady_ns, share)).max(0);
-                counts = [counts[0] + pieces * other.pieces as f64, counts[1] + own.pieces as f64];
+    /// Gives the shorter run as many beats of each common rhythm for each step as the longer one has, wherever
+    /// between two beats it ended. Gives the time that this adds, if there are any.
+    fn even_out_rhythms(
+        &self,
+        runs: &mut [TraceSummary; 2],
+        mut long: [Vec<Peak>; 2],
+    ) -> Option<i64> {
+        let (shorter, longer, least_ns) = (self.shorter(), 1 - self.shorter(), self.least_ns);
+        let mut of_series = Vec::from_iter(paired(runs).map(|both| {
+            [shorter, longer].map(|it| peaks(&self.numberings[it], &both[it].steps, least_ns))
+        }));
+        // The steps show all rhythms at once, and a series mostly one.
+        let sources =
+            of_series.iter().cloned().chain([[shorter, longer].map(|it| long[it].clone())]);
+        let rhythms =
+            sources.flat_map(|it| Rhythm::all(it, least_ns)).sorted().dedup().collect_vec();
+        let mut added_ns = None;
+        for (at, &rhythm) in rhythms.iter().enumerate() {
+            let take_off = |peaks: &mut _| rhythm.take_off(peaks, &rhythms[at + 1..], least_ns);
+            let beats = of_series.iter_mut().map(|[_, peaks]| take_off(peaks)).collect_vec();
+            let opening = long[shorter].first().filter(|it| it.position.0 == 0 && rhythm.has(0));
+            let opening_ns = opening.map_or(0, |it| it.ns - self.found_ns(it.position));
+            let [Some(old), Some(new)] = long.each_mut().map(take_off) else { continue };
+            let usual = [old.0, new.0];
+            let opens = 2 * opening_ns > usual[shorter].ns;
+            let counts = [old.1, new.1].map(|count| (count + usize::from(opens)) as f64);
+            let missing = (1. - self.shares[shorter]) * counts[longer] - counts[shorter];
+            let more_ns = part(usual[shorter].ns, missing);
+            if counts[OLD] == counts[NEW] || more_ns.abs() <= least_ns {
+                continue;
             }
-            both[shorter].once.pieces -= counts[0] / counts[1].max(1.);
+            for (both, beat) in paired(runs).zip(beats) {
+                let Some((beat, _)) = beat else { continue };
+                let ns = more_ns as f64 / usual[longer].ns as f64 * beat.ns as f64;
+                self.add_beats(both, ns, missing * beat.pieces as f64);
+            }
+            runs[shorter].steps_ns[usual[shorter].position.0] += more_ns;
+            runs[shorter].set_aside_ns -= more_ns;
+            *added_ns.get_or_insert(0) += more_ns;
         }
-        runs[shorter].steps_ns[usual[shorter].position.0] += more_ns;
-        runs[shorter].set_aside_ns -= more_ns;
-        Some(more_ns)
+        added_ns
+    }
+
+    /// Gives the shorter run's median rank so much more of a series, and each other rank its like.
+    fn add_beats(&self, both: [&mut Series; 2], ns: f64, pieces: f64) {
+        let (shorter, longer) = (self.shorter(), 1 - self.shorter());
+        let sum = |of: fn(&StepTime) -> f64| both[longer].steps.iter().map(of).sum::<f64>().max(1.);
+        let (share, pieces) = (ns / sum(|it| it.ns as f64), pieces / sum(|it| it.pieces as f64));
+        let mut counts = [0.; 2];
+        for places in common_ranks(&both) {
+            let other = both[longer].ranks[places[longer]];
+            let own = &mut both[shorter].ranks[places[shorter]];
+            own.steady_ns = (own.steady_ns + part(other.steady_ns, share)).max(0);
+            counts = [counts[0] + pieces * other.pieces as f64, counts[1] + own.pieces as f64];
+        }
+        both[shorter].once.pieces -= counts[0] / counts[1].max(1.);
     }
 
     /// What only a few ranks do, such as output, is all delay in a run that is too short to show its rhythm.
@@ -344,7 +365,7 @@ pub fn set_aside(runs: &mut [TraceSummary; 2]) {
     let each_ns =
         SIDES.map(|it| shorten(&mut runs[it], &spreader.taken_ns[it], spreader.shares[it]));
     let out_ns = each_ns[OLD][TAKEN] + each_ns[NEW][TAKEN];
-    if let Some(ns) = spreader.even_out_rhythm(runs, &long) {
+    if let Some(ns) = spreader.even_out_rhythms(runs, long) {
         runs[NEW].notes.push(format!(
             "Both runs have long steps at the same period, and end at other points of it. The run with \
              fewer steps is given as many for each step, which is {} {}.",

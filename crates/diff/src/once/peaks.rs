@@ -13,7 +13,7 @@ const ALIKE: i64 = 2;
 const STEP_PARTS: usize = 4;
 /// What ends a run may lie in any of so many last steps.
 const LAST_STEPS: usize = 3;
-/// So many evenly spaced peaks are a rhythm.
+/// So many evenly spaced peaks are a rhythm. Two like ones are, if the run's start makes the third.
 const FEWEST_BEATS: usize = 3;
 
 /// The numbers of the steps of each group that has some region in all its steps, with the main one first.
@@ -92,7 +92,7 @@ pub fn twins(all: &[Vec<Peak>; 2]) -> Vec<[Peak; 2]> {
 }
 
 /// Evenly spaced steps, such as those with output.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rhythm {
     period: usize,
     offset: usize,
@@ -107,6 +107,56 @@ impl Rhythm {
         let period = commonest(places.clone().tuple_windows().map(|(at, next)| next - at))?;
         let rhythm = Self { period, offset: commonest(places.map(|at| at % period))? };
         (period > 1 && rhythm.beats(peaks)?.len() >= FEWEST_BEATS).then_some(rhythm)
+    }
+
+    /// That of two like peaks whose steps, counted from 0 or from 1, are once and twice a period.
+    fn of_two(peaks: &[Peak]) -> Option<Self> {
+        let (first, second) = peaks.iter().filter(|it| it.position.0 > 0).collect_tuple()?;
+        let (at, period) = (first.position.0, second.position.0 - first.position.0);
+        let is_even = period > 1 && [at, at + 1].contains(&period);
+        (is_even && are_alike([first.ns, second.ns]))
+            .then_some(Self { period, offset: at % period })
+    }
+
+    /// Those that the peaks of a shorter and a longer run have in common, one on top of the other.
+    pub fn all([mut shorter, mut longer]: [Vec<Peak>; 2], least_ns: i64) -> Vec<Self> {
+        let mut all = Vec::new();
+        while let Some(rhythm) = Self::of(&longer).or_else(|| Self::of_two(&longer))
+            && !all.contains(&rhythm)
+            && Self::of(&shorter).is_none_or(|own| own == rhythm)
+            && [&mut shorter, &mut longer]
+                .into_iter()
+                .all(|peaks| rhythm.take_off(peaks, &[], least_ns).is_some())
+        {
+            all.push(rhythm);
+        }
+        all
+    }
+
+    /// Takes its usual beat off the peaks, and gives that with the number of beats after the first step.
+    /// Those on which some `others` fall too are longer than usual.
+    pub fn take_off(
+        self,
+        peaks: &mut Vec<Peak>,
+        others: &[Self],
+        least_ns: i64,
+    ) -> Option<(Peak, usize)> {
+        let beats = self.beats(peaks)?;
+        let is_alone = |beat: &&Peak| !others.iter().any(|it| it.has(beat.position.0));
+        let alone = beats.iter().filter(is_alone).copied().collect_vec();
+        let telling = if alone.is_empty() { &beats } else { &alone };
+        let usual = Self::usual(telling);
+        let mut errors_ns = telling.iter().map(|it| (it.ns - usual.ns).abs()).sorted();
+        let scatter_ns = errors_ns.nth((telling.len() - 1) / 2)? as f64;
+        let least_ns = least_ns.max((2. * RANK_ERRORS * scatter_ns) as i64);
+        peaks.retain_mut(|peak| {
+            !self.has(peak.position.0) || {
+                peak.pieces = peak.pieces.saturating_sub(usual.pieces);
+                peak.ns -= usual.ns;
+                peak.ns > least_ns
+            }
+        });
+        Some((usual, beats.len()))
     }
 
     pub fn has(self, at: usize) -> bool {
