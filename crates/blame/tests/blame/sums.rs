@@ -439,15 +439,20 @@ fn other_ranks_shorter_turns_are_not_charged_beside_a_long_duty() {
     }
 }
 
-/// The open part of waits-misses-duty-in-turn.
 #[test]
-#[should_panic(expected = "the sound region is charged")]
 fn turns_side_by_side_in_several_regions_each_are_not_charged_to_the_work_after_them() {
     let fields = Vec::from_iter((0..12).map(|at| &*format!("field{at}").leak()));
-    let built = lockstep([8, 64], |rank, step| {
-        let turn = (rank + step) as usize % 8;
-        let own = fields.iter().skip(4 * turn).take(4).map(|&it| (it, 5. - turn as f64 / 2.));
-        own.chain([("work", 10.)]).collect()
-    });
-    assert!(caused_in(&waits(&built, None), "work") < 640 * MS, "the sound region is charged");
+    // A turn is one rank's, a node's, or that of every eighth rank.
+    for (ranks, block) in [(8, 1), (32, 4), (32, 1)] {
+        let built = lockstep([ranks, 64], |rank, step| {
+            let turn = (rank / block + step) as usize % 8;
+            let own = fields.iter().skip(4 * turn).take(4).map(|&it| (it, 5. - turn as f64 / 2.));
+            own.chain([("work", 10.)]).collect()
+        });
+        let found = waits(&built, None);
+        // In each step, those with a turn wait 2 and 4 ms for the first, and the others 20 ms.
+        let each_ns = 64 * i64::from(ranks / 8) * (2 + 4 + 5 * 20) * MS / 4;
+        fields[..4].iter().for_each(|it| assert_near(caused_in(&found, it), each_ns, each_ns / 50));
+        assert!(caused_in(&found, "work") < each_ns / 20, "{:?}", found.regions);
+    }
 }

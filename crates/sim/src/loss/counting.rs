@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use super::cells::{Bundle, Row};
 use super::column::{Amount, Column, TimeKind};
 use super::references::{Median, Medians};
+use super::runners::Runners;
 use super::stats::{Histogram, bucket};
 use crate::vector::in_lanes;
 use crate::work::lanes_where;
@@ -119,8 +120,7 @@ impl Counts {
         self.most_ns = self.most_ns.max(other.most_ns);
     }
 
-    /// So many peers were in the region.
-    fn median(self, kind: TimeKind, row: u32, visits: u32) -> Option<Median> {
+    fn median(self, kind: TimeKind, row: u32, visits: Visits) -> Option<Median> {
         let (mut histograms, singles) =
             (self.counters.map(Counter::histogram), self.singles.histogram());
         let ones = Histogram::of_counts([(bucket(1), singles.count())].into_iter());
@@ -130,19 +130,36 @@ impl Counts {
             .for_each(|(all, more)| all.merge(more));
         let count = Some(histograms[0].count()).filter(|&count| count > 0 && !kind.is_away())?;
         // A peer that was in the region without computing has a cell of zero.
-        let ranks = if kind == TimeKind::Compute { visits } else { count };
+        let Visits { ranks, runners } = match kind {
+            TimeKind::Compute => visits,
+            _ => Visits { ranks: count, runners: Runners::default() },
+        };
         let low_ns = histograms[0].quantile(4, ranks - count) as i64;
         let mean_ns = (histograms[0].sum() / u128::from(ranks)) as i64;
         let [ns, pieces, piece_ns] = histograms.map(|values| values.median(ranks - count));
         let (amount, piece_ns) = (Amount { ns: ns as i64, pieces }, piece_ns as i64);
-        Some(Median { row, ranks, amount, piece_ns, mean_ns, low_ns })
+        Some(Median { row, ranks, amount, piece_ns, mean_ns, low_ns, runners })
+    }
+}
+
+/// The peers that were in a region in one row.
+#[derive(Clone, Copy, Default)]
+struct Visits {
+    ranks: u32,
+    runners: Runners,
+}
+
+impl Visits {
+    #[inline(always)]
+    fn add(&mut self, more: Self) {
+        (self.ranks, self.runners) = (self.ranks + more.ranks, self.runners.and(more.runners));
     }
 }
 
 /// Some peers' cells in one region. Each list goes by row, or is empty.
 #[derive(Default)]
 struct InRegion {
-    visits: Vec<u32>,
+    visits: Vec<Visits>,
     kinds: [Vec<Option<Box<Counts>>>; TimeKind::ALL.len()],
 }
 
@@ -166,6 +183,8 @@ impl Counting {
     #[inline(always)]
     fn add_in_lanes(&mut self, bundle: &Bundle) {
         let mut visited: Vec<Mask> = vec![0; self.rows.len()];
+        // Most rows have the same lanes as the one before.
+        let mut last = (0, Visits::default());
         for blocks in bundle.blocks.chunk_by(|left, right| left.0.region == right.0.region) {
             for &(peers, lanes) in &bundle.peers {
                 let region = self.regions.entry((peers, blocks[0].0.region)).or_default();
@@ -180,9 +199,16 @@ impl Counting {
                         }
                     }
                 }
-                region.visits.resize(visited.len(), 0);
+                region.visits.resize(visited.len(), Visits::default());
                 for (visits, lanes) in region.visits.iter_mut().zip(&mut visited) {
-                    *visits += std::mem::take(lanes).count_ones();
+                    let lanes = std::mem::take(lanes);
+                    if lanes != last.0 && lanes != 0 {
+                        let runners = Runners::of(lanes_of(lanes).map(|lane| bundle.ranks[lane]));
+                        last = (lanes, Visits { ranks: lanes.count_ones(), runners });
+                    }
+                    if lanes != 0 {
+                        visits.add(last.1);
+                    }
                 }
             }
         }
@@ -195,7 +221,7 @@ impl Counting {
                 continue;
             };
             let InRegion { visits, kinds } = known.into_mut();
-            visits.iter_mut().zip(more.visits).for_each(|(visits, more)| *visits += more);
+            visits.iter_mut().zip(more.visits).for_each(|(visits, more)| visits.add(more));
             for (by_row, more) in kinds.iter_mut().zip(more.kinds) {
                 by_row.resize(by_row.len().max(more.len()), None);
                 for (own, more) in by_row.iter_mut().zip(more) {

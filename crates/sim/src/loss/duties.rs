@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::column::{Amount, TimeKind};
 use super::mend::kept;
 use super::packing::numbers;
+use super::runners::Runners;
 use super::table::LossTable;
 use super::thresholds::{FEWEST, WIDE_GAP};
 use crate::Wait;
@@ -45,6 +46,13 @@ struct Duty {
     piece_ns: i64,
     /// Whether only some of the peers that ever run it do so then.
     is_in_turn: bool,
+    runners: Runners,
+}
+
+impl Duty {
+    fn may_be_run_by(&self, rank: RankId) -> bool {
+        !self.is_in_turn || self.runners.may_have(rank)
+    }
 }
 
 /// It is empty if all ranks have the same work.
@@ -98,6 +106,7 @@ impl LossTable {
                     ns: median.amount.ns,
                     piece_ns: median.amount.piece_ns() as i64,
                     is_in_turn: Some(&(median.ranks as usize)) < runners.get(&(peers, region)),
+                    runners: median.runners,
                 });
             }
         }
@@ -135,8 +144,10 @@ impl Duties {
         let (in_turn, mut more): (Vec<_>, Vec<_>) =
             self.surplus([cause, waiter], phase).into_iter().partition(|duty| duty.is_in_turn);
         let span_ns = more.iter().map(|duty| duty.ns).sum();
-        set_off(&mut more, self.surplus([waiter, cause], phase));
-        Surplus::new([more, in_turn].concat(), span_ns)
+        let (waiters_turns, instead) =
+            self.surplus([waiter, cause], phase).into_iter().partition(|duty| duty.is_in_turn);
+        set_off(&mut more, instead);
+        Surplus { waiters_turns, ..Surplus::new([more, in_turn].concat(), span_ns) }
     }
 }
 
@@ -146,20 +157,23 @@ struct Surplus {
     duties: Vec<Duty>,
     /// How long it takes to do them all.
     span_ns: i64,
+    /// The turns that ranks of the other role have meanwhile.
+    waiters_turns: Vec<Duty>,
 }
 
 impl Surplus {
     fn new(mut duties: Vec<Duty>, span_ns: i64) -> Self {
         duties.retain(|duty| duty.ns > 0);
         duties.sort_by_key(|duty| Reverse(duty.ns));
-        Self { duties, span_ns }
+        Self { duties, span_ns, waiters_turns: Vec::new() }
     }
 
     /// Those that can have made a rank late by some time, within the time for which it had been free. If that
     /// has no room for all, or ranks take turns, only a duty's length tells that it was there.
-    fn within(&self, [late_ns, free_ns]: [i64; 2]) -> Vec<(RegionId, i64)> {
+    fn within(&self, wait: &Wait, [late_ns, free_ns]: [i64; 2]) -> Vec<(RegionId, i64)> {
         // A rank's own piece may be shorter than the median.
-        let fitting = self.duties.iter().filter(|duty| duty.piece_ns / 2 <= free_ns);
+        let fitting = (self.duties.iter())
+            .filter(|duty| duty.piece_ns / 2 <= free_ns && duty.may_be_run_by(wait.cause));
         if self.span_ns / 2 <= free_ns {
             let sum_ns = |has: &dyn Fn(&Duty) -> bool| {
                 fitting.clone().filter(|duty| has(duty)).map(|duty| duty.ns).sum::<i64>()
@@ -171,7 +185,14 @@ impl Surplus {
             let (whole_ns, parts_ns) = (sum_ns(&is_whole), sum_ns(&is_part));
             let has_parts = is_like(parts_ns, left_ns)
                 && (parts_ns - left_ns).abs() < (whole_ns - left_ns).abs();
-            let is_its = |duty: &Duty| if has_parts { is_part(duty) } else { is_whole(duty) };
+            // A waiter that has a turn too waits only for the difference.
+            let waiters = self.waiters_turns.iter().filter(|duty| duty.may_be_run_by(wait.rank));
+            let has_all = !has_parts && whole_ns == 0 && {
+                let waiters_ns = waiters.map(|duty| duty.ns).sum::<i64>();
+                waiters_ns > 0 && is_like(sum_ns(&|duty| duty.is_in_turn) - waiters_ns, left_ns)
+            };
+            let is_its =
+                |duty: &Duty| has_all || if has_parts { is_part(duty) } else { is_whole(duty) };
             let all = fitting.filter(|duty| !duty.is_in_turn || is_its(duty));
             return all.map(|duty| (duty.region, duty.ns)).collect();
         }
@@ -211,7 +232,7 @@ impl Comparer {
                 .0
                 .entry((places, Either::Right(last)))
                 .or_insert_with(|| whole_run(roles, last))
-                .within(times_ns);
+                .within(wait, times_ns);
         }
         // Work that ends a step holds the others up in the next one.
         let [now, before] = [0, 1].map(|back| {
@@ -219,7 +240,7 @@ impl Comparer {
             self.0
                 .entry((places, Either::Left(phase)))
                 .or_insert_with(|| duties.in_phase(roles, phase))
-                .within(times_ns)
+                .within(wait, times_ns)
         });
         let [now_ns, before_ns] = [&now, &before].map(|all| all.iter().map(|it| it.1).sum::<i64>());
         if is_like(before_ns, late_ns) && 2 * now_ns <= late_ns { before } else { now }
@@ -230,7 +251,7 @@ impl Comparer {
 fn set_off(more: &mut [Duty], instead: Vec<Duty>) {
     more.sort_by_key(|duty| duty.ns);
     let (mut next, mut unmatched_ns) = (0, 0);
-    for ns in instead.iter().filter(|duty| !duty.is_in_turn).map(|duty| duty.ns).sorted() {
+    for ns in instead.iter().map(|duty| duty.ns).sorted() {
         let reach_ns = (ns as f64 * WIDE_GAP) as i64;
         next += more[next..].partition_point(|duty| duty.ns < ns - reach_ns);
         match more.get_mut(next).filter(|duty| duty.ns <= ns + reach_ns) {
@@ -254,6 +275,7 @@ fn whole_run([cause, waiter]: [&Role; 2], last: RegionId) -> Surplus {
         ns: all.ns - waiter.total(region).map_or(0, |it| it.ns),
         piece_ns: all.piece_ns() as i64,
         is_in_turn: false,
+        runners: Runners::default(),
     });
     Surplus::new(more.collect(), 0)
 }

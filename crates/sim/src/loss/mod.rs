@@ -36,6 +36,7 @@ mod passes;
 mod peers;
 mod rank_sums;
 mod references;
+mod runners;
 mod screen;
 mod select;
 mod select_nth;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::cells::{Cell, Row};
 use super::column::{Amount, Column, TimeKind};
 use super::peers::PeerGroup;
+use super::runners::Runners;
 use super::thresholds::{FEWEST, RARE_STEPS};
 use crate::work::lanes_where;
 
@@ -27,6 +28,8 @@ pub(super) struct Median {
     pub mean_ns: i64,
     /// The lower quartile.
     pub low_ns: i64,
+    /// Of compute, the ranks that were in the region.
+    pub runners: Runners,
 }
 
 impl Median {
@@ -111,15 +114,18 @@ pub(super) fn median_in(series: &[Median], row: u32) -> Option<&Median> {
 pub(super) mod packed_medians {
     use serde::{Deserialize, Deserializer, Serializer};
 
-    use super::{Amount, Median, Medians, SeriesKey};
+    use super::{Amount, Median, Medians, Runners, SeriesKey};
     use crate::loss::packing::numbers::Packed;
     use crate::loss::stats::{bucket, value};
 
     pub fn serialize<S: Serializer>(medians: &Medians, to: S) -> Result<S::Ok, S::Error> {
-        let figures: [fn(&Median) -> i64; 7] = [
+        let figures: [fn(&Median) -> i64; 10] = [
             |it| it.row.into(),
             |it| it.ranks.into(),
             |it| it.mean_ns,
+            |it| it.runners.first.into(),
+            |it| it.runners.end.into(),
+            |it| it.runners.stride.into(),
             |it| bucket(it.amount.ns).into(),
             |it| bucket(it.amount.pieces as i64).into(),
             |it| bucket(it.piece_ns).into(),
@@ -130,14 +136,17 @@ pub(super) mod packed_medians {
     }
 
     pub fn deserialize<'a, D: Deserializer<'a>, T: From<Medians>>(from: D) -> Result<T, D::Error> {
-        let series = |(key, figures): (SeriesKey, [Packed; 7])| {
-            let [rows, ranks, means_ns, buckets @ ..] = figures.map(|figure| figure.values());
+        let series = |(key, figures): (SeriesKey, [Packed; 10])| {
+            let [rows, ranks, means_ns, firsts, ends, strides, buckets @ ..] =
+                figures.map(|figure| figure.values());
             let median = |at: usize| {
                 let [ns, pieces, piece_ns, low_ns] =
                     buckets.each_ref().map(|figure| value(figure[at] as u32) as i64);
                 let (row, ranks, mean_ns) = (rows[at] as u32, ranks[at] as u32, means_ns[at]);
                 let amount = Amount { ns, pieces: pieces as u64 };
-                Median { row, ranks, amount, piece_ns, mean_ns, low_ns }
+                let [first, end, stride] = [&firsts, &ends, &strides].map(|it| it[at] as u32);
+                let runners = Runners { first, end, stride };
+                Median { row, ranks, amount, piece_ns, mean_ns, low_ns, runners }
             };
             (key, (0..rows.len()).map(median).collect())
         };

@@ -223,6 +223,7 @@ mod tests {
                 piece_ns: ns,
                 mean_ns: ns,
                 low_ns: ns,
+                ..Median::default()
             }
         };
         let compared =
