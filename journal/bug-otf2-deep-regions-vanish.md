@@ -9,6 +9,6 @@ Paraver's functions past 32 levels, and names that agree in their first 200 byte
 
 **Fix.** Both importers keep 128 levels, whatever the names. All three readers count what they still merge as not modelled, so the health report and each what-if say so. Tables already refused past their limits.
 
-**Cost.** A rank's paths may take 32 MiB while it is imported, for 16. Time was not measured.
+**Cost.** Recursions then [took far more memory](bug-deep-otf2-paths-pass-memory.md). Time was not measured.
 
 **Tests.** `regions_under_long_paths_are_kept_or_counted` and `deep_functions_are_kept_or_counted`, in `formats`.

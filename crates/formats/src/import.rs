@@ -16,11 +16,19 @@ use crate::{otf2, paraver, table};
 
 /// No time is further from zero, so that sums and differences of times cannot overflow.
 pub(crate) const MAX_TIME_NS: i64 = 4_000_000_000_000_000_000;
-/// So many nested regions always make a path. Recursion would give one for each level.
+/// So many nested regions make a path, if their names differ.
 pub(crate) const PATH_LEVELS: usize = 128;
 pub(crate) const MISSING_RANKS: &str = "defect: missing ranks";
 pub(crate) const RANKS_CUT_OFF: &str = "defect: ranks cut off";
 pub(crate) const TRY_PARTIAL: &str = "or add --partial to keep the steps that are complete";
+
+/// Whether a region takes the path around it. Only a short path has more than [`PATH_LEVELS`], or a name
+/// again, since a recursion that branches would give a long one for each way down.
+pub(crate) fn is_too_deep(around: &str, name: &str) -> bool {
+    const SHORT_PATH_BYTES: usize = 1024;
+    around.len() + name.len() >= SHORT_PATH_BYTES
+        && around.split('/').zip(1..).any(|(own, level)| own == name || level == PATH_LEVELS)
+}
 
 /// How to read a trace.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

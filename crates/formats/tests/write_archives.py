@@ -9,6 +9,7 @@ write_archives.py race FOLDER    calls of two threads that overlap
 write_archives.py files FOLDER   waits and tests for file requests, with and without records
 write_archives.py deep FOLDER    130 levels of long names, and two that differ only at the end
 write_archives.py mixed FOLDER   waits for a message and a file request together
+write_archives.py tree FOLDER    a recursion of long names that branches 256 ways, around one region
 """
 
 import importlib
@@ -353,9 +354,20 @@ def deep(job: Job) -> None:
             pass
 
 
+def tree(job: Job) -> None:
+    rank, now = job.ranks[0], 0
+    for leaf in range(256):
+        turns = ["left"] * 8 + [("left", "right")[leaf >> bit & 1] for bit in range(8)]
+        with ExitStack() as stack:
+            for name in [*(name for turn in turns for name in (turn, "visit")), "halo"]:
+                now += 1
+                stack.enter_context(job.visit(rank, name.rjust(150, "x"), now, 40 * leaf + 39))
+        now = 40 * leaf + 40
+
+
 def main() -> None:
     archives = ((odd, 4), (eight, 3), (long, 2), (gaps, 2), (tau, 1), (race, 2))
-    archives += ((overtaken, 2), (polling, 2), (files, 2), (deep, 1), (mixed, 2))
+    archives += ((overtaken, 2), (polling, 2), (files, 2), (deep, 1), (mixed, 2), (tree, 1))
     write, ranks = next(one for one in archives if one[0].__name__ == sys.argv[1])
     with otf2.writer.open(sys.argv[2], archive_name="job", timer_resolution=10**6) as trace:
         write(Job(trace, ranks))

@@ -11,13 +11,11 @@ use super::definitions::Region;
 use super::stream::{MAIN, Stream};
 use super::thread::{Call, Item, Thread, UNBALANCED};
 use crate::ImportError;
-use crate::import::{Counters, Job, PATH_LEVELS, RANKS_CUT_OFF, TRY_PARTIAL, refuse};
+use crate::import::{Counters, Job, RANKS_CUT_OFF, TRY_PARTIAL, is_too_deep, refuse};
 
-/// A shorter path may have more than [`PATH_LEVELS`].
-const SHORT_PATH_BYTES: usize = 1024;
 /// A rank's further regions take the path around them.
 const MAX_PATHS: usize = 1 << 14;
-const MAX_BYTES_OF_PATHS: usize = 32 << 20;
+const MAX_BYTES_OF_PATHS: usize = 16 << 20;
 const MAX_DEPTH: usize = 1 << 20;
 /// How far up the stack a region that is left out of order is looked for.
 const MAX_UNWIND: usize = 64;
@@ -231,10 +229,9 @@ impl Line<'_> {
             return path;
         }
         let (around, name) = (&self.paths[parent as usize].1, &self.regions[region as usize].name);
-        let is_too_deep = self.stack.len() >= PATH_LEVELS
-            && around.len() + name.len() >= SHORT_PATH_BYTES
-            && around.split('/').count() >= PATH_LEVELS;
-        if is_too_deep || self.paths.len() == MAX_PATHS || self.bytes_of_paths > MAX_BYTES_OF_PATHS
+        if is_too_deep(around, name)
+            || self.paths.len() == MAX_PATHS
+            || self.bytes_of_paths > MAX_BYTES_OF_PATHS
         {
             self.stream.counters().add(MERGED_REGIONS);
             return parent;

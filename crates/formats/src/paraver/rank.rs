@@ -18,7 +18,7 @@ use crate::ImportError;
 use crate::calls::{
     self, EAGER_BYTES, FILE_CALL, SWITCHED_OFF, UNAWAITED, UNRECORDED, VARYING_ALLTOALLS,
 };
-use crate::import::{Counters, PATH_LEVELS};
+use crate::import::{Counters, PATH_LEVELS, is_too_deep};
 use crate::table::row::{Names, Row};
 use crate::table::spill::{BINS, Bins};
 use crate::table::{Fault, Table};
@@ -64,7 +64,9 @@ struct Rank {
     has_unawaited: bool,
     has_communicated: bool,
     has_rows: bool,
-    functions: Vec<u64>,
+    /// The path of the user's open functions, and how long it was before each.
+    path: String,
+    functions: Vec<usize>,
     /// The latest, and when it was noted.
     caller: Option<(u64, i64)>,
     call: Option<Call>,
@@ -101,13 +103,9 @@ impl Rank {
                 if call.is_none() {
                     self.compute_until(time_ns, "", context)?;
                 }
-                if value == 0 {
-                    _ = self.functions.pop()
-                } else {
-                    self.functions.push(value)
-                }
-                if value != 0 && self.functions.len() > PATH_LEVELS {
-                    context.counters.add(MERGED_REGIONS);
+                match value {
+                    0 => self.path.truncate(self.functions.pop().unwrap_or(0)),
+                    _ => self.enter(value, context),
                 }
             }
             (Mark::Polls(kind, figure), _) => self.polls.note(kind, figure, time_ns),
@@ -138,10 +136,16 @@ impl Rank {
 
     /// The user's functions, or else the name that its caller gives.
     fn region(&self, site: &str, context: &Context) -> Result<u32, String> {
-        let name = |&value: &u64| context.labels.functions.get(&(USER_FUNCTION, value));
-        let names = self.functions.iter().take(PATH_LEVELS).filter_map(name).map(String::as_str);
-        let path = Vec::from_iter(names).join("/");
-        context.names.index(if path.is_empty() { site } else { &path })
+        context.names.index(if self.path.is_empty() { site } else { &self.path })
+    }
+
+    fn enter(&mut self, function: u64, context: &mut Context) {
+        self.functions.push(self.path.len());
+        let Some(name) = context.labels.functions.get(&(USER_FUNCTION, function)) else { return };
+        if self.functions.len() > PATH_LEVELS || is_too_deep(&self.path, name) {
+            return context.counters.add(MERGED_REGIONS);
+        }
+        self.path.extend([if self.path.is_empty() { "" } else { "/" }, name]);
     }
 
     fn push(&mut self, row: Row, parts: &[Part], context: &mut Context) {

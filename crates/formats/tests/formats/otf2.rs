@@ -305,3 +305,15 @@ fn a_wait_for_a_file_and_a_message_is_counted_and_is_a_file_call_if_that_is_smal
     let doubts = counts.iter().filter(|it| it.0.starts_with("waits for")).map(|it| it.1);
     assert_eq!(Vec::from_iter(doubts), [1, 1, 1]);
 }
+
+#[test]
+fn a_recursion_of_long_names_makes_few_paths_and_keeps_the_regions_in_it() {
+    let dir = TempDir::new().unwrap();
+    let path = dir.path().join("tree");
+    let Some(_) = python("otf2", "write_archives.py", "tree", &path) else { return };
+    let trace = read(&path, &ImportOptions::default()).unwrap();
+    let csv = trace.csv();
+    assert!(csv.lines().all(|row| row.len() < 1400));
+    assert_eq!(csv.matches("xhalo,").count(), 256);
+    assert!(trace.counters()[MERGED_REGIONS] > 0);
+}
