@@ -10,11 +10,13 @@
 that keeps their edges, so a late sender still holds it up. The fit's messages leave it out. With more it stays communication.
 The health report and each what-if give both readings. So they do for Paraver, and OTF2 without records of I/O, which do not show that a wait ended a file request.
 
-**Still open.** No trace says which request ended last, and the figure is that of one reading, with no range.
-- With large messages, or from those tracers, a file's time still follows `--slow-comm`. An exported table loses that count.
-- A network of 100 µs gives the same rows as a file that takes 100 µs, if every wait also ends a file request. The time is now the file's, and was the network's.
-  With plain waits in every other step it stays the network's.
+**Two truths.** No trace says which request ended last: a file of 10 ms beside a message of 8, and the other way round, give the same rows. The figure is that of one reading, and the range now holds both.
+The readers add up the time of all such waits. Each end of the range moves out by that time, times the distance between the factors of files and messages (`sim/src/unsure_waits.rs`).
+It stops at what the scenario can do at all, so slower files never give a shorter run.
 
-**Cost.** The agent makes no template of an exchange with such a wait. Not measured.
+**Cost.** The sum is over all ranks, since ranks may wait in turn, and at most the run's length. So for many ranks that wait side by side the range is far wider than it need be.
+A sum for each window would be narrower, but chunks do not mark the waits that stay communication. For the same reason, a table that is exported and imported again has lost them, as it has every counter.
+The agent makes no template of an exchange with such a wait. No time was measured.
 
-**Tests.** `a_wait_for_a_file_and_messages_is_the_files_unless_they_are_large` for tables, and the other two named `a_wait_for_a_file_and_…` for OTF2 and the recorder. Paraver's count has none.
+**Tests.** `combined::the_range_holds_whether_a_wait_for_both_...` builds the twins. `a_wait_for_a_file_and_messages_is_the_files_unless_they_are_large` has the figures for tables,
+and the other two named `a_wait_for_a_file_and_…` those for OTF2 and the recorder. Paraver's count has none.

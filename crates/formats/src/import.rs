@@ -197,7 +197,7 @@ impl Counters {
 
     pub fn add_many(&mut self, name: &'static str, amount: u64) {
         match self.0.iter_mut().find(|(known, _)| *known == name) {
-            Some((_, total)) => *total += amount,
+            Some((_, total)) => *total = total.saturating_add(amount),
             None => self.0.push((name, amount)),
         }
     }

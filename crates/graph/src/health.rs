@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use ripplecast_tile::{Evidence, GraphPlan, RegionId};
+use ripplecast_trace::file_waits::UNSURE_NS;
 use ripplecast_trace::setup::{BORROWED_TIME, RECORDED_CALLS, TRACER_TIME};
 use ripplecast_trace::{Nanos, Op, words};
 use rustc_hash::FxHashMap;
@@ -259,7 +260,7 @@ impl Findings {
         &mut self,
         (jumps, clocks): (&[Jump], &[Clock]),
         (violations, sampled): (u64, bool),
-        may_be_right: bool,
+        (may_be_right, left_ns): (bool, Option<i64>),
     ) {
         let moved = clocks.iter().filter(|clock| !clock.is_exact()).count() as u64;
         let offsets_ns = clocks.iter().flat_map(|clock| {
@@ -299,8 +300,19 @@ impl Findings {
                 duration(offset_ns as u128),
             );
         }
-        text += " A clock may still be off from its partners' by as long as their messages take, \
-                 which adds up along a pipeline.";
+        text += &match left_ns {
+            None => {
+                " A clock may still be off from its partners' by as long as their messages take, \
+                     which adds up along a pipeline, or by more if it was set anew and no message proves that."
+                    .to_owned()
+            }
+            Some(ns) => format!(
+                " No clocks were found that explain all calls: some still end up to {} before their \
+                 causes, as where a clock was set anew. A step, a stall or the whole run may seem so \
+                 much longer or shorter than it was.",
+                duration(ns as u128)
+            ),
+        };
         self.report.repaired += violations;
         self.add("clock_repaired", violations.max(1), true, text);
     }
@@ -310,7 +322,8 @@ impl Findings {
         let counted = |name| u128::from(survey.counters.get(name).copied().unwrap_or(0));
         let agents_ns = 1000 * counted(TRACER_TIME).max(counted(BORROWED_TIME));
         self.recording_ns = agents_ns + RECORDED_CALL_NS * counted(RECORDED_CALLS);
-        for (name, &count) in survey.counters.iter().filter(|it| it.0 != RECORDED_CALLS) {
+        let is_told = |name: &str| ![RECORDED_CALLS, UNSURE_NS].contains(&name);
+        for (name, &count) in survey.counters.iter().filter(|it| is_told(it.0)) {
             let (what, matters) = match name.split_once(": ") {
                 Some(("not modelled", what)) if what.contains("taken") => {
                     (format!("Not modelled: {what}"), true)

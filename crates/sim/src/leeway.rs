@@ -3,8 +3,6 @@
 //! A replay keeps how long each polling loop overslept, who did which task of a farm, and the errors of
 //! estimated clocks. journal/bug-polling-ranges-miss.md has the margins' scores.
 
-use std::ops::Range;
-
 use ripplecast_tile::WindowId;
 use ripplecast_trace::Nanos;
 
@@ -45,13 +43,9 @@ impl Leeway {
         let is_open =
             plan.pauses.last_ns > 0 || plan.clock_slack_ns > 0 || plan.tasks_each.is_some();
         (is_open && model.costs() == Costs::Anchored).then_some(())?;
-        let length_ns = |Range { start, end }| {
-            (plan.window_start(WindowId(end)) - plan.window_start(WindowId(start))).0 as f64
-        };
-        let all_ns = length_ns(0..plan.windows.len() as u32).max(1.);
+        let all_ns = (plan.window_start(WindowId(plan.windows.len() as u32)).0 as f64).max(1.);
         // After a cut, every poll falls as it did.
-        let touched = model.segments().filter(|own| model.touches(own.clone())).map(length_ns);
-        let (touched, slowest) = (touched.sum::<f64>() / all_ns, limits::slowest(rules.iter()));
+        let (touched, slowest) = (model.touched_ns() / all_ns, limits::slowest(rules.iter()));
         // A farm ends with its last task, which may be anyone's.
         let task_ns = plan.tasks_each.map_or(0., |tasks| all_ns / tasks as f64);
         let farm = rules.iter().fold(Farm::Keeps { share: 1., less_ns: 0. }, |farm, rule| {

@@ -31,6 +31,7 @@ mod span;
 pub mod stop;
 mod tolerance;
 mod totals;
+mod unsure_waits;
 mod vector;
 mod what_if;
 mod work;
@@ -60,6 +61,7 @@ pub use scenario::{
 };
 pub use tolerance::LatencySearch;
 pub use totals::{RankTotals, RegionTotals, Totals, TotalsPlan};
+pub use unsure_waits::UnsureWaits;
 pub use vector::InstructionSet;
 pub use work::{ReadTiles, WorkSource};
 

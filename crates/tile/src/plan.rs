@@ -220,6 +220,8 @@ pub struct GraphPlan {
     pub clock_slack_ns: i64,
     /// If one rank may deal out tasks to whoever is free, how many each of those did on average.
     pub tasks_each: Option<u64>,
+    /// All ranks' time in waits that may be for a file or for messages.
+    pub unsure_waits_ns: u64,
 }
 
 impl GraphPlan {

@@ -356,7 +356,7 @@ impl<O: Output> Timeline<O> {
     #[inline(always)]
     fn add_call(&mut self, mut call: Call, polls_files: bool) -> Result<(), WriteError> {
         if self.requests.ends_file {
-            call.op = self.op_with_file(call.op);
+            call.op = self.op_with_file(call);
         }
         let end = call.end.max(self.last_end);
         let held = self.describe(Call { start: call.start.min(end), end, ..call });

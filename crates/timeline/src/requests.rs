@@ -5,11 +5,11 @@
 
 use std::ops::Range;
 
-use ripplecast_trace::file_waits::OtherRequests;
+use ripplecast_trace::file_waits::{OtherRequests, UNSURE_NS};
 use ripplecast_trace::{Nanos, Op, Part, PartKind, RankId, RequestNumbers};
 
 use crate::slots::Slots;
-use crate::{Held, Moment, Output, Place, Thread, Timeline};
+use crate::{Call, Held, Moment, Output, Place, Thread, Timeline};
 
 /// Numbers from here up are used once each, so they were free at any time in the past.
 const FRESH_NUMBERS: u64 = 1 << 32;
@@ -191,7 +191,8 @@ impl<O: Output> Timeline<O> {
 
     /// The op of the next call, which ends a file request.
     #[cold]
-    pub(crate) fn op_with_file(&mut self, named: Op) -> Op {
+    pub(crate) fn op_with_file(&mut self, call: Call) -> Op {
+        let Call { op: named, start, end, .. } = call;
         self.requests.ends_file = false;
         let requests = &self.requests;
         let ended = (requests.next_slot..requests.slots_end()).filter_map(|slot| {
@@ -203,9 +204,12 @@ impl<O: Output> Timeline<O> {
             }
         });
         let others = ended.filter(|open| !open.is_of_file).filter_map(|open| open.part.as_ref());
-        match OtherRequests::beside_file(others.map(OtherRequests::of)) {
-            Some((op, counter)) if named == Op::Wait => {
+        match OtherRequests::beside_file(named, others.map(OtherRequests::of)) {
+            Some((op, counter)) if matches!(named, Op::Wait | Op::Test) => {
+                // A loop of tests began after the last other call.
+                let since = if named == Op::Test { start.min(self.last_call_end) } else { start };
                 self.output.count(counter, 1);
+                self.output.count(UNSURE_NS, (end - since).0.max(0) as u64);
                 op
             }
             _ => named,

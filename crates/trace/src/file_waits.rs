@@ -12,9 +12,18 @@ const WITH_SMALL: &str = "not modelled: waits for a file and small messages toge
     the messages' usual cost is taken for the file's and may be the network's";
 const WITH_OTHERS: &str = "not modelled: waits for a file and large messages or collectives together, \
     whose time is taken for communication and may be the file's";
+const IN_POLLS: &str = "not modelled: loops of tests for a file and messages together, \
+    whose time is taken for communication and may be the file's";
 /// Counts the long waits for messages beside an open file request, if the tracer does not record its end.
 pub const MAY_END_FILE: &str = "not modelled: waits for messages that may also end a file request, \
     whose time is taken for communication and may be the file's";
+/// Adds up the lengths of all waits that may be for either, which widen the range of a prediction.
+pub const UNSURE_NS: &str = "nanoseconds in waits that may be for a file or for messages";
+
+/// Whether what a trace does not model says that a file may have some time which counts as communication.
+pub fn may_hide_files(unmodelled: &str) -> bool {
+    unmodelled.ends_with("taken for communication and may be the file's")
+}
 
 /// Requests that are no file's, by how long they may take.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,9 +39,10 @@ impl OtherRequests {
         Self { bytes: if is_message { post.bytes } else { u64::MAX } }
     }
 
-    /// The op of a wait for `all` of them and for a file request, and its counter. None if there are none.
-    pub fn beside_file(all: impl Iterator<Item = Self>) -> Option<(Op, &'static str)> {
+    /// The op of a call that ends `all` of them and a file request, and its counter. None if there are none.
+    pub fn beside_file(named: Op, all: impl Iterator<Item = Self>) -> Option<(Op, &'static str)> {
         Some(match all.map(|it| it.bytes).reduce(u64::saturating_add)? {
+            _ if named == Op::Test => (named, IN_POLLS),
             ..=SMALL_BYTES => (Op::Unmodelled(Unmodelled::FileIo), WITH_SMALL),
             _ => (Op::Wait, WITH_OTHERS),
         })

@@ -138,6 +138,16 @@ impl Summary {
                 time(unlinked_ns)
             ));
         }
+        let by_times_ns = total.waits[WaitKind::Progress];
+        if self.plan.clocks_are_estimated && by_times_ns.0 > total.waits.total().0 / 100 {
+            notes.push(format!(
+                "{} of the waiting was for a peer to call MPI. In a collective only the times say which, \
+                 and the clocks are estimated and may be {} apart. So such a wait was either for the \
+                 rank that is charged, or for a member that seems to come just after it ended.",
+                time(by_times_ns),
+                time(Nanos(self.plan.clock_slack_ns))
+            ));
+        }
         let mut waits = Waits {
             first_step: steps.first().copied(),
             last_step: steps.last().copied(),

@@ -196,3 +196,139 @@ fn a_change_of_nothing_gives_a_slower_network_no_other_stalls() {
     });
     assert_eq!((plain, others), (vec![13], [vec![13], vec![13]]));
 }
+
+/// Each of 10 steps has 90 ms of work, and then a wait for a write and an exchange that take so long.
+fn waits_for_both(bytes: u64, [file_ms, message_ms]: [i64; 2]) -> String {
+    let mut rows = "rank,node,step,op,start_ns,end_ns,peer,bytes,request\n".to_owned();
+    let step_ns = (90 + file_ms.max(message_ms)) * 1_000_000;
+    for (rank, step) in (0..20).map(|at| (at / 10, at % 10)) {
+        let (start, peer) = (step * step_ns, 1 - rank);
+        let posted = start + 90_000_000;
+        for row in [
+            format!("compute,{start},{posted},,,"),
+            format!("irecv,{posted},{posted},{peer},{bytes},1"),
+            format!("isend,{posted},{posted},{peer},{bytes},2"),
+            format!("MPI_File_iwrite_at,{posted},{posted},,,3"),
+            format!("MPI_Waitall,{posted},{},,,1 2 3", start + step_ns),
+        ] {
+            rows += &format!("{rank},{rank},{step},{row}\n");
+        }
+    }
+    rows
+}
+
+#[test]
+fn the_range_holds_whether_a_wait_for_both_was_for_the_file_or_for_the_messages() {
+    let twins = [[10, 0], [10, 8], [8, 10], [0, 10]];
+    // Each with what it makes of the file's time and of the messages', in percent.
+    let changes = [
+        ("--slow-io by=100%", [200, 100]),
+        ("--slow-io by=-50%", [50, 100]),
+        ("--slow-comm by=200%", [100, 300]),
+        ("--slow-comm by=-50%", [100, 50]),
+        ("--slow-io by=100% --slow-comm by=-50%", [200, 50]),
+        ("--network latency=200%,bandwidth=50%", [100, 200]),
+    ];
+    for bytes in [8, 50_000_000] {
+        let (site, rows) = (Site::embedded(), waits_for_both(bytes, twins[0]));
+        assert!(twins.iter().all(|&twin| waits_for_both(bytes, twin) == rows));
+        std::fs::write(site.path("t.csv"), rows).unwrap();
+        assert!(!site.text("import t.csv --name t").contains("nanoseconds"));
+        for (flags, [file, message]) in changes {
+            let range = &site.json(&format!("run t {flags}"))["range"];
+            for [file_ms, message_ms] in twins {
+                let true_ns = 90_000_000 + (file_ms * file).max(message_ms * message) * 10_000;
+                for (figure, steps) in [("total_ns", 10), ("mean_step_ns", 1), ("p99_step_ns", 1)] {
+                    let [low, high] = [0, 1].map(|end| int(&range[figure][end]) / steps);
+                    assert!((low..=high).contains(&true_ns), "{flags}, {true_ns} ns: {range}");
+                }
+            }
+            let width_ns = int(&range["mean_step_ns"][1]) - int(&range["mean_step_ns"][0]);
+            assert!(width_ns < 70_000_000, "{flags}: {range}");
+        }
+    }
+}
+
+/// Rank 0 writes for 10 ms a step, and waits with that for a message that rank 1 sends after 2 ms of work.
+#[test]
+fn the_range_holds_that_a_write_hides_a_later_sender_and_that_a_loop_of_tests_is_for_the_write() {
+    for (bytes, polls) in [(8, 0), (50_000_000, 0), (8, 99)] {
+        let mut rows = "rank,step,op,start_ns,end_ns,peer,bytes,request\n".to_owned();
+        for (rank, step) in (0..20).map(|at| (at / 10, at % 10)) {
+            let mut calls = match rank {
+                0 => {
+                    vec![("irecv", 0, format!("1,{bytes},1")), ("MPI_File_iwrite", 0, ",,2".into())]
+                }
+                _ => vec![("compute", 2000, ",,".into()), ("bsend", 2001, format!("0,{bytes},"))],
+            };
+            if rank == 0 {
+                calls.extend((1..=polls).map(|at| ("MPI_Testall", 100 * at, ",,".into())));
+                calls.push((
+                    if polls > 0 { "MPI_Testall" } else { "wait" },
+                    10_000,
+                    ",,1 2".into(),
+                ));
+            }
+            let mut now_us = 0;
+            for (op, end_us, rest) in calls.into_iter().chain([("barrier", 10_010, ",,".into())]) {
+                let [start, end] = [now_us, end_us].map(|us| (step * 10_010 + us) * 1000);
+                rows += &format!("{rank},{step},{op},{start},{end},{rest}\n");
+                now_us = end_us;
+            }
+        }
+        let site = Site::embedded();
+        std::fs::write(site.path("t.csv"), rows).unwrap();
+        assert!(site.text("import t.csv --name t").contains("for a file and"));
+        // Each with the step in microseconds if the write ended last, and if the message did.
+        for (flags, steps_us) in [
+            ("--slow-compute rank=1,by=200%", [10_010, 14_010]),
+            ("--slow-compute rank=1,by=-50%", [10_010, 9_010]),
+            ("--delay rank=1,for=5ms", [10_010, 15_010]),
+            ("--slow-io by=100%", [20_010, 10_010]),
+        ] {
+            let range = &site.json(&format!("run t {flags}"))["range"]["total_ns"];
+            let [low, high] = [0, 1].map(|end| int(&range[end]) / 10_000);
+            let holds = steps_us.iter().all(|us| (low..=high).contains(us));
+            assert!(holds && high < 31_000, "{bytes} bytes, {polls} polls, {flags}: {range}");
+        }
+    }
+}
+
+/// Rank 2 enters a reduce 1 ms before rank 3, which alone is on its node. Its clock is 1 s ahead.
+/// If rank 3 `comes_us` later in truth, and its clock is less ahead by as much, it gives the same rows.
+fn reduce_with_an_inner_rank(comes_us: i64) -> String {
+    let mut rows = "rank,node,step,op,start_ns,end_ns,peer,bytes\n".to_owned();
+    for rank in 0..4 {
+        let (own_us, ahead_us) = if rank == 3 { (comes_us, 1_000_000 - comes_us) } else { (0, 0) };
+        let mut now_us = own_us;
+        for step in 0..20 {
+            let late = step * 20_000 + 10_000 + step % 3 * 500;
+            let calls = [
+                &[("recv", late + 100, "3,8"), ("reduce", late + 105, "0,8")][..],
+                &[("reduce", late + 3, "0,8")],
+                &[("compute", late - 1000, ","), ("reduce", late - 999, "0,8")],
+                &[("compute", late, ","), ("reduce", late + 70, "0,8"), ("send", late + 71, "0,8")],
+            ];
+            for (op, end_us, rest) in
+                calls[rank].iter().chain(&[("compute", (step + 1) * 20_000, ",")])
+            {
+                let end_us = end_us + own_us;
+                let [start, end] = [now_us, end_us].map(|us| (us + ahead_us) * 1000);
+                rows += &format!("{rank},{},{step},{op},{start},{end},{rest}\n", rank / 3);
+                now_us = end_us;
+            }
+        }
+    }
+    rows
+}
+
+/// Rank 1 leaves the reduce 3 us after rank 3 has come in one twin, and 25 us before that in the other.
+#[test]
+fn a_wait_that_estimated_clocks_tie_to_one_member_may_have_been_for_another() {
+    let (site, rows) = (Site::embedded(), reduce_with_an_inner_rank(0));
+    assert_eq!(rows, reduce_with_an_inner_rank(28));
+    std::fs::write(site.path("t.csv"), rows).unwrap();
+    site.text("import t.csv --name t");
+    let notes = site.json("waits t")["notes"].to_string();
+    assert!(notes.contains("either for the rank that is charged, or for a member"), "{notes}");
+}

@@ -2,7 +2,7 @@
 //!
 //! Items come in the order of their times, which never go back.
 
-use ripplecast_trace::file_waits::MAY_END_FILE;
+use ripplecast_trace::file_waits::{MAY_END_FILE, UNSURE_NS};
 use ripplecast_trace::{MpiCall, Nanos, Op, Quirk, RankId, Unmodelled};
 
 use super::Archive;
@@ -321,6 +321,7 @@ impl<'a> Thread<'a> {
             && file_requests.may_end_unseen()
         {
             counters.add(MAY_END_FILE);
+            counters.add_many(UNSURE_NS, call.end.0.abs_diff(call.start.0));
         }
         if is_of_file {
             self.call.function.op = calls::FILE_CALL;

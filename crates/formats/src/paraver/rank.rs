@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use ripplecast_trace::file_waits::MAY_END_FILE;
+use ripplecast_trace::file_waits::{MAY_END_FILE, UNSURE_NS};
 use ripplecast_trace::setup::MERGED_REGIONS;
 use ripplecast_trace::{Collective, CommId, MpiCall, Op, Part, PartKind, Quirk, RankId, Step};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -345,6 +345,9 @@ impl Rank {
             received.is_some_and(|(sent_ns, _)| end_ns - sent_ns.max(call.start_ns) > NULL_NS);
         let may_end_file = call.ends_all && outlasts && self.file_requests.may_be_open();
         let counter = if may_end_file && counter.is_empty() { MAY_END_FILE } else { counter };
+        if may_end_file || counter == FILE_OR_SEND {
+            context.counters.add_many(UNSURE_NS, end_ns.abs_diff(call.start_ns));
+        }
         let row = Row { counter: context.names.index(counter)?, ..self.row(op, region, times) };
         if parts.is_empty() && matches!(function.quirk, Quirk::Probe { blocks: true, .. }) {
             self.release(None, context);

@@ -13,6 +13,8 @@ pub(super) struct FilePolls {
     rows: u64,
     /// The first failed test of the loop that the rank is in.
     since: Option<u64>,
+    /// When the latest loop began.
+    since_ns: i64,
     loops: Vec<Range<u64>>,
     has_just_ended: bool,
     /// The calls that ended a file request in a loop that went on. They go with their loop.
@@ -21,7 +23,13 @@ pub(super) struct FilePolls {
 
 impl FilePolls {
     /// Takes the next row, which was `written` as one op and is `taken` for another if it ends a file request.
-    pub fn push(&mut self, written: Op, taken: Op, parts: &[Part], others_open: bool) {
+    pub fn push(
+        &mut self,
+        (written, start_ns): (Op, i64),
+        taken: Op,
+        parts: &[Part],
+        others_open: bool,
+    ) {
         self.rows += 1;
         if matches!(written, Op::Compute | Op::Other | Op::Flush | Op::OffCpu(_)) {
             return;
@@ -34,7 +42,9 @@ impl FilePolls {
         }
         match written {
             Op::Test if !parts.iter().any(|part| part.kind.ends_request()) => {
-                self.since.get_or_insert(self.rows);
+                if self.since.is_none() {
+                    (self.since, self.since_ns) = (Some(self.rows), start_ns);
+                }
             }
             Op::Test | Op::Wait if taken == FILE_CALL => {
                 self.has_just_ended = self.since.is_some() && written == Op::Test && others_open;
@@ -42,6 +52,11 @@ impl FilePolls {
             }
             _ => self.since = None,
         }
+    }
+
+    /// When the loop that the rank is in began.
+    pub fn since_ns(&self) -> Option<i64> {
+        self.since.map(|_| self.since_ns)
     }
 
     /// What the latest row is, by the `whole` rank.

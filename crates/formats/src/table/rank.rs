@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 
 use rayon::prelude::*;
-use ripplecast_trace::file_waits::OtherRequests;
+use ripplecast_trace::file_waits::{OtherRequests, UNSURE_NS};
 use ripplecast_trace::setup::{KEPT_RANKS, NO_NODE, OVERLAPPING_CALLS};
 use ripplecast_trace::words::{count, near_names};
 use ripplecast_trace::{Event, Nanos, Op, Part, PartKind, RankId, RankWriter, RegionKey, Step};
@@ -111,8 +111,9 @@ impl Checker {
         self.has_file_calls |= row.op.is_file_call();
         let is_open = |request| self.open.contains_key(&request) || self.probes.is_open(request);
         let taken = self.mentions.op_of(row.op, parts, is_open, !self.open.is_empty());
+        let since_ns = self.file_polls.since_ns().filter(|_| taken == Op::Test).unwrap_or(start_ns);
         self.file_polls.push(
-            std::mem::replace(&mut row.op, taken),
+            (std::mem::replace(&mut row.op, taken), start_ns),
             taken,
             parts,
             !self.open.is_empty(),
@@ -120,6 +121,7 @@ impl Checker {
         if let Some((op, counter)) = self.beside_file(taken, parts) {
             row.op = op;
             self.counters.add(counter);
+            self.counters.add_many(UNSURE_NS, start_ns.abs_diff(since_ns) + row.length_ns);
         }
         parts.retain_mut(|part| self.mentions.settle(part, is_open));
         self.probes.number(parts);
@@ -136,9 +138,10 @@ impl Checker {
         fault.map_or(Ok(()), Err)
     }
 
-    /// The op and the counter of a wait for a file request and others. An export has it as a file call already.
+    /// The op and the counter of a wait or test for a file request and others. An export has it as a file call already.
     fn beside_file(&self, op: Op, parts: &[Part]) -> Option<(Op, &'static str)> {
-        (op == Op::Wait && self.has_file_calls || op == FILE_CALL).then_some(())?;
+        (matches!(op, Op::Wait | Op::Test) && self.has_file_calls || op == FILE_CALL)
+            .then_some(())?;
         let ended =
             parts.iter().filter(|part| matches!(part.kind, PartKind::Complete | PartKind::Matched));
         let is_of_file = |request| match self.open.get(&request) {
@@ -147,10 +150,13 @@ impl Checker {
         };
         (op == FILE_CALL || ended.clone().filter_map(|part| part.request).any(is_of_file))
             .then_some(())?;
-        OtherRequests::beside_file(ended.filter_map(|part| match part.kind {
-            PartKind::Matched => Some(OtherRequests::of(part)),
-            _ => self.open.get(&part.request?)?.2,
-        }))
+        OtherRequests::beside_file(
+            op,
+            ended.filter_map(|part| match part.kind {
+                PartKind::Matched => Some(OtherRequests::of(part)),
+                _ => self.open.get(&part.request?)?.2,
+            }),
+        )
     }
 
     fn check_step(&mut self, &Row { line, rank, step, .. }: &Row) -> Result<(), String> {

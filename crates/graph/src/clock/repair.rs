@@ -2,6 +2,7 @@
 
 use super::doubt::breaks_a_meeting;
 use super::jumps::{self, Jump};
+use super::ties::LEAST_STEP_NS;
 use super::{Clock, Evidence, nodes, slack};
 use crate::driver::Looks;
 use crate::health::Findings;
@@ -20,6 +21,8 @@ pub(crate) struct Repair {
     /// By rank, on top of that. It is empty if the jumps explain all.
     estimates: Vec<Clock>,
     slack_ns: i64,
+    /// The most by which a call still ends before its cause, if the slack cannot explain that.
+    left_ns: Option<i64>,
     /// How many of the trace's calls ended before their causes, and whether that is scaled up from a sample.
     violations: (u64, bool),
     /// Whether all of those are collectives that a member may leave early if it has nothing from some others.
@@ -31,6 +34,7 @@ struct Fit {
     estimates: Vec<Clock>,
     slack_ns: i64,
     broken_ns: i128,
+    most_broken_ns: i64,
 }
 
 impl Fit {
@@ -43,9 +47,11 @@ impl Fit {
         let exact = vec![Clock::default(); hosts.len()];
         let clocks = estimates.as_ref().unwrap_or(&exact);
         let early = evidence.early_ends(|rank, ns| clocks[rank as usize].converted(ns));
-        let broken_ns = early.map(|end| i128::from(end.early_ns)).sum();
+        let (broken_ns, most_broken_ns) = early.fold((0, 0), |(sum_ns, most_ns), end| {
+            (sum_ns + i128::from(end.early_ns), end.early_ns.max(most_ns))
+        });
         let slack_ns = slack::slack_ns(&evidence, hosts, clocks);
-        Self { estimates: estimates.unwrap_or_default(), slack_ns, broken_ns }
+        Self { estimates: estimates.unwrap_or_default(), slack_ns, broken_ns, most_broken_ns }
     }
 }
 
@@ -83,15 +89,24 @@ impl Repair {
         let with_jumps = (!jumps.is_empty()).then(|| (Fit::of(&steady, hosts, true), jumps));
         let is_whole = with_jumps.as_ref().is_some_and(|(fit, _)| fit.broken_ns == 0);
         let without = (!is_whole).then(|| (Fit::of(&samples, hosts, false), Vec::new()));
-        let (Fit { estimates, slack_ns, .. }, jumps) =
+        let (Fit { estimates, slack_ns, most_broken_ns, .. }, jumps) =
             with_jumps.into_iter().chain(without).min_by_key(|(fit, _)| fit.broken_ns)?;
         let violations = (scaled as u64, sample_below < u64::MAX);
         let moves_any = !estimates.is_empty() || !jumps.is_empty();
-        moves_any.then_some(Self { jumps, spans, estimates, slack_ns, violations, may_be_right })
+        let left_ns = Some(most_broken_ns).filter(|&ns| ns > slack_ns.max(LEAST_STEP_NS));
+        moves_any.then_some(Self {
+            jumps,
+            spans,
+            estimates,
+            slack_ns,
+            left_ns,
+            violations,
+            may_be_right,
+        })
     }
 
     pub fn apply(&self, reading: &mut Reading) {
-        reading.clock_slack_ns = Some(self.slack_ns);
+        reading.clock_slack_ns = Some(self.left_ns.unwrap_or(self.slack_ns));
         reading.clocks.resize(self.spans.len(), Clock::default());
         let mut spans = self.spans.clone();
         for jump in &self.jumps {
@@ -109,7 +124,7 @@ impl Repair {
         findings.clocks_estimated(
             (&self.jumps, &self.estimates),
             self.violations,
-            self.may_be_right,
+            (self.may_be_right, self.left_ns),
         );
     }
 }

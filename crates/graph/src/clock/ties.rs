@@ -8,7 +8,7 @@ use super::evidence::Evidence;
 /// A level is the median of so many readings, or at an end of the trace of at least the second many.
 const LEVEL_READINGS: (usize, usize) = (5, 3);
 /// A smaller step may be one of a transfer's time.
-const LEAST_STEP_NS: i64 = 200_000;
+pub(super) const LEAST_STEP_NS: i64 = 200_000;
 /// A step is so many times the scatter on either side of it.
 pub(super) const CLEAR: i64 = 8;
 /// A clock's rate does not change by more than one part in so many.

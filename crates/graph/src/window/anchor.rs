@@ -175,7 +175,9 @@ impl<'a> Anchor<'a> {
             None => self.close_otherwise(index, first_close)?,
         };
         let edges = self.draft.edge_slot.len() - self.current.first_edge;
-        if self.current.doubted > 0 || kind.idle_ns.is_some() {
+        if kind.op.is_file_call() && self.outlasts_messages(kind, first_close) {
+            self.note_no_edges(call);
+        } else if self.current.doubted > 0 || kind.idle_ns.is_some() {
             self.note_low_end(edges);
         }
         if !self.current.possible.is_empty() || kind.may_be_work {
@@ -366,6 +368,27 @@ impl<'a> Anchor<'a> {
         if transfers && wait.is_far_over() && off_cpu_ns < residual_ns / 2 {
             tally.unexplained += 1;
             *tally.unexplained_ns.entry((kind.region, kind.op)).or_default() += residual_ns as u128;
+        }
+    }
+
+    /// Whether a file call also ends messages, and goes on long after they could have come.
+    #[cold]
+    fn outlasts_messages(&mut self, kind: &Kind, first_close: usize) -> bool {
+        let closes = first_close..first_close + kind.closes as usize;
+        let mut halves = closes.filter_map(|close| self.track.closed_half(close));
+        let has_messages = halves.any(|at| !self.track.halves[at].role.is_of_collective());
+        self.draft.rests_on_times |= has_messages;
+        has_messages && is_far_over(self.current.end_ns - self.current.ready_ns, 0)
+    }
+
+    /// A file's time runs beside the messages and not after them, so it may hide all that delays those.
+    fn note_no_edges(&mut self, call: &Call) {
+        let edges = self.current.first_edge as u32..self.draft.edge_slot.len() as u32;
+        let low = &mut self.draft.ends[End::Low as usize];
+        if !edges.is_empty() {
+            low.dropped.truncate(low.dropped.partition_point(|&edge| edge < edges.start));
+            low.dropped.extend(edges);
+            low.set_entry(self.first_entry + self.current.index, 0, call.end_ns - call.start_ns);
         }
     }
 

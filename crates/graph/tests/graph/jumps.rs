@@ -85,3 +85,12 @@ fn two_jumps_of_drifting_nodes_leave_the_rest_of_a_random_program_as_it_was() {
         assert!(has_jumps(&graph) && wrong <= 2, "seed {seed}: {wrong} lengths are wrong");
     }
 }
+
+#[test]
+fn a_jump_that_is_not_found_is_within_the_slack_and_is_told() {
+    let misread = |rank, ns| ns + 300 * MS * i64::from(rank == 1 && ns > 35 * MS);
+    let graph = build(&rewritten_by_rank(&exchange(0), misread), None);
+    let error_ns = (graph.plan.windows.last().unwrap().end.0 - 600 * MS).abs();
+    assert!(error_ns < 2 * graph.plan.clock_slack_ns, "{error_ns} ns");
+    assert!(graph.report.findings.iter().any(|it| it.text.contains("No clocks were found")));
+}

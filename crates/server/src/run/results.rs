@@ -9,7 +9,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use ripplecast_api::{ApiError, Effort, PredictionRange, RunSummary, StepTimes, VariantSummary};
 use ripplecast_sim::{
-    Costs, Digest, Leeway, MODEL_VERSION, Model, Outline, Tally, Timetable, Traffic,
+    Costs, Digest, Leeway, MODEL_VERSION, Model, Outline, Tally, Timetable, Traffic, UnsureWaits,
 };
 use ripplecast_store::Owner;
 use ripplecast_trace::{Nanos, ServerId};
@@ -278,16 +278,27 @@ fn whole_tally(finished: &[Finished]) -> Result<Bytes, ApiError> {
 
 /// Gives each variant that differs from the recording the leeway of the real job.
 fn widen_ranges(run: &mut RunSummary, passes: &[Arc<Model>], recorded: &RunSummary) {
-    let each = passes.iter().flat_map(|it| (0..it.variants()).map(|at| Leeway::of(it, at)));
+    let each = passes.iter().flat_map(|it| (0..it.variants()).map(move |at| (it, at)));
     let (steps, mut note) = (passes[0].plan().main_group().steps.len() as f64, None);
-    for (own, leeway) in run.variants.iter_mut().zip(each) {
-        let Some(leeway) = leeway.filter(|_| own.digest != recorded.digest) else { continue };
-        let range = own.range.unwrap_or(PredictionRange::of([(own.step_times, own.total_ns); 3]));
+    let StepTimes { mean_ns, median_ns, p99_ns } = recorded.step_times;
+    for (own, (model, at)) in run.variants.iter_mut().zip(each) {
+        let mut range =
+            own.range.unwrap_or(PredictionRange::of([(own.step_times, own.total_ns); 3]));
+        if let Some(waits) = UnsureWaits::of(model, at) {
+            range = PredictionRange {
+                mean_step_ns: waits.widen(range.mean_step_ns, mean_ns, steps),
+                median_step_ns: waits.widen(range.median_step_ns, median_ns, 1.),
+                p99_step_ns: waits.widen(range.p99_step_ns, p99_ns, 1.),
+                total_ns: waits.widen(range.total_ns, recorded.total_ns, 1.),
+            };
+            own.range = Some(range);
+        }
+        let leeway = Leeway::of(model, at).filter(|_| own.digest != recorded.digest);
+        let Some(leeway) = leeway else { continue };
         let of_step = |ends, recorded, share: f64| match steps > 0. {
             true => leeway.widen(ends, recorded, steps * share),
             false => Some(ends),
         };
-        let StepTimes { mean_ns, median_ns, p99_ns } = recorded.step_times;
         let widened = || {
             Some(PredictionRange {
                 mean_step_ns: of_step(range.mean_step_ns, mean_ns, 1.)?,

@@ -130,6 +130,8 @@ pub(crate) struct Rules {
     /// If it is an end of the range of a change of network: which, and the networks that may have been recorded.
     pub end: Option<(End, Vec<Rival>)>,
     pub node_links: Option<NodeLinks>,
+    /// If it changes the network: the least and the most by which that may scale a transfer, additions apart.
+    pub network_factors: Option<[f64; 2]>,
     /// Each round of `--mend` once it is measured, and then a question's own. They come after all other
     /// changes, but for a first one that [removes stalls](Self::removing_cuts).
     pub cuts: Vec<Arc<OnceLock<Arc<Cuts>>>>,
@@ -147,6 +149,7 @@ impl Rules {
             network: plan.network,
             end: None,
             node_links: None,
+            network_factors: None,
             cuts: Vec::new(),
             mended: None,
             seed: 0,
@@ -366,8 +369,18 @@ impl Model {
         let end = end.map(|end| (end, plan.rivals.iter().map(rival).collect()));
         let cuts = mending::rounds(&rules).iter().map(|_| Arc::default()).collect();
         let (mended, seed) = (mending::scenario_to_keep(scenario, &rules), changes.seed);
-        let variants =
-            vec![Rules { rules, patterns, network, end, node_links, cuts, mended, seed }];
+        let network_factors = changes.network_factors().filter(|_| plan.nodes.len() > 1);
+        let variants = vec![Rules {
+            rules,
+            patterns,
+            network,
+            end,
+            node_links,
+            network_factors,
+            cuts,
+            mended,
+            seed,
+        }];
         limits::check_overlaps(&plan, &variants[0])?;
         limits::check_work(&plan, &variants[0], 0.)?;
         let instructions = InstructionSet::default();
@@ -403,6 +416,13 @@ impl Model {
 
     pub fn plan(&self) -> &Arc<GraphPlan> {
         &self.plan
+    }
+
+    /// The recorded length of the segments in which anything may change.
+    pub(crate) fn touched_ns(&self) -> f64 {
+        let start = |window| self.plan.window_start(WindowId(window));
+        let touched = self.segments().filter(|own| self.touches(own.clone()));
+        touched.map(|own| (start(own.end) - start(own.start)).0 as f64).sum()
     }
 
     pub fn costs(&self) -> Costs {

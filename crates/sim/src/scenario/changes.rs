@@ -349,6 +349,21 @@ impl Changes {
         Ok(note)
     }
 
+    /// The least and the most by which `--network` may scale a transfer whose costs are not known.
+    pub fn network_factors(&self) -> Option<[f64; 2]> {
+        let (mut latency, mut per_byte, mut least) = (1f64, 1., 1.);
+        for change in self.off_node.iter().chain(self.node_changes()) {
+            match *change {
+                PathChange::ScaleLatency(by) => latency *= by,
+                PathChange::ScaleBandwidth(by) => per_byte /= by,
+                PathChange::AddLatency(0..) => {}
+                _ => least = 0.,
+            }
+        }
+        let factors = [latency.min(per_byte).min(least), latency.max(per_byte).max(1.)];
+        self.changes_off_node_path().then_some(factors)
+    }
+
     pub fn changes_off_node_path(&self) -> bool {
         self.off_node.iter().chain(self.node_changes()).next().is_some()
     }

@@ -130,7 +130,7 @@ pub(crate) fn check_window(start_ns: i64, events: u64, call_ns: f64) -> Checked 
 }
 
 /// What all `--delay` clauses add to all ranks.
-fn delays_ns(plan: &GraphPlan, rules: &Rules) -> f64 {
+pub(crate) fn delays_ns(plan: &GraphPlan, rules: &Rules) -> f64 {
     let of_rule = |rule: &Rule| {
         let Change::Delay { ns } = rule.change else { return 0. };
         let ranks = (0..plan.ranks()).filter(|&rank| rule.selection.has_rank(RankId(rank)));

@@ -1,0 +1,70 @@
+//! Widens the range of a prediction by the waits that may be for a file or for messages.
+//!
+//! A replay takes each such wait for one of the two. Under the other reading it changes by another
+//! factor, and no chain of waits holds more of them than all ranks do, nor more than the run's length.
+
+use ripplecast_trace::Nanos;
+use ripplecast_trace::file_waits::may_hide_files;
+
+use crate::model::Rule;
+use crate::scenario::changes::Change;
+use crate::scenario::limits;
+use crate::{Costs, Model};
+
+/// What they leave open of one variant.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct UnsureWaits {
+    /// The most of their recorded time that a chain of waits can hold.
+    chain_ns: f64,
+    /// By what share of that time two readings can differ.
+    spread: f64,
+    /// The least and the most that the variant can make of any recorded time, as factors.
+    bounds: [f64; 2],
+    /// The most that it adds besides.
+    delays_ns: f64,
+}
+
+impl UnsureWaits {
+    /// `None` if there are none, or the replays of the variant's range cover both readings.
+    pub fn of(model: &Model, variant: usize) -> Option<Self> {
+        let (plan, own) = (model.plan(), &model.variants[variant]);
+        (plan.unsure_waits_ns > 0 && model.costs() == Costs::Anchored).then_some(())?;
+        let network = own.network_factors;
+        let (mut factors, mut bounds) = match network {
+            Some(factors @ [least, _]) => (factors, [least, f64::INFINITY]),
+            None => ([1.; 2], [1.; 2]),
+        };
+        let scale = |all: &mut [f64; 2], own: [f64; 2]| *all = [all[0] * own[0], all[1] * own[1]];
+        let is_of_calls =
+            |rule: &Rule| matches!(rule.change, Change::SlowComm { .. } | Change::SlowIo { .. });
+        for rule in &own.rules {
+            match rule.change {
+                Change::Delay { .. } => {}
+                Change::Jitter { .. } => bounds[1] = f64::INFINITY,
+                _ if limits::slow_down(rule).is_some() => scale(&mut bounds, rule.factors()),
+                _ => bounds = [0., f64::INFINITY],
+            }
+            if is_of_calls(rule) {
+                scale(&mut factors, rule.factors());
+            }
+        }
+        // A file that ends last hides a later message, for as long as the wait. Only the ends of a file call show that.
+        let may_hide = network.is_some()
+            || own.rules.iter().any(|rule| !is_of_calls(rule))
+                && plan.unmodelled.iter().any(|what| may_hide_files(what));
+        let spread = (factors[1] - factors[0]).max(if may_hide { 1. } else { 0. });
+        let delays_ns = limits::delays_ns(plan, own) * limits::slowest(own.rules.iter());
+        let chain_ns = model.touched_ns().min(plan.unsure_waits_ns as f64);
+        (spread > 0.).then_some(Self { chain_ns, spread, bounds, delays_ns })
+    }
+
+    /// Widens the least and the greatest that replays gave for a figure, which is the mean of so many `parts`.
+    pub fn widen(&self, [low, high]: [Nanos; 2], recorded: Nanos, parts: f64) -> [Nanos; 2] {
+        let recorded_ns = recorded.0 as f64;
+        let margin_ns = self.spread * (self.chain_ns / parts.max(1.)).min(recorded_ns);
+        let least_ns = (low.0 as f64 - margin_ns).max(recorded_ns * self.bounds[0]);
+        let most_ns = recorded_ns * self.bounds[1] + self.delays_ns / parts.max(1.);
+        let most_ns = (high.0 as f64 + margin_ns).min(most_ns);
+        [low.min(Nanos(least_ns as i64)), high.max(Nanos(most_ns as i64))]
+    }
+}
