@@ -6,13 +6,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use ripplecast_common::{ApiError, Refusal};
 use ripplecast_store::disk::offload;
 use tokio::time::Instant;
 
-use crate::node::Node;
-use crate::raft::Room;
+use crate::node::{Node, PROMPT};
+use crate::raft::{Echo, Room, STALL};
 use crate::{Command, Control, records};
 
 /// For all entries that are never refused, until the next snapshot.
@@ -35,6 +36,19 @@ impl Control {
             (self.catalogue(), self.0.log.room().file_bytes + MARGIN_BYTES);
         let others = catalogue.keepers().filter(|it| !catalogue.voters.contains(&it.id));
         others.filter(|it| it.free_disk_bytes < needed_bytes).map(|it| it.address.clone()).collect()
+    }
+
+    /// The addresses of voters that count as up, and say that their logs are stalled.
+    ///
+    /// The catalogue cannot tell, since a verdict on them may need their own disks to commit.
+    pub async fn stalled_voters(&self) -> Vec<String> {
+        let catalogue = self.catalogue();
+        let voters = catalogue.voters.iter().filter_map(|id| catalogue.members.get(id));
+        let ask = voters.filter(|it| it.alive).map(|voter| async {
+            let write_time = self.0.net.call(voter.id, &Echo, PROMPT).await.ok()?;
+            (write_time > STALL).then(|| voter.address.clone())
+        });
+        join_all(ask).await.into_iter().flatten().collect()
     }
 }
 

@@ -37,12 +37,17 @@ pub(super) async fn run(node: &Node, raft: &Raft, stalled: &Stalled) {
         for &id in current.iter().filter(|&&id| !catalogue.is_alive(id)) {
             down_since.entry(id).or_insert_with(Instant::now);
         }
-        let overdue = |id| down_since.get(&id).is_some_and(|since| since.elapsed() > GRACE);
+        let stalled = stalled.lock().clone();
+        let overdue = |id| {
+            stalled.contains(&id) || down_since.get(&id).is_some_and(|it| it.elapsed() > GRACE)
+        };
         // A stalled log and a vacant seat store nothing, so any other server is better. Two must remain.
-        let mut unfit = stalled.lock().clone();
-        unfit.extend(node.vacancy.lock().map(|it| it.lost));
-        let are_needed = catalogue.keepers().filter(|it| !unfit.contains(&it.id)).count() < 2;
-        let may_vote = |id| !unfit.contains(&id) || are_needed && current.contains(&id);
+        let vacant = node.vacancy.lock().map(|it| it.lost);
+        let is_fit = |id| !stalled.contains(&id) && Some(id) != vacant;
+        let are_needed = catalogue.keepers().filter(|it| is_fit(it.id)).count() < 2;
+        // Without a zone's last voter another zone could have most votes, so a stalled one goes as a dead one does.
+        let may_stay = |id| are_needed || Some(id) != vacant && catalogue.zones() > 0;
+        let may_vote = |id| is_fit(id) || current.contains(&id) && may_stay(id);
         // A change that an earlier leader left half done is finished first.
         let wanted = match configs.len() {
             1 => choose(&catalogue, &current, node.contact.id, overdue, &failures, may_vote),
@@ -66,7 +71,7 @@ pub(super) async fn run(node: &Node, raft: &Raft, stalled: &Stalled) {
                 false => choose(&catalogue, &current, node.contact.id, overdue, &failures, has_log),
             };
             (configs.len() > 1
-                || wanted != current && majority_answers(node, &catalogue, &wanted).await)
+                || wanted != current && majority_answers(node, &catalogue, &wanted, &stalled).await)
                 && raft.change_membership(wanted, false).await.is_ok()
         } else if !idle.is_empty() {
             raft.change_membership(ChangeMembers::RemoveNodes(idle), false).await.is_ok()
@@ -81,8 +86,13 @@ pub(super) async fn run(node: &Node, raft: &Raft, stalled: &Stalled) {
 }
 
 /// The catalogue may count a wiped voter as up, and a change that relied on it could never commit.
-async fn majority_answers(node: &Node, catalogue: &Catalogue, wanted: &BTreeSet<ServerId>) -> bool {
-    let members = wanted.iter().filter_map(|id| catalogue.members.get(id));
+async fn majority_answers(
+    node: &Node,
+    catalogue: &Catalogue,
+    wanted: &BTreeSet<ServerId>,
+    stalled: &BTreeSet<ServerId>,
+) -> bool {
+    let members = wanted.difference(stalled).filter_map(|id| catalogue.members.get(id));
     node.majority_answers(members.map(|member| member.contact()), wanted.len()).await
 }
 
@@ -133,6 +143,13 @@ pub(crate) fn choose(
     // An only voter has nobody to check its disk against.
     if let [only] = voters[..] {
         voters.extend(ranked.iter().map(|m| m.id).find(|&id| id != only));
+    }
+    // So one that is drained keeps its seat while the server that should take it cannot.
+    if catalogue.keepers().count() >= 2 {
+        let lacking = 2_usize.saturating_sub(voters.iter().filter(|&&id| !overdue(id)).count());
+        let drained = catalogue.members.values().filter(|m| m.draining && m.alive).map(|m| m.id);
+        let able = drained.filter(|&id| current.contains(&id) && may_vote(id) && !overdue(id));
+        voters.splice(..0, able.take(lacking));
     }
     // A voter that restarts counts itself among the dead, and those must be no majority.
     let dead = voters.iter().filter(|&&id| overdue(id)).count();

@@ -32,7 +32,7 @@ pub(crate) const FILE: &str = "raft";
 /// The next file, while a large snapshot is written into it.
 const NEXT_FILE: &str = "raft.next";
 /// A disk that takes longer than this over one write is taken to have failed.
-const STALL: Duration = Duration::from_secs(5);
+pub(crate) const STALL: Duration = Duration::from_secs(5);
 /// How long word of a commit waits for another write to take it along.
 const COMMIT_NOTE_WAIT: Duration = Duration::from_secs(1);
 

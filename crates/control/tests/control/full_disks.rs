@@ -234,3 +234,71 @@ fn a_voter_of_three_whose_write_is_only_slow_keeps_its_seat_and_can_replace_a_de
         world.get(slow).unwrap().propose(create("u")).await.unwrap();
     });
 }
+
+#[test]
+fn a_drained_voter_keeps_its_seat_until_a_full_disk_can_take_it() {
+    for drains_leader in [false, true] {
+        on_virtual_clock(0, async {
+            let world = World::new(0, &[0, 1, 2]).await;
+            let first = world.leader().unwrap();
+            let [leader, full, other] = [0, 1, 2].map(|it| world.get((first + it) % 3).unwrap());
+            let (disk, server) =
+                (world.disk((first + 1) % 3), [&other, &leader][usize::from(drains_leader)].id());
+            disk.set_capacity(0);
+            leader.propose(create("t")).await.unwrap();
+            tokio::time::sleep(ms(10_000)).await;
+            let drain = Command::Drain { by: Caller::admin(), server, draining: true };
+            leader.propose(drain).await.unwrap();
+            tokio::time::sleep(ms(30_000)).await;
+            leader.propose(create("u")).await.unwrap();
+            assert_eq!(leader.catalogue().voters, [leader.id(), other.id()].into());
+
+            disk.set_capacity(1 << 30);
+            tokio::time::sleep(ms(30_000)).await;
+            let voters = full.read().await.unwrap().voters.clone();
+            assert!(voters.len() == 2 && !voters.contains(&server));
+        });
+    }
+}
+
+#[test]
+fn a_full_disk_in_a_zone_of_one_gives_no_other_zone_most_votes() {
+    on_virtual_clock(0, async {
+        let world = World::new(0, &[0, 1, 2, 3, 4]).await;
+        *world.zones.lock() = (0..5).map(|index| (index, index / 2)).collect();
+        for index in 0..5 {
+            world.kill(index, SimDisk::restart);
+            world.start(index);
+            world.settle().await;
+        }
+        let server = world.get(0).unwrap();
+        world.disk(4).set_capacity(0);
+        server.propose(create("t")).await.ok();
+        tokio::time::sleep(ms(30_000)).await;
+        let catalogue = server.read().await.unwrap();
+        assert_eq!((catalogue.zones(), catalogue.voters.len()), (3, 5));
+    });
+}
+
+#[test]
+fn a_voter_of_two_that_cannot_write_is_named_though_nothing_commits() {
+    for hangs in [false, true] {
+        on_virtual_clock(0, async {
+            let world = World::new(0, &[0, 1]).await;
+            let follower = 1 - world.leader().unwrap();
+            let leader = world.get(1 - follower).unwrap();
+            assert!(leader.stalled_voters().await.is_empty());
+            match hangs {
+                true => _ = world.slow_disks_ms.lock().insert(follower, 20_000),
+                false => world.disk(follower).set_capacity(0),
+            }
+            leader.propose(create("t")).await.unwrap_err();
+            assert_eq!(leader.stalled_voters().await, [crate::world::address(follower)]);
+
+            world.slow_disks_ms.lock().clear();
+            world.disk(follower).set_capacity(1 << 30);
+            tokio::time::sleep(ms(20_000)).await;
+            assert!(leader.stalled_voters().await.is_empty());
+        });
+    }
+}

@@ -100,6 +100,8 @@ pub struct World {
     pub disk_delay_ms: Arc<AtomicU64>,
     /// The same for some servers.
     pub slow_disks_ms: Arc<Mutex<BTreeMap<usize, u64>>>,
+    /// The zones of the servers that start from now on.
+    pub zones: Mutex<BTreeMap<usize, usize>>,
     /// Whether the server at the first address is given others to join, too.
     pub all_join: AtomicBool,
     /// Whether servers are started with `--alone`.
@@ -149,6 +151,7 @@ impl World {
             slots: Mutex::new(machines.iter().enumerate().map(slot).collect()),
             disk_delay_ms: Arc::default(),
             slow_disks_ms: Arc::default(),
+            zones: Mutex::default(),
             all_join: false.into(),
             alone: false.into(),
             clock_errors_ms: Arc::default(),
@@ -263,6 +266,7 @@ impl World {
             },
             is_alone: self.alone.load(Relaxed),
             mount: slot.mount.into(),
+            zone: self.zones.lock().get(&index).map(|zone| format!("zone-{zone}")),
             entropy: self.dice.roll().into(),
             snapshot_every: self.snapshot_every,
             clock: self.clock(index),

@@ -31,6 +31,8 @@ const DRAIN_WAITS: &str = "a drain waits for a third machine to take its copies,
     that are down or add one; to go on with two copies, run";
 const LOG_WAITS: &str = "no server that is up can take them, so start those that are down or add a \
     machine; to go on with fewer, run";
+const STALLED: &str = "voters that cannot write the Raft log";
+const STALLED_CURE: &str = "see in their logs whether their disks are full, hang or have failed";
 const LOST: &str = "chunks that are lost or damaged on every server";
 const LOST_CURE: &str =
     "if no disk with them can be brought back, delete those traces and import them again";
@@ -135,10 +137,10 @@ async fn status(
         return Err(ApiError::unavailable(cause).cure(cure).into());
     }
     let unread = server.store.recall_damage().await.err();
-    let (stored, are_in_flight) = match confirmed {
-        true => count_copies(&server).await,
+    let ((stored, are_in_flight), stalled) = match confirmed {
+        true => tokio::join!(biased; count_copies(&server), server.control.stalled_voters()),
         false if unready.is_some() => Default::default(),
-        false => (server.store.health().await, false),
+        false => ((server.store.health().await, false), Vec::new()),
     };
     let catalogue = match confirmed {
         true => server.control.catalogue(),
@@ -192,6 +194,7 @@ async fn status(
         (missing_copies > 0 && !are_in_flight)
             .then(|| format!("copies of stored data still to be made: {missing_copies}")),
         (missing_voters > 0).then(|| missing_log_copies(&server, &catalogue)),
+        (!stalled.is_empty()).then(|| format!("{STALLED}: {}; {STALLED_CURE}", stalled.join(", "))),
         (unchecked > 0)
             .then(|| format!("traces that cannot be checked for lost chunks now: {unchecked}")),
     ];
@@ -228,7 +231,8 @@ async fn status(
         copies: machines.clamp(1, COPIES) as u32,
         zones: catalogue.zones() as u32,
         under_replicated: (missing_copies + missing_voters + COPIES as u64 * chunks + open_traces)
-            .max(u64::from(!confirmed)),
+            .max(u64::from(!confirmed))
+            .max(stalled.len() as u64),
         unreachable_chunks: chunks,
         lost_chunks: losses.chunks(),
         servers,
