@@ -8,7 +8,7 @@ use itertools::Itertools;
 
 use super::column::TimeKind;
 use super::references::Median;
-use super::stats::{scatter, stand_out, usual_level};
+use super::stats::{median, scatter, stand_out, usual_level};
 use super::thresholds::{DEVIATIONS, FEWEST, MOST_SCATTER, RHYTHM_SHARE, SPIKE, USUAL_PARTS};
 
 /// Every period up to this is tried, and as many of the commonest distances between heavy steps.
@@ -179,7 +179,14 @@ pub(super) fn compare(
         for _ in 0..MOST_RHYTHMS {
             let is_in_tier = |at: usize| heavy[at] && series.ratio(at, usual[at]) >= least;
             let tier = Vec::from_iter((0..steps.len()).map(is_in_tier));
-            let beats = series.rhythm(&tier);
+            let mut beats = series.rhythm(&tier);
+            if least > 1. {
+                // A tier may cut through one level, whose scatter then decides which steps lie in it.
+                let lighter = (0..steps.len()).filter(|&at| heavy[at] && !tier[at]);
+                let ratio = |at: usize| series.ratio(at, usual[at]);
+                let level = median(lighter.map(ratio)) * (1. + series.reach());
+                beats.retain(|places| median(places.iter().copied().map(ratio)) > level);
+            }
             if beats.is_empty() {
                 break;
             }
