@@ -19,6 +19,8 @@ or network explains it, and the other ties agree. Earlier versions found jumps i
 - In seed 52001329, repaired clocks are 5 to 17 us off, within the room that their messages leave. A reduce's inner rank then seems to leave before its child enters, and is tied to the member that came before; `why` says that this hop goes by the times.
   232 of 3,053 waits get another cause than under true clocks. Dropping such edges would turn waits of up to 94 ms into fixed costs, and members that run in step offer many false bounds for the clocks, so neither was built.
   A later entry under a clock that is less ahead gives the same rows. So `waits` now says how much waiting may have been for another member, and `combined::a_wait_that_estimated_clocks_tie_...` builds both twins.
+- In seed 130001921, all stages of a pipeline stall once. The repair finds 18 jumps in clocks that have only offsets, and so makes up a stall of one rank.
+  In 130004402 only fences and collective writes tie two nodes, whose clocks are not seen to differ, and a wait in a write is that rank's stall. Nothing was tried, and `judged::` in `crates/blame` has an expected failure for each.
 
 **Tests.** `jumps`, `true_clocks::collective_writes_tie_clocks_across_a_long_pause` and `true_clocks::the_slack_of_a_pipelines_clocks_covers_their_errors` in `crates/graph`, and `leeway` in `crates/sim`.
 The expected failure is `explanations/estimated-clocks-told-as-fact.jump.py`.

@@ -19,7 +19,8 @@ Two models that mark the same steps and never meet can be one step group, whose 
 (`denials::a_model_is_not_said_to_wait_...`).
 
 **Open.** In a coupled job, that ordinary work can still come first, since it is most of the step's path. It hides a slightly slower network in seed 120000111, and comes before the culprit in the killed job of 122000429.
-`judged::another_models_ordinary_work_does_not_lead` is the expected failure.
+The first has [the cause of another bug](bug-models-apart-share-steps.md). Comparing with a usual step of the same model would not do: the two models' usual steps differ by more than the network costs.
+In the killed job of 130002626, `stalls` lists one cell of a model of two ranks, which have no fault. `judged::another_models_ordinary_work_does_not_lead` is the expected failure.
 
 **Tests.** `judged::no_innocent_rank_leads`, and the seeds of `judged::costly_faults_...` and `judged::seeds_that_are_undecided_...`.
 

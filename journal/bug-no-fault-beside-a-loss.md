@@ -26,9 +26,11 @@ finding has `judged_cost_ns` besides. Mending only the server's pieces that lie 
 The same holds after a warm-up, which a tester (a model) showed to be missing, and for the first times of what only some steps have, such as a coupling. There the quick ones must not come back in a row, or they are a rhythm. Asking that of each single step let one light step bring "no fault" back.
 A first attempt called that a slower network, and a tester (a model) showed it false of a coupling whose messages grow. `denials::a_rare_call_...` builds both.
 
-**Open.** In seed 122000386 a coupling is slower from its seventh time, which costs 340 ms. `diagnose` has both readings, but `stalls` and `why` say only that those steps have more work.
+`stalls` has both readings in a note. After quick first steps, `why` gives them too, and calls a step "as usual" in place of "healthy". If `stalls` lists nothing and another step group's steps lost time, it says so (130002883).
+
+**Open.** In seed 122000386 a coupling is slower from its seventh time, which costs 340 ms. `diagnose` and `stalls` have both readings, but `why` says only that those steps have more work.
 The slower network is a finding on one of the two models alone, since the other's table takes it for usual, so its gain is 9 ns with a range up to 166 ms. A tester (a model) found both.
-Nothing was tried beyond the first attempt above. `judged::` has an expected failure for each.
+Nothing was tried beyond the first attempt above. `judged::` has an expected failure for the price.
 
 **Tests.** `denials::` in `crates/blame`, and the judge's marks `Denied` and `Counted`. `judged::` has the seeds.
 

@@ -1,13 +1,16 @@
 //! How large a loss must be for `why` and `stalls` to show it. Bounds decide nothing about what is true.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
 use ripplecast_sim::loss::thresholds::{DEVIATIONS, FEWEST, MOST_SCATTER};
-use ripplecast_sim::loss::{Delay, LossTable, StepReference, TimeKind};
-use ripplecast_tile::Phase;
+use ripplecast_sim::loss::{Column, Delay, LossTable, StepReference, TimeKind};
+use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::RankId;
 
 use crate::answer::GainDoubt;
 use crate::incident::{Entry, Incident, by_rank};
-use crate::rhythm::{least_ns, notable_ns};
+use crate::rhythm::{Rhythm, least_ns, notable_ns};
 use crate::stats::median_ns;
 use crate::{Run, Summary};
 
@@ -192,6 +195,42 @@ impl Summary {
             (plan.steps_are_found, GainDoubt::FoundSteps),
         ];
         doubts.into_iter().find_map(|(holds, doubt)| holds.then_some(doubt))
+    }
+
+    /// For the steps that have some columns which the usual step lacks: how much longer each is than the usual
+    /// one of those that have the same.
+    pub(crate) fn excess_among_like_ns(
+        &self,
+        table: &LossTable,
+        has: impl Fn(Column) -> bool,
+    ) -> BTreeMap<usize, i64> {
+        let mut rare = BTreeMap::<_, BTreeSet<usize>>::new();
+        for (column, steps) in
+            table.rare_columns(&self.plan, self.group_index).filter(|it| has(it.0))
+        {
+            rare.entry(column).or_default().extend(steps.iter().map(|it| it.0));
+        }
+        let lacks =
+            |like: &BTreeSet<_>| self.lengths.usual_step.is_some_and(|it| !like.contains(&it));
+        let each = rare.into_values().filter(lacks).flat_map(|like| {
+            let usual_ns =
+                Rhythm::new(like.iter().map(|&it| self.lengths.value_ns(it)).collect()).usual_ns;
+            like.into_iter().map(move |step| (step, self.lengths.value_ns(step) - usual_ns))
+        });
+        BTreeMap::from_iter(each.into_grouping_map().min())
+    }
+
+    /// Whether a rank without steps has too few pieces in each of some regions for any to be an ordinary one.
+    pub(crate) fn runs_seldom(
+        &self,
+        table: &LossTable,
+        rank: RankId,
+        has: impl Fn(RegionId) -> bool,
+    ) -> bool {
+        let pieces = table.compute_of(rank).filter(|it| has(it.0)).map(|it| it.1.pieces as usize);
+        self.plan.group_of(rank).steps.is_empty()
+            && !self.plan.main_group().steps.is_empty()
+            && pieces.max().is_some_and(|most| most < FEWEST)
     }
 
     /// How much longer than in the usual step the median rank works in a step of the group, in regions

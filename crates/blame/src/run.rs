@@ -206,6 +206,12 @@ impl Run {
         self.with(summary, replayer)
     }
 
+    /// Whether the trace ends before the job did, and has several groups, with steps or without.
+    pub(crate) fn ends_amid_groups(&self) -> bool {
+        self.summary.plan.groups.len() > 1
+            && self.chunks.as_ref().is_some_and(|trace| trace.is_cut_off())
+    }
+
     /// The same run with a cache of its own, for a sweep that would empty the shared one.
     pub(crate) fn apart(&self, cache_bytes: u64) -> Self {
         let cache = Arc::new(Cache::new(cache_bytes as usize, 0));

@@ -17,6 +17,7 @@ use ripplecast_trace::{Nanos, RankId, Step};
 
 use crate::answer::{AlikeSteps, Interval, Stall, StallKind, Stalls, StallsQuery, Verdict, Why};
 use crate::bounds::{Bounds, OTHER_KIND, routine_ns};
+use crate::diagnose::LEAST_PARTS;
 use crate::incident::{Entry, Incident};
 use crate::rhythm::notable_ns;
 use crate::stats::median_ns;
@@ -243,10 +244,33 @@ impl Run {
         let slow = words::always_slow(&summary.plan, &found.slow_ranks)
             .map(|text| format!("{when} the run, {text}."));
         found.notes.splice(..0, slow);
+        found.notes.extend(self.quick_opening(&table, query.steps)?.map(|it| it.note));
+        found.notes.extend(listing.few_steps_note());
+        if found.found == 0 && query.steps.is_none() {
+            found.notes.extend(self.other_groups_note()?);
+        }
         found.notes.extend(listing.heavier_note());
         found.notes.extend(listing.slight_note(steps));
         found.notes.extend(listing.outside_notes().filter(|_| query.steps.is_none()));
         Ok(found)
+    }
+
+    /// On the first other step group whose steps lost time. What all its ranks lose is no incident.
+    fn other_groups_note(&self) -> Result<Option<String>> {
+        let (summary, groups) = (&self.summary, self.summary.plan.groups.iter());
+        let least_ns = (summary.outline.total().0 / LEAST_PARTS).max(1);
+        for (at, group) in groups.enumerate() {
+            if at != summary.group_index && group.steps.len() >= FEWEST {
+                let lost_ns = self.of_group(at).stalled_ns(None, least_ns)?;
+                if lost_ns >= least_ns {
+                    return Ok(Some(format!(
+                        "Step group {at} has steps that lost {} in all. `--group {at}` lists them.",
+                        time(Nanos(lost_ns))
+                    )));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// The steps that an entry of `stalls` is about, or stands for.
@@ -266,7 +290,18 @@ impl Run {
             return Ok(0);
         }
         let table = self.entries()?;
-        Ok(sum_ns(&mut Listing::new(self, &table, steps)?.listed_steps().into_iter()))
+        let listed = Listing::new(self, &table, steps)?.listed_steps();
+        // Calls that only some steps have, such as output, may be all that makes those long.
+        let among_like_ns = self.summary.excess_among_like_ns(&table, |it| it.kind.is_call());
+        let count = |step: &usize| among_like_ns.contains_key(step).then_some(*step);
+        let has_rhythm = listed.iter().filter_map(count).count() >= FEWEST;
+        let is_unusual = |step: &usize| {
+            !has_rhythm
+                || among_like_ns.get(step).is_none_or(|&ns| {
+                    ns >= lengths.scatter_ns.max(crate::rhythm::least_ns(lengths.usual_ns))
+                })
+        };
+        Ok(sum_ns(&mut listed.iter().copied().filter(is_unusual)))
     }
 }
 
@@ -671,6 +706,15 @@ impl<'a> Listing<'a> {
             summary.group().steps[worst],
             time(Nanos(excess_ns(&worst)))
         ))
+    }
+
+    fn few_steps_note(&self) -> Option<String> {
+        let summary = &self.run.summary;
+        (summary.lengths.usual_step.is_none() && !summary.group().steps.is_empty()).then(|| {
+            "So few steps have no usual one. What most ranks lost together is not seen, nor what a \
+             rank without peers lost."
+                .to_owned()
+        })
     }
 
     fn heavier_note(&self) -> Option<String> {

@@ -106,11 +106,16 @@ fn is_fault(finding: &Value) -> bool {
 
 /// A slow majority has the rows of a few lighter ranks, so its finding is no fault.
 fn is_of_majority(finding: &Value) -> bool {
-    finding["kind"] == "imbalance" && !finding["least"].is_null()
+    finding["kind"] == "imbalance"
+        && !finding["least"].is_null()
+        && finding["text"].as_str().is_some_and(|text| text.contains("peers"))
 }
 
 fn denies_a_loss(diagnosis: &Value) -> bool {
-    diagnosis["answer"].as_str().is_some_and(|answer| answer.contains("No fault"))
+    let answer = diagnosis["answer"].as_str().unwrap_or("");
+    answer.contains("No fault")
+        || answer.contains("No other fault")
+            && !list(&diagnosis["findings"]).iter().any(is_of_majority)
 }
 
 /// What a finding says may be lost beyond the replay's figure.

@@ -16,7 +16,8 @@ use crate::json::{int, list, ranges};
 use crate::{Answers, Checker, FalseClaim};
 
 /// The kinds of cause whose `rank` is blamed, even if the sentence leaves them out.
-const BLAMING_CAUSES: [&str; 3] = ["several_delays", "many_small_delays", "bottleneck"];
+const BLAMING_CAUSES: [&str; 4] =
+    ["several_delays", "many_small_delays", "bottleneck", "work_or_stall"];
 
 /// From best to worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -144,6 +145,15 @@ fn ask(trace: &impl Answers, truth: &Truth, report: &mut Report) -> Result<()> {
 /// A generated program's start-up really holds the others up, so naming it is not scored.
 fn blames_start_up(answer: &Value) -> bool {
     answer["origin"]["region"] == START_UP
+}
+
+/// Whether it says that the job may have turned slow after its first steps, or that another group lost time.
+fn denies_nothing(answer: &Value) -> bool {
+    let mut notes = list(&answer["notes"]).iter().filter_map(Value::as_str);
+    notes.any(|note| {
+        note.contains("Either ") && note.contains("turned slow")
+            || note.contains("has steps that lost")
+    })
 }
 
 /// A rank, given as a number or as an object that has one.
@@ -277,6 +287,7 @@ impl Truth {
         match why["verdict"].as_str().unwrap_or("") {
             _ if self.leads_with_innocent(why) => Outcome::WrongRank,
             "origin" => self.of_origin(&why["origin"]),
+            "healthy" if denies_nothing(why) => self.all_clear().min(Outcome::CannotTell),
             "healthy" | "imbalance" => self.all_clear(),
             "always_slow" => self.of_slow(causes).unwrap_or(match self.trouble {
                 Trouble::Stall | Trouble::Slow => Outcome::WrongRank,
@@ -327,6 +338,9 @@ impl Truth {
                 (self.of_why(worst), worst["answer"].to_string())
             }
             Some(worst) => (self.nobody(), worst["answer"].to_string()),
+            None if denies_nothing(reply) => {
+                (self.all_clear().min(Outcome::CannotTell), reply["notes"].to_string())
+            }
             None => (self.all_clear(), "none".to_owned()),
         }
     }

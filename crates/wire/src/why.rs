@@ -283,8 +283,8 @@ pub enum CauseKind {
     /// Polling went on after the awaited message was sent: in pauses, which may be sleep or work, or
     /// while a transfer was slow.
     Polling,
-    /// A rank without peers takes longer over the same pieces at a fixed period. The trace cannot tell
-    /// whether it has more work then, or stalls.
+    /// A rank without peers takes longer over the same pieces at a fixed period, or one without steps has
+    /// only one or two. The trace cannot tell whether it has more work then, or stalls.
     WorkOrStall,
 }
 

@@ -11,15 +11,14 @@ use ripplecast_trace::Nanos;
 
 use super::candidate::Candidate;
 use super::case::Case;
-use super::thresholds::OTHER_KIND;
+use super::thresholds::{LEAST_GAP, OTHER_KIND};
 use super::{farm, words};
 use crate::Result;
 use crate::answer::{FindingKind, LeastEvidence};
 use crate::ranges::{listed, runs};
 
-/// The quicker ranks are at least one in so many, and the others take this share longer.
+/// The quicker ranks are at least one in so many.
 const QUICK_PARTS: usize = 8;
-const LEAST_GAP: f64 = 0.04;
 
 impl Case<'_> {
     /// The quicker ranks must keep one pace, as healthy ranks do and uneven loads do not. One rank has no

@@ -18,6 +18,7 @@ mod overheads;
 mod paces;
 mod price;
 mod range;
+mod roles;
 mod stages;
 mod stretches;
 mod suspects;
@@ -40,7 +41,8 @@ use self::candidate::Candidate;
 use self::case::Case;
 use self::price::{Priced, Pricer, together};
 use self::suspects::{Entries, Suspect, Suspects};
-use self::thresholds::{FEWEST, LATE_PARTS, LEAST_PARTS, MORE_WORK_PARTS};
+pub(crate) use self::thresholds::LEAST_PARTS;
+use self::thresholds::{FEWEST, LATE_PARTS, MORE_WORK_PARTS};
 use crate::answer::{Bound, Diagnosis, Finding, Interval, MoreWork};
 use crate::{Mend, Result, Run, evidence};
 
@@ -215,6 +217,7 @@ impl Case<'_> {
         for peers in &self.table.peers {
             candidates.extend(self.slow_majority(peers)?);
         }
+        candidates.extend(self.uneven_roles().filter_map(|roles| self.heavy_majority(&roles)));
         let mut listed = pricer.add_listed(Vec::new(), candidates)?;
 
         let is_listed =

@@ -5,18 +5,19 @@
 use std::ops::RangeInclusive;
 
 use itertools::Itertools;
-use ripplecast_sim::loss::TimeKind;
 use ripplecast_sim::loss::thresholds::USUAL_PARTS;
-use ripplecast_trace::Nanos;
+use ripplecast_sim::loss::{LossTable, TimeKind};
 use ripplecast_trace::words::time;
+use ripplecast_trace::{Nanos, Step};
 
 use super::case::Case;
 use super::thresholds::{FEWEST, LATE_PARTS, LEAST_PARTS};
+use crate::answer::Interval;
 use crate::rhythm::Rhythm;
 use crate::why::words::in_region;
-use crate::{Run, Summary};
+use crate::{Result, Run, Summary};
 
-pub(super) struct Opening {
+pub(crate) struct Opening {
     /// For the answer.
     pub readings: String,
     /// With the figures.
@@ -118,9 +119,35 @@ impl Case<'_> {
         })
     }
 
+    fn quick_opening_of(&self, summary: &Summary) -> Option<Opening> {
+        self.quick_steps(summary).or_else(|| self.quick_times(summary))
+    }
+
     pub fn quick_opening(&self) -> Option<Opening> {
-        self.judged_groups().find_map(|Run { summary, .. }| {
-            self.quick_steps(&summary).or_else(|| self.quick_times(&summary))
-        })
+        self.judged_groups().find_map(|run| self.quick_opening_of(&run.summary))
+    }
+}
+
+impl Run {
+    /// That of the run's own step group, if it lies before some of these steps.
+    pub(crate) fn quick_opening(
+        &self,
+        table: &LossTable,
+        steps: Option<Interval>,
+    ) -> Result<Option<Opening>> {
+        if self.summary.lengths.usual_step.is_none() {
+            return Ok(None);
+        }
+        Ok(Case::new(self, table, steps)?.quick_opening_of(&self.summary))
+    }
+
+    /// The same for one step, and only by the lengths of whole steps.
+    pub(crate) fn quick_steps_before(
+        &self,
+        table: &LossTable,
+        step: Step,
+    ) -> Result<Option<Opening>> {
+        let steps = Interval { first: step.0, last: step.0 };
+        Ok(Case::new(self, table, Some(steps))?.quick_steps(&self.summary))
     }
 }

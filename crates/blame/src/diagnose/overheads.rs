@@ -111,6 +111,16 @@ impl Case<'_> {
                 });
             }
         }
+        // Equally slow stages gain only together.
+        for roles in self.uneven_roles().filter(|it| it.heavy > MOST_BOTTLENECKS) {
+            let ranks = roles.heavy_ranks();
+            let totals = self.totals(TimeKind::Compute);
+            let busy_ns =
+                totals.filter(|it| ranks.binary_search(&it.0).is_ok()).map(|it| it.2).sum();
+            if 2 * ranks.len() <= all {
+                found.insert(0, Work { ranks, region: None, busy_ns });
+            }
+        }
         found.retain(|work| work.busy_ns >= self.judged_ns / LEAST_PARTS);
         found
     }
@@ -130,7 +140,7 @@ impl Case<'_> {
         let waiter = match (is_awaited, surplus_ns >= least_ns.max(1)) {
             (true, is_heavier) if is_heavier || !stages.only_fills(work)? => Waiter::Others,
             // The cut decides which group ends last.
-            (false, true) if !self.ends_amid_groups() => Waiter::Run,
+            (false, true) if !self.run.ends_amid_groups() => Waiter::Run,
             _ => return Ok(None),
         };
         let held_ns = held_ns.max(surplus_ns.min(work.busy_ns));
@@ -171,7 +181,9 @@ impl Case<'_> {
         let mend = region.iter().fold(mend, |mend, &region| mend.regions(self.plan, &[region]));
         let mut finding = self.blank(FindingKind::Bottleneck, ranks.clone());
         finding.set_region(region.map(|region| self.plan.regions[region.index()].path.clone()));
-        finding.text = words::bottleneck(self, &finding, waiter);
+        let is_its = |own| region.is_none_or(|region| region == own);
+        let is_seldom = self.run.summary.runs_seldom(self.table, ranks[0], is_its);
+        finding.text = words::bottleneck(self, &finding, waiter, is_seldom);
         self.overhead(finding, Mend::scenario(&[self.in_judged_steps(mend)]))
     }
 

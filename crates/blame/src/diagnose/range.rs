@@ -38,12 +38,6 @@ impl Case<'_> {
         Mend::scenario(&[if are_steps { mend.steps(self.plan, phases) } else { mend }])
     }
 
-    /// Whether the trace ends before the job did, and has several groups, with steps or without.
-    pub fn ends_amid_groups(&self) -> bool {
-        self.plan.groups.len() > 1
-            && self.run.chunks.as_ref().is_some_and(|trace| trace.is_cut_off())
-    }
-
     /// About what one line lost while another went on. They may be of different step groups.
     pub fn lost_during(&self, line: &Line, other: &Line) -> i64 {
         let [own, theirs] =
@@ -122,7 +116,8 @@ impl Pricer<'_> {
             ends_ns.extend([(gain_ns - slack_ns).max(0), gain_ns + slack_ns]);
         }
         // Had the job gone on, the groups that hide this one's loss might have waited for it.
-        if case.ends_amid_groups() && SURE_PARTS * (all[at].excess_ns() - gain_ns) > gain_ns.max(0)
+        if case.run.ends_amid_groups()
+            && SURE_PARTS * (all[at].excess_ns() - gain_ns) > gain_ns.max(0)
         {
             ends_ns.push(all[at].excess_ns());
         }

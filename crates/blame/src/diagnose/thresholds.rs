@@ -26,6 +26,8 @@ pub const ONE_REGION: f64 = 0.8;
 /// A bottleneck is mended to this share of the work with which it would just keep up. Without headroom,
 /// the others would still wait whenever anything scatters.
 pub const HEADROOM: f64 = 0.5;
+/// Most ranks are heavier than the others if they take this share longer.
+pub const LEAST_GAP: f64 = 0.04;
 /// A node is to be avoided if this share of its ranks is slow.
 pub const SICK_NODE: f64 = 0.75;
 /// A finding gains one part in so many of the run, and a run that loses less is healthy.

@@ -236,14 +236,24 @@ pub(super) fn slow_transfers(case: &Case, finding: &Finding) -> String {
     )
 }
 
-pub(super) fn bottleneck(case: &Case, finding: &Finding, waiter: Waiter) -> String {
+/// `is_seldom` says that it has too few pieces to know their ordinary length.
+pub(super) fn bottleneck(
+    case: &Case,
+    finding: &Finding,
+    waiter: Waiter,
+    is_seldom: bool,
+) -> String {
     let (who, place) = (who(case, finding).0, place(finding));
+    let work = match is_seldom {
+        true => format!("work or a stall of {who}{place}, which runs too seldom to tell"),
+        false => format!("the ordinary work of {who}{place}"),
+    };
     match waiter {
         Waiter::EachOther => format!(
             "ranks wait for each other's ordinary work{place}, which few of them do at a time"
         ),
-        Waiter::Others => format!("the others wait for the ordinary work of {who}{place}"),
-        Waiter::Run => format!("the run's length is set by the ordinary work of {who}{place}"),
+        Waiter::Others => format!("the others wait for {work}"),
+        Waiter::Run => format!("the run's length is set by {work}"),
     }
 }
 
@@ -265,6 +275,15 @@ pub(super) fn slow_majority(case: &Case, finding: &Finding, pace: f64) -> String
     format!(
         "{} computed at least {} longer than the few other peers, throughout: most ranks are slower, or \
          those few have less work",
+        who(case, finding).0,
+        percent(pace)
+    )
+}
+
+pub(super) fn heavy_majority(case: &Case, finding: &Finding, pace: f64) -> String {
+    format!(
+        "{} usually computed at least {} longer than the ranks with other work that step with them: they \
+         are slower, or the work is shared unevenly",
         who(case, finding).0,
         percent(pace)
     )
@@ -309,28 +328,29 @@ pub(super) fn answer(
             share(more.extra_ns)
         )
     });
+    let majority =
+        findings.iter().find(|it| it.kind == FindingKind::Imbalance && it.least.is_some());
+    let unmended = |finding: &Finding| {
+        let majority =
+            format!("{}. Evening that out would give back about", capitalised(&finding.text));
+        let what = match finding.kind {
+            FindingKind::Imbalance if finding.least.is_some() => &majority,
+            FindingKind::Io => "File calls take",
+            FindingKind::Imbalance => "Balancing each step's load would give back",
+            _ => "Communication takes",
+        };
+        format!(" {what} {}.", share(finding.farm_gain_ns.unwrap_or(finding.gain_ns)))
+    };
     let Some(lead) = lead else {
         let scatter = match diagnosis.bound.share {
             ..0.05 => String::new(),
             share => format!(", beyond a scatter of up to {}", percent(1. + share)),
         };
-        let majority =
-            findings.iter().find(|it| it.kind == FindingKind::Imbalance && it.least.is_some());
         let other = if majority.is_some() { "other " } else { "" };
         let largest = majority
             .or(findings.first())
             .filter(|it| it.kind == FindingKind::Imbalance || 10 * it.gain_ns.0 >= judged_ns.0);
-        let largest = largest.map_or(String::new(), |finding| {
-            let majority =
-                format!("{}. The quicker pace would give back about", capitalised(&finding.text));
-            let what = match finding.kind {
-                FindingKind::Imbalance if finding.least.is_some() => &majority,
-                FindingKind::Io => "File calls take",
-                FindingKind::Imbalance => "Balancing each step's load would give back",
-                _ => "Communication takes",
-            };
-            format!(" {what} {}.", share(finding.farm_gain_ns.unwrap_or(finding.gain_ns)))
-        });
+        let largest = largest.map_or(String::new(), unmended);
         return match is_left {
             true => format!(
                 "{took}, and lost {} to small delays that no one finding explains.{more}{largest}",
@@ -380,5 +400,6 @@ pub(super) fn answer(
         let from = if mended == 1 { "" } else { " from the first" };
         format!(" {job} would gain {} to {}{from}.", time(least), time(most))
     });
-    format!("{no_fault}{}. {sums}{left}.{range}{more}", capitalised(&lead.text))
+    let larger = majority.filter(|it| it.gain_ns > *gain_ns).map_or(String::new(), unmended);
+    format!("{no_fault}{}. {sums}{left}.{range}{more}{larger}", capitalised(&lead.text))
 }

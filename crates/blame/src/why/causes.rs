@@ -168,6 +168,7 @@ impl<'a> Search<'a> {
             if origin.is_none() && target.wait.is_none() { self.slow_now()? } else { Vec::new() };
         let turned = slow.iter().filter(|it| self.has_turned_slow(it));
         let turned = BTreeSet::from_iter(turned.map(|it| Heading::Level(it.rank)));
+        let gain_ns = origin.filter(|it| it.gain_to != GainTo::Run).map_or(0, |it| it.gain_ns);
         let mut causes = Vec::new();
         for (&column, spent) in &all {
             let (usual, rank) = (usual.get(&column).unwrap_or(&nothing), spent.busiest());
@@ -208,6 +209,15 @@ impl<'a> Search<'a> {
                     if 2 * (spent.unmodelled_ns - usual.unmodelled_ns) >= excess_ns =>
                 {
                     CauseKind::UnmodelledCalls
+                }
+                (_, TimeKind::Calls)
+                    if usual.events == 0
+                        && target.wait.is_none()
+                        && (summary.excess_among_like_ns(self.table, |own| own == column))
+                            .get(&target.step)
+                            .is_some_and(|ns| 4 * (ns - gain_ns) < excess_ns) =>
+                {
+                    CauseKind::MoreWork
                 }
                 (_, TimeKind::Calls) => CauseKind::SlowTransfers,
                 _ if !self.is_peer(rank) => CauseKind::Bottleneck,
@@ -256,7 +266,6 @@ impl<'a> Search<'a> {
         // Where losses explain the excess, other ranks' ordinary work has only replaced the usual path's.
         let lost = causes.iter().filter(|it| is_loss(it.kind) || it.kind == CauseKind::WorkOrStall);
         let lost = lost.map(|it| it.excess_ns.0);
-        let gain_ns = origin.filter(|it| it.gain_to != GainTo::Run).map_or(0, |it| it.gain_ns);
         let others_ns = self.priced.iter().map(|it| it.gain_ns.max(0)).sum();
         if 4 * (gain_ns + lost.sum::<i64>().max(others_ns)) >= 3 * wanted_ns {
             causes.retain(|cause| cause.kind != CauseKind::Bottleneck);
@@ -265,6 +274,12 @@ impl<'a> Search<'a> {
         // Only more pieces, or other ranks that take as long, show that longer work is no stall.
         for cause in causes.iter_mut().filter(|it| it.kind == CauseKind::MoreWork) {
             if cause.events <= cause.usual_events && cause.ranks == 1 {
+                cause.kind = CauseKind::WorkOrStall;
+            }
+        }
+        for cause in causes.iter_mut().filter(|it| it.kind == CauseKind::Bottleneck) {
+            let is_its = |region| summary.region_path(region) == cause.region_path;
+            if cause.usual_events == 0 && summary.runs_seldom(self.table, cause.rank, is_its) {
                 cause.kind = CauseKind::WorkOrStall;
             }
         }

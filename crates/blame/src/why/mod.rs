@@ -80,7 +80,13 @@ impl Run {
         why.excess_ns = (why.duration_ns - why.usual_ns).max(Nanos::ZERO);
         why.chain_length = why.chain.len() as u32;
         why.chain_summary = words::chain(&why.chain, why.reach.as_ref());
-        why.answer = words::answer(&self.summary.plan, &why);
+        let opening = match (why.verdict, rank) {
+            (Verdict::Healthy, None) => self.quick_steps_before(losses.0, step)?,
+            _ => None,
+        };
+        let readings = opening.as_ref().map(|it| &*it.readings);
+        why.answer = words::answer(&self.summary.plan, &why, readings);
+        why.notes.extend(opening.map(|it| it.note));
         if let Some(rank) = rank {
             notes::own_delay(&mut why, losses, (rank, phase));
         }

@@ -53,6 +53,13 @@ impl Search<'_> {
                     .to_owned(),
             );
         }
+        if self.is_hidden_by_cut(finding) {
+            notes.push(
+                "The stall made a step of its own group long. The trace is cut off, and the cut \
+                 decides which group ends last, so the job may have lost more."
+                    .to_owned(),
+            );
+        }
         if *kind == OriginKind::Noise {
             notes.push(
                 "A detour cannot be taken out of a run, so its gain is an estimate.".to_owned(),

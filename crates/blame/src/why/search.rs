@@ -151,6 +151,21 @@ impl<'a> Search<'a> {
             .then(doubt)?
     }
 
+    /// Whether a stall made a step of another group long, in a trace whose cut decides which group ends last.
+    pub fn is_hidden_by_cut(&self, finding: &Finding) -> bool {
+        let (summary, phase) = (&self.run.summary, finding.piece.phase);
+        let own = summary.of_group(summary.plan.group_at(phase));
+        let shows = |step| {
+            own.lengths.is_long(step) && 2 * own.lengths.excess_ns(step) >= finding.excess_ns
+        };
+        self.run.ends_amid_groups()
+            && own.group_index != summary.group_index
+            && finding.gain_to == GainTo::Run
+            && finding.kind != OriginKind::Transfer
+            && 2 * finding.gain_ns < finding.excess_ns
+            && own.group().step_index(phase).is_some_and(shows)
+    }
+
     /// Prices the largest incidents of the step, and of other ranks at the same time, on the whole run.
     /// A step's ends are only those of its group's last rank, so it need not show what they cost. One
     /// that gives little back is passed over only if that is beyond doubt.
@@ -208,7 +223,10 @@ impl<'a> Search<'a> {
                     return Ok(Some(finding));
                 }
                 let Some(finding) = self.price(incident, None, GainTo::Run)? else { continue };
-                if is_twins || finding.gain_ns >= bounds.single_ns.max(finding.excess_ns / 4) {
+                if is_twins
+                    || finding.gain_ns >= bounds.single_ns.max(finding.excess_ns / 4)
+                    || self.is_hidden_by_cut(&finding)
+                {
                     return Ok(Some(finding));
                 }
                 if !incident.may_be_waiting() && incident.needs_no_gain(summary, table) {

@@ -61,7 +61,8 @@ pub(crate) fn not_running(cause: Option<OffCpuCause>) -> &'static str {
     }
 }
 
-pub(crate) fn answer(plan: &GraphPlan, why: &Why) -> String {
+/// `opening` has both readings of first steps that were quicker than a step of usual length.
+pub(crate) fn answer(plan: &GraphPlan, why: &Why, opening: Option<&str>) -> String {
     let absorbed = why.absorbed.as_ref().map(|delay| {
         let lead = if why.verdict == Verdict::Healthy
             && delay.gain_doubt.is_none()
@@ -74,7 +75,9 @@ pub(crate) fn answer(plan: &GraphPlan, why: &Why) -> String {
         format!(" {lead} {}.", blame(plan, delay, why.step))
     });
     let further = further_stalls(plan, why).map(|stall| format!(" In that step, too, {stall}."));
-    verdict(plan, why) + &String::from_iter(further.chain(absorbed))
+    let readings = opening.map(|readings| format!(" {readings}"));
+    verdict(plan, why, if opening.is_some() { "as usual" } else { "healthy" })
+        + &String::from_iter(further.chain(absorbed).chain(readings))
 }
 
 /// The stalls that made a step longer on top of the origin's, or of what all ranks lost, so that each has a part
@@ -99,7 +102,7 @@ pub(crate) fn further_stalls(plan: &GraphPlan, why: &Why) -> impl Iterator<Item 
     further.map(|origin| blame(plan, origin, why.step))
 }
 
-fn verdict(plan: &GraphPlan, why: &Why) -> String {
+fn verdict(plan: &GraphPlan, why: &Why, healthy: &str) -> String {
     let (step, duration, usual) = (why.step, time(why.duration_ns), time(why.usual_ns));
     let origin = why.origin.as_ref();
     let again = origin
@@ -173,7 +176,7 @@ fn verdict(plan: &GraphPlan, why: &Why) -> String {
                 .unwrap_or_default();
             let within = why.usual_step.map(|_| format!("it is less than {bound} longer, and "));
             format!(
-                "{subject}, and {}is healthy: {}no delay beyond the ranks' scatter of {:.0}% cost it {least} or more.{always}",
+                "{subject}, and {}is {healthy}: {}no delay beyond the ranks' scatter of {:.0}% cost it {least} or more.{always}",
                 if why.rank.is_some() { "that " } else { "" },
                 within.unwrap_or_default(),
                 100. * why.scatter_share
@@ -346,6 +349,11 @@ fn cause(cause: &Cause) -> String {
         ranks => format!("on {}, most on rank {}", counted(ranks, "rank"), cause.rank),
     };
     match cause.kind {
+        CauseKind::WorkOrStall if cause.usual_events == 0 => {
+            format!(
+                "{excess} went to work or a stall{region} {ranks}, which runs too seldom to tell"
+            )
+        }
         CauseKind::WorkOrStall => {
             format!("{excess} went to more work or a stall{region} {ranks}, at a fixed period")
         }

@@ -130,6 +130,19 @@ fn a_light_opening_and_a_very_early_slowdown_get_one_answer_that_is_true_of_both
 }
 
 #[test]
+fn stalls_and_why_give_both_readings_of_a_light_opening_too() {
+    let light = lockstep([8, 200], |_, step| vec![("work", if step < 6 { 10. } else { 20. })]);
+    let sound = lockstep([8, 200], |_, _| vec![("work", 10.)]);
+    for built in [&light, &sound.under(&[("slow-compute", "step=6..,by=100%")])] {
+        let answer = built.why(50).answer;
+        assert!(answer.contains("less work, or it turned slow") && !answer.contains("healthy"));
+        assert!(built.stalls().notes.iter().any(|it| it.contains("or the job turned slow")));
+        assert!(built.why(3).answer.contains("is healthy"));
+    }
+    assert!(sound.why(50).answer.contains("is healthy") && sound.stalls().notes.is_empty());
+}
+
+#[test]
 fn quick_steps_after_a_warm_up_get_both_readings_unless_they_are_a_rhythm() {
     for (warm_up, load) in [(2, 2.5), (4, 6.), (3, 2.)] {
         let found = loaded([8, 200], |_, step| match step {

@@ -1,14 +1,18 @@
 //! Answers the judge's questions about one of its tables, without a server.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use ripplecast_blame::answer::Interval;
+use ripplecast_blame::{BlameError, Chunks, Run};
 use ripplecast_formats::Clocks;
 use ripplecast_graph::build_in_memory;
 use ripplecast_judge::{Answers, Rows, Table};
 use ripplecast_sim::{MemoryGraph, Scenario};
-use ripplecast_trace::{Nanos, RankId, Step};
+use ripplecast_trace::{ChunkBody, Nanos, RankId, Step};
 use serde_json::{Value, to_value};
 
+use crate::absences::Recording;
 use crate::support::Built;
 
 pub struct InMemory<'a> {
@@ -17,11 +21,29 @@ pub struct InMemory<'a> {
     built: Built,
 }
 
+/// The rows of a killed job.
+struct CutOff(Recording);
+
+impl Chunks for CutOff {
+    fn holding(&self, rank: RankId, event: u64) -> Result<ChunkBody, BlameError> {
+        self.0.holding(rank, event)
+    }
+
+    fn has_cpu_times(&self) -> bool {
+        false
+    }
+
+    fn is_cut_off(&self) -> bool {
+        true
+    }
+}
+
 impl<'a> InMemory<'a> {
     pub fn new(table: &'a Table) -> Self {
         let rows = Rows::read(table.csv().as_bytes()).unwrap();
+        let trace = table.import().unwrap();
         // Where a late start and a wrong clock look alike, the build rightly asks which it is.
-        let built = match build_in_memory(&table.import().unwrap()) {
+        let built = match build_in_memory(&trace) {
             Err(refusal) if table.has_wrong_clocks && refusal.to_string().contains("clock") => {
                 build_in_memory(&table.import_with(Some(Clocks::Differ)).unwrap())
             }
@@ -29,7 +51,12 @@ impl<'a> InMemory<'a> {
         };
         let built = built.unwrap();
         let graph = MemoryGraph::encoded(built.plan, built.tiles);
-        Self { table, rows, built: Built::of(graph, &Scenario::default()) }
+        let mut built = Built::of(graph, &Scenario::default());
+        if trace.header().partial {
+            let trace = Arc::new(CutOff(Recording(trace)));
+            built.run = Arc::new(Run::alone(built.local.replayer.clone()).of_trace(trace));
+        }
+        Self { table, rows, built }
     }
 
     fn under(&self, scenario: &[String]) -> Built {

@@ -14,7 +14,8 @@ use crate::in_memory::InMemory;
 use crate::support::{Built, assert_near};
 
 /// The single seeds up to 196 are task farms. The others were once missed or mispriced: they poll, deal
-/// out tasks, have a slower network, have faults that overlap or begin early, or have slow servers.
+/// out tasks, have a slower network, have faults that overlap or begin early, have slow servers, or have
+/// output in every other step.
 const DIAGNOSED: &str = "\
     0..11,35,61,81,97,101,196,30009,30101,40017,40028,40091,40103,40120,40211,40439,\
     40468,40507,40519,40540,40587,50086,9100430,9100804,9100988,20020031,42002290,42002564,\
@@ -22,7 +23,7 @@ const DIAGNOSED: &str = "\
     44000966,45000019,45000495,45000887,45001177,46000249,47000211,47000453,47000698,47000805,\
     45000521,48000387,48000836,100000006,100000049,100000081,100000091,100000544,\
     52004071,52001733,52003086,52001030,52004797,52004973,100000168,100000229,120000015,120000044,\
-    120000329,121000431,122000027";
+    120000329,121000431,122000027,130000893,130004714,130002145";
 const BLOCKS: [&str; 2] = ["0..39", "1000000..1000059"];
 const ONCE_MISSED: &str = "\
     765,1224,2786,4077,5217,5493,10203,13828,14871,14885,15152,26773,28631,29429,29493,30720,\
@@ -217,13 +218,97 @@ fn another_models_ordinary_work_does_not_lead() {
     }
 }
 
-/// This and the next are the open part of no-fault-beside-a-loss: a coupling is slower from its seventh time.
+/// A coupling is slower from its seventh time, all found steps are from the fourth, and a whole other model is.
 #[test]
-#[should_panic(expected = "the loss is denied")]
-fn stalls_does_not_deny_a_coupling_that_turned_slow_early() {
-    assert_ne!(score(122000386).0, Outcome::FalseHealthy, "the loss is denied");
+fn stalls_does_not_deny_what_turned_slow_early() {
+    assert_outcomes("122000386,130000173,130002883", |all| {
+        all.iter().all(|it| it.1 <= Outcome::CannotTell)
+    });
 }
 
+/// All ranks turn 60% slower, which is just where a tier of rhythms begins.
+#[test]
+fn a_lasting_slowdown_is_no_rhythm() {
+    assert_outcomes("130001562", |all| all[0].1 == Outcome::Right);
+}
+
+#[test]
+fn the_cut_of_a_killed_job_is_no_slack() {
+    assert_outcomes("130003635", |all| all[0].1 == Outcome::Right);
+}
+
+fn diagnosis_of(seed: u64) -> Value {
+    diagnosed(&Mixed::draw(seed)).0
+}
+
+#[test]
+fn output_in_every_other_step_is_no_loss() {
+    let built = Built::new(&Case::simulated(130000893).undisturbed.table.import().unwrap());
+    let (whole, step) = (built.run.diagnose().unwrap().answer, built.why(7).answer);
+    assert!(whole.contains("No fault") && step.contains("work in output"), "{whole} {step}");
+}
+
+/// Its server writes twice, and stalls in one of those.
+#[test]
+fn work_that_runs_twice_is_not_called_ordinary() {
+    let answer = diagnosis_of(130001425)["answer"].to_string();
+    assert!(answer.contains("work or a stall of rank 0 in write"), "{answer}");
+}
+
+/// This and the next five are the expected failures of the bugs that they are named for.
+#[test]
+#[should_panic(expected = "the loss is denied")]
+fn models_apart_share_steps() {
+    let marks = diagnosed(&Mixed::draw(130001541)).1;
+    assert!(marks.iter().all(|it| it.mark != Mark::Denied), "the loss is denied");
+}
+
+#[test]
+#[should_panic(expected = "the loss is denied")]
+fn few_found_steps_hide_a_loss() {
+    assert_ne!(score(130001261).0, Outcome::FalseHealthy, "the loss is denied");
+}
+
+#[test]
+#[should_panic(expected = "a fault is invented")]
+fn calls_behind_a_stall_are_a_finding() {
+    let marks = diagnosed(&Mixed::draw(130003223)).1;
+    assert!(marks.iter().all(|it| it.mark != Mark::Invented), "a fault is invented");
+}
+
+#[test]
+#[should_panic(expected = "the slow writes are ordinary")]
+fn servers_slow_from_second_write() {
+    let answer = diagnosis_of(130002430)["answer"].to_string();
+    assert!(!answer.contains("ordinary work of ranks 0..1"), "the slow writes are ordinary");
+}
+
+#[test]
+#[should_panic(expected = "the flags mend other steps")]
+fn slow_ranks_flags_mend_a_lull() {
+    assert!(diagnosed(&Mixed::draw(130004057)).2.is_empty(), "the flags mend other steps");
+}
+
+#[test]
+#[should_panic(expected = "a wrong rank leads")]
+fn cut_coupling_loses_its_sends() {
+    assert_ne!(score(130003201).0, Outcome::WrongRank, "a wrong rank leads");
+}
+
+/// This and the next are open parts of estimated-clocks-told-as-fact. The repair finds jumps in clocks that have none.
+#[test]
+#[should_panic(expected = "a wrong rank leads")]
+fn a_stall_of_all_stages_is_no_jump_of_clocks() {
+    assert_ne!(score(130001921).0, Outcome::WrongRank, "a wrong rank leads");
+}
+
+#[test]
+#[should_panic(expected = "a wrong rank leads")]
+fn wrong_clocks_that_only_fences_and_writes_tie_are_seen() {
+    assert_ne!(score(130004402).0, Outcome::WrongRank, "a wrong rank leads");
+}
+
+/// The open part of no-fault-beside-a-loss: a coupling is slower from its seventh time.
 #[test]
 #[should_panic(expected = "the range ends below the true loss")]
 fn the_range_of_a_coupling_that_turned_slow_early_holds_its_cost() {

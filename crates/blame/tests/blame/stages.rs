@@ -50,6 +50,29 @@ fn two_equally_slow_stages_are_both_named() {
 }
 
 #[test]
+fn many_equally_slow_stages_are_one_bottleneck() {
+    let found = pipeline(&[10, 15, 10, 15, 10, 10, 15, 10, 15], 80, false);
+    assert_eq!(named(&found), [1, 3, 6, 8]);
+    assert_near(found.gain_ns.0, 80 * 5 * MS, 50 * MS);
+}
+
+/// The gain is held to the same pipeline with its work shared evenly.
+#[test]
+fn equally_slow_stages_that_are_most_ranks_are_named() {
+    let all: [&[i64]; 4] = [&[10, 18, 18, 18], &[18, 18, 18, 10], &[16, 10, 16], &[10, 90, 90, 90]];
+    for (stages_ms, meets) in iproduct!(all, [false, true]) {
+        let found = pipeline(stages_ms, 80, meets);
+        let slow = stages_ms.iter().positions(|&ms| ms > 10).collect_vec();
+        let first = &found.findings[0];
+        assert_eq!(first.ranks.iter().map(|it| it.index()).collect_vec(), slow, "{found:?}");
+        assert!(found.answer.contains("shared unevenly") && !found.answer.contains("No fault"));
+        let mean_ms = stages_ms.iter().sum::<i64>() / stages_ms.len() as i64;
+        let even = pipeline(&vec![mean_ms; stages_ms.len()], 80, meets);
+        assert_near(first.gain_ns.0, (found.total_ns - even.total_ns).0, first.gain_ns.0 / 20);
+    }
+}
+
+#[test]
 fn a_balanced_pipeline_has_no_bottleneck() {
     for (ranks, steps, meets) in iproduct!([2, 4, 8], [6, 12, 40], [false, true]) {
         let found = pipeline(&vec![10; ranks], steps, meets);

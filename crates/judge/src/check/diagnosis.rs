@@ -76,7 +76,11 @@ impl Checker<'_> {
         let before_ns = before.as_ref().unwrap_or(&self.rows).total_ns();
         self.gain(finding, "gain_ns", before_ns - after.total_ns());
 
-        let changes = self.changes(before.as_ref(), &after);
+        let mut changes = self.changes(before.as_ref(), &after);
+        // Sharing work evenly gives some to the ranks that have less.
+        if text.as_str().is_some_and(|text| text.contains("shared unevenly")) {
+            changes.retain(|it| it.taken_ns > 0 || ranks.contains(&it.rank));
+        }
         let is_named = |change: &Change| {
             let is_then = match change.phase {
                 Phase::Step(step) => steps.is_empty() || steps.contains(&step),

@@ -1,0 +1,11 @@
+# The end of a killed job passed for slack
+
+**Found by** the judge, on seeds 130000000..130004999. In 130003635, one of two models that never meet stalled for 135 ms, and the job was killed. `why` on a step of the other said that slack had absorbed the stall.
+
+**Cause.** Such a stall is priced by the end of the run, which the kill sets.
+
+**Fix.** In a cut trace, a stall that made a step of its own group long is named, with a note that the job may have lost more.
+
+**Test.** `judged::the_cut_of_a_killed_job_is_no_slack`. The judge's killed jobs now say that they are cut off, as a stored trace does.
+
+**Cost.** Not measured.
