@@ -1,4 +1,4 @@
-# Calls in an attribute's callback are not recorded (partly open)
+# Calls in callbacks were not recorded (partly open)
 
 **Found by** a tester of the clients (a model) that had not written the code.
 
@@ -6,15 +6,21 @@
 
 **Cause.** Every call within another was taken for MPI's own, or a profiling tool's.
 
-**What was done.** Within a call that makes or frees a communicator, or frees a window, a call that posts something and enters the same library as the outer one is the program's. The health report counts those as not modelled.
+**Fix** (`recorder/src/callbacks.rs`). The instruction that a call returns to says whose it is. A direct call is the program's unless its library has or needs MPI's profiling names.
+One through a pointer, as when a callback ends with a jump, is the program's unless it goes to a layer below a tool, or comes within a file call.
 
-**Cost.** One record for each. It was not timed.
+Such calls are recorded within `MPI_Comm_free`, and within the calls that end requests, to which MPICH puts a callback off on some ranks alone. The outer call then starts when the callback's last has ended.
+What a wait or test took before that is marked as not modelled. The agent keeps the last 32 freed communicators, since the callback may use its own.
+Within any other call, they are counted as not modelled.
 
-**Test.** `record::callbacks` in `crates/cli`.
+**Cost.** A wait makes a few more loads. A call within another looks its caller up in a table, so a profiling tool's calls do too. Neither was timed.
+
+**Tests.** `record::callbacks` in `crates/cli`, in C with and without tail calls, and in Fortran. They replace the test of the count alone.
 
 ## Open
 
-Such calls still have no dependencies. Recording them was not tried. MPI may put a callback off until a later call frees the last reference, on some ranks alone.
-A collective that only the others record would shift all later ones, so every callback has to be known for one, whichever call runs it. Those that other calls run, such as error handlers, are not counted either.
+Calls in the callbacks of `MPI_Comm_dup`, `MPI_Win_free` and failed sends, receives and collectives are only counted. Those calls have posted something and may have waited before the callback,
+so cutting them in two would turn a true wait into a fixed cost. The first two still wait for their members, which covers a collective among those.
+If MPICH puts a callback off to such a call on some ranks alone, those lack a collective that the others have. That is counted too.
 
 **Expected failure.** `tests/known_issues/cluster/callback-calls-are-dropped.py`.

@@ -17,7 +17,7 @@ use crate::watch::Watch;
 use crate::whereabouts::Whereabouts;
 use crate::wire::{LONG_STRETCH_NS, Usage, VERSION, mark, part, record, verb};
 
-const CALLED_BACK: &str = "not modelled: calls in the callbacks of attributes";
+const CALLED_BACK: &str = "not modelled: calls in some callbacks of attributes and errors";
 const UNSEEN_WORK: &str = "not modelled: threads that do a rank's work and never call MPI";
 
 #[derive(Debug, thiserror::Error)]
@@ -350,7 +350,8 @@ impl<'a> Rank<'a> {
             (record::FILE_BYTES, &[at, bytes]) => {
                 timeline.line.output.measure(time(at), Measure::FileBytes(bytes))
             }
-            (record::COMM_FREE, &[handle]) => calls.communicators.free(handle),
+            (record::COMM_FREE, &[handle]) => calls.communicators.retire(handle),
+            (record::COMM_LENT, &[handle]) => calls.communicators.lend(handle, record.aux != 0),
             (record::COMM_RENAME, &[old, new]) => calls.communicators.rename(old, new),
             (record::CONCURRENT, []) => calls.expect_races(),
             (record::BEGUN, &[start]) => {
@@ -419,7 +420,7 @@ mod tests {
         #[test]
         fn any_records_give_an_error_or_chunks_that_decode(
             input in prop::collection::vec(
-                (prop_oneof![4 => Just(record::CALL), 1 => 0u8..18], 0u32..2, prop::collection::vec(word(), 0..14)),
+                (prop_oneof![4 => Just(record::CALL), 1 => 0u8..20], 0u32..2, prop::collection::vec(word(), 0..14)),
                 0..60,
             ),
         ) {

@@ -17,7 +17,7 @@ const RECENT_SITES: usize = 256;
 
 /// A thread's clock and buffers, kept from call to call.
 pub struct Scratch {
-    clock: Clock,
+    pub clock: Clock,
     meter: Meter,
     /// Known from the first reading of the meter.
     pub thread: u32,
@@ -26,7 +26,7 @@ pub struct Scratch {
     sites: Option<Box<[(Word, Word, u32); RECENT_SITES]>>,
     stacks: Stacks,
     /// When its last call ended.
-    left_ns: u64,
+    pub left_ns: u64,
     /// When it last prepared for a call from Python.
     prepared_ns: u64,
     /// A thread that cannot hand its core over need not ask again until then.
@@ -34,7 +34,7 @@ pub struct Scratch {
     /// Those of the call at hand.
     pub parts: Vec<[u64; 3]>,
     pub requests: Vec<Handle>,
-    statuses: Vec<[u64; 4]>,
+    pub statuses: Vec<[u64; 4]>,
 }
 
 impl Scratch {
@@ -258,9 +258,7 @@ impl Call<'_> {
                 Family::Unmodelled(request) => {
                     if self.run() {
                         self.note_file_bytes();
-                        if self.entry.mode == mode::IMMEDIATE
-                            && self.entry.name.starts_with("MPI_File_")
-                        {
+                        if self.entry.mode == mode::IMMEDIATE && self.entry.is_of_files() {
                             file_requests::begin(self.handle_at(request, 0));
                         }
                     }
@@ -303,7 +301,11 @@ impl Call<'_> {
             self.scratch.slot = session::slot(self.scratch.thread);
         }
         self.announce(start_ns);
+        self.lend_scratch();
         self.code = unsafe { self.entry.call_as(self.family, self.arguments) };
+        if self.family.lends_scratch() {
+            self.start_ns = start_ns.max(self.scratch.left_ns);
+        }
         let mut end_ns = self.scratch.clock.now_ns();
         if end_ns >= self.scratch.meter.due_ns {
             end_ns = self.scratch.read_meter(end_ns)[0];
@@ -313,6 +315,14 @@ impl Call<'_> {
         unsafe { world::settle(self.mpi) };
         self.failed = self.code != 0 && !self.mpi.is_truncation(self.code);
         !self.failed
+    }
+
+    /// Tells the compiler that a callback's call may change it while MPI runs.
+    #[inline(always)]
+    fn lend_scratch(&mut self) {
+        if self.family.lends_scratch() {
+            std::hint::black_box(&raw mut *self.scratch);
+        }
     }
 
     /// Notes the call's end, and looks its stack up if the last call's end was long ago.
@@ -335,6 +345,7 @@ impl Call<'_> {
         (self.start_ns, self.end_ns) = (now_ns, now_ns);
         self.leave(now_ns);
         self.emit(verb, mode::BLOCKING, 0);
+        self.lend_scratch();
         self.code = unsafe { self.entry.call(self.arguments) };
     }
 

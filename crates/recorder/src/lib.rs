@@ -7,6 +7,7 @@
 
 mod before_main;
 mod call;
+mod callbacks;
 mod clock;
 mod collectives;
 mod communicators;

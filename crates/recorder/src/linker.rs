@@ -122,15 +122,40 @@ pub fn lookup(library: usize, name: &CStr) -> Option<(usize, bool)> {
 /// Whether the library that holds `library` needs a symbol that starts in one of these ways.
 pub fn imports(library: usize, prefixes: &[&[u8]]) -> bool {
     let mut found = false;
-    // SAFETY: the linker reads the same tables in the same way.
-    each_object(|object| unsafe {
-        if let (Some(_), Some(names)) = (object.segment(library), object.table(DT_STRTAB)) {
-            let needed = object.symbols().map(|it| it.read()).filter(|it| it.section == 0);
-            let mut needed = needed.map(|it| CStr::from_ptr((names + it.name as usize) as _));
-            found = needed.any(|name| prefixes.iter().any(|it| name.to_bytes().starts_with(it)));
-        }
+    each_object(|object| {
+        found |= object.segment(library).is_some() && object.names(prefixes, |it| it.section == 0);
     });
     found
+}
+
+pub struct CallSite {
+    /// Whether the instruction names its function.
+    pub is_direct: bool,
+    /// Whether it is in this library, or in one that has or needs MPI's functions under those names.
+    pub is_ours: bool,
+    pub knows_profiling_names: bool,
+}
+
+/// The call that returns to `address`, unless that is in no file.
+pub fn call_before(address: usize) -> Option<CallSite> {
+    const READABLE: u32 = 4;
+    let (mut site, start) = (None, address.wrapping_sub(6));
+    each_object(|object| {
+        let is_readable = |at| object.segment(at).is_some_and(|it| it.flags & READABLE != 0);
+        if is_readable(start) && is_readable(address.wrapping_sub(1)) {
+            // SAFETY: it is loaded, and the linker's lock keeps it so.
+            let [first, second, distance @ ..] = unsafe { (start as *const [u8; 6]).read() };
+            let target = address.wrapping_add_signed(i32::from_le_bytes(distance) as isize);
+            site = Some(CallSite {
+                is_direct: matches!([first, second], [_, 0xe8] | [0xff, 0x15])
+                    && object.segment(target).is_some(),
+                is_ours: object.segment(call_before as fn(_) -> _ as usize).is_some(),
+                knows_profiling_names: !object.path().is_empty()
+                    && object.names(&[b"PMPI_", b"pmpi_"], |_| true),
+            });
+        }
+    });
+    site
 }
 
 /// Shows `look` the program and each library. None is unloaded meanwhile.
@@ -288,6 +313,17 @@ impl Object {
             let ends_chain = |&symbol: &usize| word(buckets + word(0) + symbol - word(1)) & 1 == 1;
             let last = (first != 0).then(|| (first..).find(ends_chain))??;
             (first..=last).find_map(|symbol| defines(table.add(symbol)))
+        }
+    }
+
+    /// Whether any of the symbols that are `wanted` starts in one of these ways.
+    fn names(&self, prefixes: &[&[u8]], wanted: impl Fn(&Symbol) -> bool) -> bool {
+        let Some(names) = self.table(DT_STRTAB) else { return false };
+        // SAFETY: the linker reads the same tables in the same way.
+        unsafe {
+            let symbols = self.symbols().map(|it| it.read()).filter(wanted);
+            let mut own = symbols.map(|it| CStr::from_ptr((names + it.name as usize) as _));
+            own.any(|name| prefixes.iter().any(|it| name.to_bytes().starts_with(it)))
         }
     }
 

@@ -214,6 +214,11 @@ pub fn is_other_mpi(layer: usize) -> bool {
     (WHOLE.load(Relaxed) & !STARTED.load(Relaxed)) >> layer & 1 != 0
 }
 
+/// Whether a layer of the C interface is a profiling tool.
+pub fn is_tool(layer: usize) -> bool {
+    WHOLE.load(Relaxed) >> layer & 1 == 0
+}
+
 /// One of the started MPI's functions, or 0.
 pub fn function(name: &CStr) -> usize {
     let [layers, ..] = *TAKEN.lock().unwrap_or_else(PoisonError::into_inner);
