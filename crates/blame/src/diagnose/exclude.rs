@@ -131,17 +131,41 @@ impl Case<'_> {
         Ok((sick, note))
     }
 
+    /// Whether a finding's ranks keep up for some steps between it and another of `theirs`. A few spells are a
+    /// finding each, but so is each level of a host that gets worse.
+    fn recovers_beside<'f>(
+        &self,
+        finding: &Finding,
+        theirs: impl Iterator<Item = &'f Finding> + Clone,
+    ) -> bool {
+        let places = |it: &Finding| {
+            let (all, first, last) =
+                (&self.plan.groups[it.group as usize].steps, it.first_step?, it.last_step?);
+            Some(
+                all.partition_point(|&step| step < first)
+                    ..all.partition_point(|&step| step <= last),
+            )
+        };
+        let Some(own) = places(finding) else { return false };
+        let slow = theirs.clone().filter(|it| it.kind == FindingKind::Slow).filter_map(places);
+        theirs.filter_map(places).any(|other| {
+            let gap = own.end.min(other.end)..own.start.max(other.start);
+            // One that goes on beneath both says nothing of the steps between them.
+            let between =
+                slow.clone().filter(|it| gap.contains(&it.start) || gap.contains(&(it.end - 1)));
+            let between = between.collect_vec();
+            gap.filter(|at| !between.iter().any(|it| it.contains(at))).count() >= FEWEST
+        })
+    }
+
     fn sick_hosts(&self, listed: &[Priced], counts_spells: bool) -> Result<Vec<String>> {
         let mut sick = Vec::new();
         let candidates = (listed.iter().map(|it| &it.candidate))
             .filter(|it| matches!(it.finding.kind, FindingKind::Slow | FindingKind::Recurring));
         for candidate @ Candidate { finding, .. } in candidates.clone() {
-            // A few spells are a finding each.
-            let is_spell = candidates.clone().map(|it| &it.finding).any(|other| {
-                other.ranks == finding.ranks
-                    && (other.last_step < finding.first_step
-                        || finding.last_step < other.first_step)
-            });
+            let theirs =
+                candidates.clone().map(|it| &it.finding).filter(|it| it.ranks == finding.ranks);
+            let is_spell = self.recovers_beside(finding, theirs);
             if counts_spells || !is_spell || is_held_up(finding) {
                 sick.extend(self.sick_ranks(candidate, counts_spells)?);
             }

@@ -265,3 +265,16 @@ fn two_spells_exclude_no_host_either() {
     }));
     assert!(found.exclude.is_empty() && found.notes[0].contains("cn0"), "{found:?}");
 }
+
+#[test]
+fn a_host_that_gets_worse_is_excluded_unless_it_recovers_in_between() {
+    let excluded = |ms: &(dyn Fn(u32) -> f64 + Sync)| {
+        let load = |rank, step| vec![("work", if rank < 4 { ms(step) } else { 10. })];
+        diagnosis(&lockstep([32, 200], load)).exclude
+    };
+    for levels in [[10., 13., 25., 25.], [10., 13., 25., 70.], [10., 40., 13., 13.]] {
+        assert_eq!(excluded(&|step| levels[step as usize / 50]), ["cn0"], "{levels:?}");
+    }
+    assert!(excluded(&|step| [10., 13., 10., 25.][step as usize / 50]).is_empty());
+    assert!(excluded(&|step| [10., 10., 13., 25., 10.][step as usize % 100 / 20]).is_empty());
+}
