@@ -27,6 +27,8 @@ const GROWTH: i64 = 4;
 /// From this length on, it matters to a prediction at which poll a wait ends.
 const LONG_NS: i64 = 100_000;
 const MAX_CALLS_IN_PAUSE: usize = 8;
+/// A poll that lies many regions below its loop has two short blocks for each.
+const MAX_SHORT_CALLS_IN_PAUSE: usize = 512;
 const MAX_HELD_CALLS: usize = 4096;
 /// The system's functions that do no work, which some tracers show as regions.
 const NAPS: [&str; 7] =
@@ -58,10 +60,11 @@ pub(crate) struct Doubt {
 struct Pause {
     /// The index among the held calls of the poll that ends it.
     until: usize,
-    /// Less the time for which the rank is known not to have run. 0 if it is tight.
+    /// Less the tracer's flushes, and the time for which the rank is known not to have run. 0 if it is tight.
     length_ns: i64,
-    /// With that time, and however short.
+    /// With the latter, and however short.
     elapsed_ns: i64,
+    flush_ns: i64,
     /// Whether the trace shows compute in it.
     computes: bool,
     /// Whether any of that is known to be a nap.
@@ -84,7 +87,7 @@ pub(super) struct Polling {
     held: Vec<Call>,
     pauses: Vec<Pause>,
     /// Where the latest tight pause computed.
-    loop_region: Option<RegionKey>,
+    loop_regions: Vec<RegionKey>,
     /// For each region that the recorder calls "before X", X.
     leads_to: FxHashMap<RegionKey, RegionKey>,
     naps: FxHashSet<RegionKey>,
@@ -181,7 +184,8 @@ impl Polling {
     fn flush(&mut self, out: &mut Vec<Call>) {
         out.append(&mut self.held);
         self.pauses.clear();
-        (self.loop_region, self.errand) = (None, None);
+        self.loop_regions.clear();
+        self.errand = None;
     }
 
     fn last_poll(&self) -> usize {
@@ -212,11 +216,7 @@ impl Polling {
         }
         if let Some(first) = self.held.first() {
             let goes_on = call.step == first.step && first.kind.events < 1 << 30;
-            let pauses =
-                matches!(call.kind.op, Op::Compute | Op::Other | Op::OffCpu(_) | Op::Resume)
-                    && is_empty
-                    && self.held.len() - self.last_poll() <= MAX_CALLS_IN_PAUSE;
-            if goes_on && pauses {
+            if goes_on && is_empty && self.may_lie_in_pause(&call) {
                 return self.held.push(call);
             }
             let receives = match (self.held[self.last_poll()].kind.op, call.kind.op) {
@@ -247,26 +247,40 @@ impl Polling {
         if polls(call.kind.op) && is_empty { &mut self.held } else { out }.push(call);
     }
 
+    /// Takes a call that opens and closes nothing, as a wait for a null request does.
+    fn may_lie_in_pause(&self, call: &Call) -> bool {
+        let Kind { op, region, .. } = call.kind;
+        let is_loops_own =
+            || call.end_ns - call.start_ns <= TIGHT_NS || self.loop_regions.contains(&region);
+        let calls = self.held.len() - self.last_poll();
+        matches!(op, Op::Compute | Op::Other | Op::OffCpu(_) | Op::Resume | Op::Flush | Op::Wait)
+            && (calls <= MAX_CALLS_IN_PAUSE || calls <= MAX_SHORT_CALLS_IN_PAUSE && is_loops_own())
+    }
+
     fn end_pause(&mut self, poll: &Call) {
         let (last, between) = self.held[self.last_poll()..].split_first().expect("a poll is held");
         let blocks = || between.iter().filter(|call| call.kind.op == Op::Compute);
         let off_cpu_ns: i64 = blocks().map(|block| i64::from(block.kind.off_cpu_us) * 1000).sum();
-        let elapsed_ns = poll.start_ns - last.end_ns;
+        let flushes = between.iter().filter(|call| call.kind.op == Op::Flush);
+        let flush_ns: i64 = flushes.map(|flush| flush.end_ns - flush.start_ns).sum();
+        let elapsed_ns = poll.start_ns - last.end_ns - flush_ns;
         let mut length_ns = elapsed_ns - off_cpu_ns;
         let poll_ns = if last.kind.events == 1 { last.end_ns - last.start_ns } else { 0 };
         if length_ns <= TIGHT_NS + poll_ns {
             length_ns = 0;
-            self.loop_region =
-                blocks().next_back().map(|block| block.kind.region).or(self.loop_region);
+            if blocks().next().is_some() {
+                self.loop_regions.clear();
+                self.loop_regions.extend(blocks().map(|block| block.kind.region));
+            }
         }
-        let stray = blocks().find(|block| {
+        let stray = blocks().filter(|_| length_ns > 0).find(|block| {
             let region = *self.leads_to.get(&block.kind.region).unwrap_or(&block.kind.region);
             ![last.kind.region, poll.kind.region].contains(&region)
-                && Some(block.kind.region) != self.loop_region
+                && !self.loop_regions.contains(&block.kind.region)
                 && !self.naps.contains(&region)
         });
         let stray = stray.map(|block| block.kind.region);
-        if let Some(region) = stray.filter(|_| length_ns > 0) {
+        if let Some(region) = stray {
             let errand = self.errand.filter(|errand| errand.region == region);
             let (pieces, before_ns) = errand.map_or((0, 0), |it| (it.pieces, it.length_ns));
             self.errand =
@@ -274,7 +288,7 @@ impl Polling {
         }
         let (until, computes) = (self.held.len(), blocks().next().is_some());
         let naps = blocks().any(|block| self.naps.contains(&block.kind.region));
-        self.pauses.push(Pause { until, length_ns, elapsed_ns, computes, naps, stray });
+        self.pauses.push(Pause { until, length_ns, elapsed_ns, flush_ns, computes, naps, stray });
     }
 
     /// Notes for how long the loop that has just succeeded may have overslept.
@@ -317,12 +331,19 @@ impl Polling {
                 && at_least[class(pause) - 1]
                     >= FEWEST_PAUSES.max(suspect_ns.pow(2) / HABIT_NS.pow(2))
         };
+        let latest = &self.held[self.last_poll()];
+        let has_succeeded = latest.kind.opens + latest.kind.closes > 0;
         let (mut first, mut last) = (0, 0);
         for pause in &self.pauses {
             let lasted_ns = self.held[last].end_ns - self.held[first].start_ns;
-            let waits = pause.length_ns == 0
-                || pause.stray.is_none()
-                    && (pause.length_ns / GROWTH <= lasted_ns || is_habit(pause));
+            // The message may have come during a long flush, unless polls go on failing after it.
+            let may_have_delayed = has_succeeded
+                && pause.flush_ns > lasted_ns / GROWTH
+                && latest.start_ns - self.held[pause.until].start_ns < LONG_NS;
+            let waits = !may_have_delayed
+                && (pause.length_ns == 0
+                    || pause.stray.is_none()
+                        && (pause.length_ns / GROWTH <= lasted_ns || is_habit(pause)));
             (first, last) = (if waits { first } else { pause.until }, pause.until);
         }
         first
@@ -335,13 +356,18 @@ impl Polling {
         (opens == 0 && closes > 0).then_some(())?;
         let before = &self.pauses[..self.pauses.partition_point(|it| it.until <= first)];
         let errand = self.errand.filter(|it| it.pieces >= FEWEST_PAUSES).map(|it| it.region);
-        let strays = |it: &Pause| it.length_ns > 0 && it.stray.is_some() && it.stray != errand;
+        let strays = |it: &Pause| it.stray.is_some() && it.stray != errand;
         let own = before.rsplit(strays).next()?;
         let from = before[..before.len() - own.len()].last().map_or(0, |stray| stray.until);
-        (own.iter().filter(|it| it.length_ns > 0).count() as i64 >= FEWEST_PAUSES).then_some(())?;
-        self.held[from + 1..first].iter_mut().for_each(|call| call.kind.doubt.idle_ns = Some(0));
+        let pieces = own.iter().filter(|it| it.length_ns > 0).count() as i64;
+        let ends_in_flush = own.last().is_some_and(|it| it.flush_ns > 0 && it.length_ns == 0);
+        (pieces >= FEWEST_PAUSES || ends_in_flush).then_some(())?;
+        // A loop's first poll is made in any case, unless it stands for many.
+        let Call { start_ns, end_ns, kind, .. } = self.held[from];
+        let (from, since_ns) = if kind.events > 1 { (from, start_ns) } else { (from + 1, end_ns) };
+        self.held[from..first].iter_mut().for_each(|call| call.kind.doubt.idle_ns = Some(0));
         self.has_idle = true;
-        Some(self.held[first].start_ns - self.held[from].end_ns)
+        Some(self.held[first].start_ns - since_ns)
     }
 
     /// Leaves one held call: the loop that ends with the latest poll.

@@ -224,6 +224,59 @@ fn a_polling_loop_survives_pauses_sleeps_and_back_offs() {
     assert_eq!(polling_kept_us(tight(900).chain([500, 1]), "a helper"), 0);
 }
 
+/// How much of rank 1's polling stays its own, if `between` follows each of 20,000 tests.
+fn spin_kept_us(region: &str, between: impl Fn(&mut RankBuilder, usize)) -> i64 {
+    let mut trace = TraceBuilder::new(2);
+    let poller = trace.rank(1).region("halo").irecv(0, 0, 0);
+    for turn in 0..20_000 {
+        let end_ns = poller.now_ns() + 500;
+        between(poller.region(region).test(&[], end_ns), turn);
+    }
+    let sent_ns = poller.now_ns();
+    poller.region(region).test(&[0], sent_ns + 100);
+    trace.rank(0).compute(sent_ns).send(1, sent_ns + 100);
+    let trace = trace.finish();
+    assert_same_in_any_windows(&trace, &[5000], "spin");
+    as_recorded(&build(&trace, None))[1].last().unwrap().start / US
+}
+
+#[test]
+fn a_spin_survives_waits_for_nothing() {
+    assert_eq!(spin_kept_us("halo", |rank, _| _ = rank.wait(&[], rank.now_ns() + 100)), 0);
+}
+
+#[test]
+fn a_spin_survives_a_flush_unless_that_may_have_delayed_its_end() {
+    let kept_us = |at, flush_us| {
+        spin_kept_us("halo", |rank, turn| {
+            if turn == at {
+                rank.call(Op::Flush, &[], rank.now_ns() + flush_us * US);
+            }
+        })
+    };
+    assert_eq!([kept_us(19_000, 20), kept_us(19_000, 500_000), kept_us(19_999, 20)], [0; 3]);
+    assert_eq!([kept_us(19_998, 500_000), kept_us(19_999, 500_000)], [509_999, 510_000]);
+}
+
+#[test]
+fn a_spin_from_nested_regions_survives_an_interrupt_in_any_of_them() {
+    for depth in [1, 5, 12] {
+        let path = |level| format!("halo{}", "/below".repeat(level));
+        let kept_us = |slow_level, slow_region: Option<&str>| {
+            spin_kept_us(&path(depth), |rank, turn| {
+                for level in (1..=depth).rev().chain(0..=depth) {
+                    rank.region(&path(level)).compute(100);
+                    if (turn, level) == (19_000, slow_level) {
+                        rank.region(slow_region.unwrap_or(&path(level))).compute(20 * US);
+                    }
+                }
+            })
+        };
+        assert_eq!([kept_us(0, None), kept_us(1, None)], [0; 2], "{depth} deep");
+        assert!(kept_us(0, Some("solve")) > 9500, "work in another region is no part of it");
+    }
+}
+
 #[test]
 fn work_between_tests_is_no_polling_loop() {
     for (pauses_us, region) in [

@@ -69,6 +69,19 @@ fn long_pieces_between_polls_may_be_work_or_waiting() {
     }
 }
 
+/// The message came at some time in the flush, so the polls before it may have been one wait for it.
+#[test]
+fn a_long_flush_that_ends_a_spin_may_be_waiting() {
+    let mut trace = TraceBuilder::new(2);
+    trace.rank(0).compute(12 * MS).send(1, 12 * MS + US);
+    let poller = trace.rank(1).irecv(0, 0, 0);
+    (1..=10_000).for_each(|turn| _ = poller.test(&[], turn * US));
+    poller.call(Op::Flush, &[], 15 * MS).test(&[0], 15 * MS + US);
+    let graph = laid_out(&trace.finish(), None, 1);
+    let added = added_ns(&graph, "--trim rank=0,over=5ms,to=2ms", 1, Protocol::Ahead);
+    assert!(added[0] <= -10 * MS && added[1..] == [0; 2], "{added:?}");
+}
+
 #[test]
 fn pieces_in_a_region_of_their_own_are_surely_work_if_they_go_on_after_the_message() {
     for (success, low_ms) in [(90, 400), (100, 0)] {
