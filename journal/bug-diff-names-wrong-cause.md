@@ -9,13 +9,15 @@
 | Six times as many writes "took 500% longer" | The number and the pace of file calls had one label | They are two findings |
 | More output by one rank was a stall | A rank above its peers in a rare region has only delays, which have no count | Delays in every visit of a region that is visited more or less often are that rank's work |
 | Slower `transfers`, beside a slow rank that was the only change | Calls also grow when work hides less of a transfer, or a polling rank oversleeps, and they shared the price | Unless some transfer is seen to be slower, they are taken back last, and cost only what is left. A hidden transfer has no time in the trace, so the test builds both twins |
+| "2.1% less" compute, for 26% more iterations that were each quicker (63000035) | The same work in more pieces gives the same rows | The figures stay what was measured. A note gives the other reading with its size, and the test builds both twins |
 
 The tests are in `cli/tests/cli/like_work.rs` and `diff.rs`. The tester's scripts showed the first three rows on 0.5.0. The cost was not measured: each is one more pass over the summaries.
 
 ## Open
 
-On the judge's fresh pairs 63000000..63000299, 223 of 241 with changes have 90% of the price on the right causes, before the last row's fix and after. None of 59 clean pairs has a finding.
+On the judge's fresh pairs 63000000..63000299, 223 of 241 with changes have 90% of the price on the right causes, before the fix of `transfers` and after. None of 59 clean pairs has a finding.
 That fix mends 61000030 and 61000083. Its first version compared ratios of transfers, and took 12% of 2 us for a slower network.
 
-The worst misses call one node's links `transfers` on that node (63000283), or split the price wrongly where several changes meet in one region.
-`tests/known_issues/diff/diff-names-wrong-cause.py` shows the second kind, for which no fix was tried. The real recordings in [the journal of `diff`](diff.md#real-runs) were not made again.
+Of the seven misses in the first 150, one is the last row's. Four have opposite changes, which the judge [prices otherwise](diff.md#the-judge). Two have a small finding of slower or quicker calls
+that were measured so, but are no cause (63000053, 63000145). No fix was tried for those, and the expected failure `diff::waiting_for_a_slower_node_is_not_told_as_slower_calls` shows one.
+One node's links can also be called `transfers` on that node (63000283). The real recordings in [the journal of `diff`](diff.md#real-runs) were not made again.

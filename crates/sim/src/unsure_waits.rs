@@ -49,9 +49,8 @@ impl UnsureWaits {
             }
         }
         // A file that ends last hides a later message, for as long as the wait. Only the ends of a file call show that.
-        let may_hide = network.is_some()
-            || own.rules.iter().any(|rule| !is_of_calls(rule))
-                && plan.unmodelled.iter().any(|what| may_hide_files(what));
+        let may_hide = (network.is_some() || !own.rules.iter().all(is_of_calls))
+            && plan.unmodelled.iter().any(|what| may_hide_files(what));
         let spread = (factors[1] - factors[0]).max(if may_hide { 1. } else { 0. });
         let delays_ns = limits::delays_ns(plan, own) * limits::slowest(own.rules.iter());
         let chain_ns = model.touched_ns().min(plan.unsure_waits_ns as f64);

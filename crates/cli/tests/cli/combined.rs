@@ -246,6 +246,10 @@ fn the_range_holds_whether_a_wait_for_both_was_for_the_file_or_for_the_messages(
             let width_ns = int(&range["mean_step_ns"][1]) - int(&range["mean_step_ns"][0]);
             assert!(width_ns < 70_000_000, "{flags}: {range}");
         }
+        let range = &site.json("run t --network latency=+1ms")["range"]["mean_step_ns"];
+        let [low_us, high_us] = [0, 1].map(|end| int(&range[end]) / 1000);
+        assert!(low_us <= 100_000 && high_us >= 101_000, "{range}");
+        assert!(bytes > 8 || high_us < 105_000, "{range}");
     }
 }
 
