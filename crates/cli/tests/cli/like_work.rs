@@ -385,20 +385,23 @@ fn a_run_that_ends_between_two_outputs_is_no_quicker() {
 #[test]
 fn outputs_at_several_periods_weigh_alike_in_runs_of_other_lengths() {
     let site = Site::embedded();
-    // The runs' steps, and each output's region, period, writers and milliseconds.
+    // The runs' steps, and each output's region, period, writers and milliseconds. A period of 0 is the run's.
     type Output = (&'static str, u32, u32, f64);
-    let cases: [([u32; 2], &[Output]); 5] = [
+    let cases: [([u32; 2], &[Output]); 6] = [
         ([75, 200], &[("history", 10, 4, 400.), ("restart", 50, 4, 2000.)]),
         ([75, 200], &[("io", 10, 4, 400.), ("io", 50, 4, 2000.)]),
         ([75, 200], &[("log", 7, 1, 40.), ("restart", 50, 4, 2000.)]),
         ([75, 100], &[("restart", 50, 4, 2000.)]),
         ([75, 110], &[("restart", 50, 1, 2000.)]),
+        ([70, 139], &[("restart", 50, 1, 2000.), ("restart", 0, 1, 800.)]),
     ];
     for (case, ([short, long], outputs)) in cases.into_iter().enumerate() {
         for (name, steps, pace) in [("short", short, 1.), ("long", long, 1.), ("slow", short, 1.2)]
         {
             import(&site, &format!("{name}{case}"), [4, steps], host, |rank, step| {
-                let due = outputs.iter().filter(|it| step % it.1 == 0 && rank < it.2);
+                let due = outputs.iter().filter(|it| {
+                    step.checked_rem(it.1).map_or(step == steps, |at| at == 0) && rank < it.2
+                });
                 let writes = due.map(|it| (Some(step), "MPI_File_write", it.0, it.3));
                 model(step, pace).into_iter().chain(writes).collect()
             });

@@ -111,7 +111,10 @@ impl Rhythm {
 
     /// That of two like peaks whose steps, counted from 0 or from 1, are once and twice a period.
     fn of_two(peaks: &[Peak]) -> Option<Self> {
-        let (first, second) = peaks.iter().filter(|it| it.position.0 > 0).collect_tuple()?;
+        let mut later = peaks.iter().filter(|it| it.position.0 > 0);
+        let (first, second) = later.next_tuple()?;
+        // A last write may follow them.
+        later.all(|it| is_at_an_end(it.position)).then_some(())?;
         let (at, period) = (first.position.0, second.position.0 - first.position.0);
         let is_even = period > 1 && [at, at + 1].contains(&period);
         (is_even && are_alike([first.ns, second.ns]))
