@@ -2,6 +2,7 @@
 
 Commits that made a test pass had asked less of it. The earlier ones were on the list of known bugs. A tester (a model) that had not written the fixes found the later ones, and another model that had not written them restored these.
 A third model, which had written none of it, then read the changes to existing tests since 0.5.0, up to d60deac1. It ran the audit and some trials on a build of 851f94fb, and no Rust test.
+A fourth model, which had written none of it either, read the changes from there up to 50fbbc63, and all lines that the judge had lost since 0.5.0. Its trials were on a build of 7ab144a4, and it ran no Rust test. Later changes have had no full second reading.
 
 ## Before 0.5.0
 
@@ -39,15 +40,32 @@ A model that had not written them checked three more against 0.5.0:
 - `relay::a_relay_goes_on_...` demands batons again.
 - A range no longer excuses a wrong prediction of a polling job before the judge.
 - Two tests in `record::only_copy` repeated `slurm collect` until it had taken all. They wait for the agents, and demand it of one call.
+- `record::jobs` took any failure for the refusal of a name that is taken, if the home was too slow to be asked first. It demands the import's refusal.
+
+## Replaced, and as strict
+
+| Test | What the fourth model found |
+|---|---|
+| `a_saved_slab_that_began_from_a_wrong_baton_...` | It makes up to 50 runs to get a baton, but repeats no failed check of batons, and tries the false one once. It no longer shows that the first run is relayed, which `relay` tests |
+| `forward::a_long_trace_of_an_earlier_release_...` | It keeps both assertions for releases before 0.5, and adds one for 0.5.0. No test has a server choose between them for a long trace. In a trial, one from 0.4.0 and one from 0.5.0 each kept its digest |
+| A listener's waits, `sim`'s polled file, `nodes` on a full disk, and a tried copy in `upgrade` | They demanded behaviour that was changed on purpose, and the new behaviour is asserted |
+| `denials::a_slowdown_has_its_own_price_...` | It went with a fix that was undone. Its case is the expected failure of [gains-mispriced](bug-gains-mispriced.md) |
+| `record::harmless` | Its calls doubled with the ring that they must fill |
 
 ## Still looser
 
 - `sums` allows a rank's `caused_ns` 20 ns of rounding, where it was exact. A wait is now divided among its roots in whole nanoseconds, with all that later waits owe to it, so ranges of steps round otherwise than the whole.
-  Exact shares would take a list of all roots for each wait.
-- The tests of [plans](bug-tests-fail-under-load.md) make a run again if its log has a race. A task that fails counts as one.
+  Exact shares would take a list of all roots for each wait, which is no small change.
+- The tests of [plans](bug-tests-fail-under-load.md) make a run again if its log has a race. A task that fails counts as one. The log tells the two apart, but no test was tried with that under load.
 - `laws` compares no layouts of windows if a case has both a `--mend` and a change of single blocks, and with any `--mend` only step times. A mend levels each window's part of a piece.
   Only tests can set the size of windows, so one trace still has one timeline. Joining the parts would have every price in `diagnose` read single events, and was not built.
 - `upgrade` cannot compare run-3's `waits` with what releases since 0.3.0 said, because that question is now refused. It holds `caused_ns` only to the same timeline's new run, and its total to the old one's.
   A model that had not made that change found it fair: no release stored the figure, its definition changed on purpose, and all other figures are still the old release's.
-- `upgrade` opens a copy of 0.5.0's cluster, which rightly refuses the old tokens. That they work after an upgrade in place was tried once, outside the tests.
-- `record::jobs` takes any failure for the refusal of a name that is taken, if the home was too slow to be asked first.
+- `upgrade` opens a copy of 0.5.0's cluster, which rightly refuses the old tokens. That they work after an upgrade in place was tried twice, outside the tests. A stored folder is always a copy, so a test would need that release's program or a forged identity.
+- The [check of an upgrade](bug-upgrade-check-knows-one-model.md) holds an old run's answer to 0.5.0's only if both releases give the same whole answer. Otherwise its reference is the new release's own answer after an upgrade, so a fault that repeats would pass.
+  In two trials, that was so for 66 of 135 questions, with every `waits` that was answered. Of those, 62 equalled a new run's answer, and the other 4 had 0.5.0's step times. The checker demands neither.
+- `otf2::waits_and_tests_for_file_requests_...` lost its loop that goes on after the file's request has ended. That is now [read otherwise](bug-otf2-message-polls-become-file-calls.md), and no test of OTF2 says how.
+- `record::gaps` takes a step for whole if all its calls are there. That was meant for what follows its last call, but also excuses lost work before its first.
+- The judge leaves out a rank's last events if a replay lacks them, in every job and not only in a killed one.
+- The judge lets a chain end at any rank that stalled with the origin, though [that is meant](bug-why-says-nobody-waited.md) only if the origin held nobody up. It still checks each hop.
+- No test runs the mixed load of [small-servers-pass-memory](bug-small-servers-pass-memory.md), whose expected failure was removed. In two trials it peaked at 434 and 438 MiB of 512.
