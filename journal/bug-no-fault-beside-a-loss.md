@@ -1,4 +1,4 @@
-# "No fault was found" beside a large loss (partly fixed)
+# "No fault was found" beside a large loss
 
 **Found by** testers of the answers (models) that had not written the code, and by the judge. `diagnose` said that under 1% was lost where 32 to 85% was.
 
@@ -28,9 +28,8 @@ A first attempt called that a slower network, and a tester (a model) showed it f
 
 `stalls` has both readings in a note. After quick first steps, `why` gives them too, and calls a step "as usual" in place of "healthy". If `stalls` lists nothing and another step group's steps lost time, it says so (130002883).
 
-**Open.** In seed 122000386 a coupling is slower from its seventh time, which costs 340 ms. `diagnose` and `stalls` have both readings, but `why` says only that those steps have more work.
-The slower network is a finding on one of the two models alone, since the other's table takes it for usual, so its gain is 9 ns with a range up to 166 ms. A tester (a model) found both.
-Nothing was tried beyond the first attempt above. `judged::` has an expected failure for the price.
+In seed 122000386 a coupling is slower from its seventh time, which costs 340 ms. A tester (a model) found that `why` said only "more work", and it now gives both readings too.
+The slower network is a finding on one of the two models alone, since the other's table takes it for usual. Its gain stays 9 ns, but its range now holds what the other model's calls have lost since their quick times.
 
 **Tests.** `denials::` in `crates/blame`, and the judge's marks `Denied` and `Counted`. `judged::` has the seeds.
 

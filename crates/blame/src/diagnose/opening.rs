@@ -6,13 +6,13 @@ use std::ops::RangeInclusive;
 
 use itertools::Itertools;
 use ripplecast_sim::loss::thresholds::USUAL_PARTS;
-use ripplecast_sim::loss::{LossTable, TimeKind};
+use ripplecast_sim::loss::{Column, LossTable, TimeKind};
+use ripplecast_trace::Nanos;
 use ripplecast_trace::words::time;
-use ripplecast_trace::{Nanos, Step};
 
 use super::case::Case;
 use super::thresholds::{FEWEST, LATE_PARTS, LEAST_PARTS};
-use crate::answer::Interval;
+use crate::answer::{CauseKind, Finding, Interval, Verdict, Why};
 use crate::rhythm::Rhythm;
 use crate::why::words::in_region;
 use crate::{Result, Run, Summary};
@@ -81,11 +81,14 @@ impl Case<'_> {
         })
     }
 
-    /// The same for what only some steps have, such as a coupling, which would pass for the job's rhythm.
-    fn quick_times(&self, summary: &Summary) -> Option<Opening> {
+    /// The columns that only some steps have and that begin quickly, each after what its later times have lost
+    /// since. Then come the last quick step, and its time and the usual one.
+    fn quick_columns(
+        &self,
+        summary: &Summary,
+    ) -> impl Iterator<Item = (i64, Column, usize, [i64; 2])> {
         let group = summary.group();
-        let openings = self.table.rare_columns(self.plan, summary.group_index);
-        let openings = openings.filter_map(|(column, times)| {
+        self.table.rare_columns(self.plan, summary.group_index).filter_map(|(column, times)| {
             let lengths = Rhythm::new(times.iter().map(|it| it.1).collect());
             let quick = quick_start(&lengths, times.len(), |_, _| true)
                 .filter(|quick| never_returns(&lengths, times.len(), quick))?;
@@ -98,9 +101,31 @@ impl Case<'_> {
                 step,
                 [quick_ns, lengths.usual_ns],
             ))
+        })
+    }
+
+    /// What a finding's calls lost if the other step groups, for which they are usual, met the same slower network.
+    pub fn usual_elsewhere_ns(&self, finding: &Finding) -> i64 {
+        let others =
+            self.judged_groups().filter(|it| it.summary.group_index != finding.group as usize);
+        let each_ns = others.filter_map(|Run { summary, .. }| {
+            let is_its = |column: Column| {
+                column.kind.is_call()
+                    && finding.region_path.as_deref() == Some(summary.region_path(column.region))
+            };
+            self.quick_columns(&summary).filter(|it| is_its(it.1)).map(|it| it.0).max()
         });
-        let (_, column, step, lengths_ns) =
-            openings.max().filter(|it| it.0 * LEAST_PARTS >= self.judged_ns.max(1))?;
+        each_ns.max().unwrap_or(0)
+    }
+
+    /// For what only some steps have, such as a coupling, which would pass for the job's rhythm.
+    fn quick_times(&self, summary: &Summary, has: impl Fn(Column) -> bool) -> Option<Opening> {
+        let group = summary.group();
+        let (_, column, step, lengths_ns) = self
+            .quick_columns(summary)
+            .filter(|it| has(it.1))
+            .max()
+            .filter(|it| it.0 * LEAST_PARTS >= self.judged_ns.max(1))?;
         let what = match column.kind {
             TimeKind::Compute => "work",
             TimeKind::Files => "file calls",
@@ -120,7 +145,7 @@ impl Case<'_> {
     }
 
     fn quick_opening_of(&self, summary: &Summary) -> Option<Opening> {
-        self.quick_steps(summary).or_else(|| self.quick_times(summary))
+        self.quick_steps(summary).or_else(|| self.quick_times(summary, |_| true))
     }
 
     pub fn quick_opening(&self) -> Option<Opening> {
@@ -141,13 +166,26 @@ impl Run {
         Ok(Case::new(self, table, steps)?.quick_opening_of(&self.summary))
     }
 
-    /// The same for one step, and only by the lengths of whole steps.
-    pub(crate) fn quick_steps_before(
+    /// The same for what an answer says of a step: that it is healthy, or has more work.
+    pub(crate) fn quick_opening_behind(
         &self,
         table: &LossTable,
-        step: Step,
+        why: &Why,
     ) -> Result<Option<Opening>> {
-        let steps = Interval { first: step.0, last: step.0 };
-        Ok(Case::new(self, table, Some(steps))?.quick_steps(&self.summary))
+        let case =
+            || Case::new(self, table, Some(Interval { first: why.step.0, last: why.step.0 }));
+        Ok(match (why.rank, why.verdict, why.causes.first()) {
+            (None, Verdict::Healthy, _) => case()?.quick_steps(&self.summary),
+            (None, Verdict::NoSingleOrigin, Some(cause)) if cause.kind == CauseKind::MoreWork => {
+                let is_its = |it: Column| self.summary.region_path(it.region) == cause.region_path;
+                let readings = format!(
+                    "The work{} took less the first few times: there was more to do later, or something \
+                     turned slow.",
+                    in_region(&cause.region)
+                );
+                case()?.quick_times(&self.summary, is_its).map(|it| Opening { readings, ..it })
+            }
+            _ => None,
+        })
     }
 }

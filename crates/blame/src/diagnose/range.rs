@@ -115,6 +115,11 @@ impl Pricer<'_> {
         if is_network && SURE_PARTS * slack_ns > gain_ns.max(0) {
             ends_ns.extend([(gain_ns - slack_ns).max(0), gain_ns + slack_ns]);
         }
+        let elsewhere_ns =
+            if is_network && line.is_some() { case.usual_elsewhere_ns(finding) } else { 0 };
+        if SURE_PARTS * elsewhere_ns > gain_ns.max(0) {
+            ends_ns.push(gain_ns + elsewhere_ns);
+        }
         // Had the job gone on, the groups that hide this one's loss might have waited for it.
         if case.run.ends_amid_groups()
             && SURE_PARTS * (all[at].excess_ns() - gain_ns) > gain_ns.max(0)

@@ -80,10 +80,7 @@ impl Run {
         why.excess_ns = (why.duration_ns - why.usual_ns).max(Nanos::ZERO);
         why.chain_length = why.chain.len() as u32;
         why.chain_summary = words::chain(&why.chain, why.reach.as_ref());
-        let opening = match (why.verdict, rank) {
-            (Verdict::Healthy, None) => self.quick_steps_before(losses.0, step)?,
-            _ => None,
-        };
+        let opening = self.quick_opening_behind(losses.0, &why)?;
         let readings = opening.as_ref().map(|it| &*it.readings);
         why.answer = words::answer(&self.summary.plan, &why, readings);
         why.notes.extend(opening.map(|it| it.note));

@@ -61,7 +61,7 @@ pub(crate) fn not_running(cause: Option<OffCpuCause>) -> &'static str {
     }
 }
 
-/// `opening` has both readings of first steps that were quicker than a step of usual length.
+/// `opening` has both readings of first steps, or first times of some work, that were quicker than the usual ones.
 pub(crate) fn answer(plan: &GraphPlan, why: &Why, opening: Option<&str>) -> String {
     let absorbed = why.absorbed.as_ref().map(|delay| {
         let lead = if why.verdict == Verdict::Healthy

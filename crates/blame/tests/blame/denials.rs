@@ -170,10 +170,15 @@ fn a_rare_call_that_turns_slower_early_gets_one_answer_that_is_true_of_more_data
         }))
     };
     for (every, quick) in [(2, 5), (5, 2), (3, 4)] {
-        let grown = diagnosis(&coupled(every, &|time| if time < quick { MS } else { 5 * MS }));
+        let grown = coupled(every, &|time| if time < quick { MS } else { 5 * MS });
         let sound = coupled(every, &|_| MS);
         let slower = sound.under(&[("slow-comm", &format!("step={}..,by=400%", quick * every))]);
-        for found in [grown, slower.run.diagnose().unwrap()] {
+        for built in [&grown, &slower] {
+            let why = built.why(20 * every + 1).answer;
+            assert!(why.contains("more to do later, or something turned slow"), "{why}");
+        }
+        assert!(!sound.why(20 * every + 1).answer.contains("turned slow"));
+        for found in [diagnosis(&grown), slower.run.diagnose().unwrap()] {
             let step = (quick - 1) * every + 1;
             let said = format!("in couple took longer after step {step}: there was more to do, or");
             assert!(

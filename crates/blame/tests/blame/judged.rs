@@ -308,9 +308,8 @@ fn wrong_clocks_that_only_fences_and_writes_tie_are_seen() {
     assert_ne!(score(130004402).0, Outcome::WrongRank, "a wrong rank leads");
 }
 
-/// The open part of no-fault-beside-a-loss: a coupling is slower from its seventh time.
+/// It is slower from its seventh time, which only one of the two models takes for unusual.
 #[test]
-#[should_panic(expected = "the range ends below the true loss")]
 fn the_range_of_a_coupling_that_turned_slow_early_holds_its_cost() {
     let case = Case::simulated(122000386);
     let found = Built::new(&case.disturbed.table.import().unwrap()).run.diagnose().unwrap();
