@@ -8,7 +8,9 @@
 
 **Fixed** for waits that end nothing, as on a null request: they may lie in a pause. `a_spin_survives_waits_for_nothing` in `crates/graph` shows it. The cost was not timed.
 
-**Open** for a probe that finds, in each turn, a message that is left for later, and for a receive that is posted and cancelled in each turn.
+The recorder [keeps such waits, and probes that find a message again, in the run of polls](bug-test-of-inactive-request-breaks-polls.md), so they hide no hang.
+
+**Open** in imports for a probe that finds, in each turn, a message that is left for later, and in any trace for a receive that is posted and cancelled in each turn.
 Those calls open halves, which are numbered before loops are merged and stay in their own batch, while a held loop outlives batches. They would have to be dropped before that, and nothing was built.
 
 **Expected failure.** `tests/known_issues/explanations/idle-call-breaks-polling-loop.py`.

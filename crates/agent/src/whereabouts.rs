@@ -153,7 +153,10 @@ impl Whereabouts {
     #[inline(always)]
     pub fn call(&mut self, thread: u32, site: u32, call: &Call, comms: &Communicators) {
         self.posts.call(call, comms);
-        if !call.is_empty_poll() {
+        // The library shows a wait for nothing as a part of the run of polls that it is in.
+        let is_idle =
+            call.verb == verb::WAIT && call.parts.is_empty() && !self.polling.1.is_empty();
+        if !call.is_empty_poll() && !is_idle {
             self.has_other_callers |= thread != self.main_thread;
             if self.has_other_callers {
                 self.headway.call(thread == self.main_thread, call.verb == verb::COLLECTIVE);

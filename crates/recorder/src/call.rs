@@ -35,6 +35,8 @@ pub struct Scratch {
     pub parts: Vec<[u64; 3]>,
     pub requests: Vec<Handle>,
     pub statuses: Vec<[u64; 4]>,
+    /// The messages that its probes have found since it last did anything but poll.
+    pub left_messages: Vec<[u64; 3]>,
 }
 
 impl Scratch {
@@ -52,6 +54,7 @@ impl Scratch {
             parts: Vec::new(),
             requests: Vec::new(),
             statuses: Vec::new(),
+            left_messages: Vec::new(),
         }
     }
 
@@ -164,8 +167,10 @@ pub struct Call<'a> {
     pub site: u32,
     /// Known once it has returned, if it ends a long event.
     stack: u16,
-    start_ns: u64,
+    pub start_ns: u64,
     end_ns: u64,
+    /// For a wait or a probe: whether its thread's last call was a poll that found nothing.
+    pub follows_poll: bool,
     pub arguments: Arguments,
     pub scratch: &'a mut Scratch,
     code: c_int,
@@ -196,6 +201,33 @@ pub unsafe fn record(
     mpi: &'static Mpi,
     scratch: &mut Scratch,
 ) -> c_int {
+    /// A copy, so that the usual case asks no more.
+    #[inline(never)]
+    unsafe fn after_poll(
+        entry: &'static Entry,
+        arguments: Arguments,
+        caller: Word,
+        mpi: &'static Mpi,
+        scratch: &mut Scratch,
+    ) -> c_int {
+        unsafe { record_as((entry, entry.family, true), arguments, caller, mpi, scratch) }
+    }
+    let may_be_idle =
+        matches!(family, Family::Complete(_, false) | Family::Probe { flag: true, .. });
+    match may_be_idle && scratch.slot.is_some_and(Slot::is_polling) {
+        true => unsafe { after_poll(entry, arguments, caller, mpi, scratch) },
+        false => unsafe { record_as((entry, family, false), arguments, caller, mpi, scratch) },
+    }
+}
+
+#[inline(always)]
+unsafe fn record_as(
+    (entry, family, follows_poll): (&'static Entry, Family, bool),
+    arguments: Arguments,
+    caller: Word,
+    mpi: &'static Mpi,
+    scratch: &mut Scratch,
+) -> c_int {
     scratch.parts.clear();
     let (site, stack, start_ns, end_ns, code, failed) = Default::default();
     let mut call = Call {
@@ -207,6 +239,7 @@ pub unsafe fn record(
         stack,
         start_ns,
         end_ns,
+        follows_poll,
         arguments,
         scratch,
         code,
@@ -448,7 +481,12 @@ impl Call<'_> {
                 &self.scratch.parts,
             ),
         }
-        self.scratch.slot.inspect(|slot| slot.leave(idle));
+        let goes_on =
+            idle || verb == verb::WAIT && matches!(self.family, Family::Complete(_, true));
+        self.scratch.slot.inspect(|slot| slot.leave(goes_on));
+        if !goes_on {
+            self.scratch.left_messages.clear();
+        }
         if self.scratch.may_hand_over(self.end_ns) {
             let now_ns = self.scratch.clock.now_ns();
             self.scratch.hand_over((self.entry, self.site), Side::After, now_ns);

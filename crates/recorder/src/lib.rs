@@ -11,6 +11,7 @@ mod callbacks;
 mod clock;
 mod collectives;
 mod communicators;
+mod ended;
 mod entry;
 mod file_requests;
 mod handover;

@@ -3,7 +3,11 @@
 //! Traffic with `MPI_PROC_NULL` gets no part. Numbers are positions in MPI's C signatures.
 
 use crate::call::Call;
+use crate::ended::{self, Ended};
 use crate::file_requests;
+use crate::mpi::Handle;
+use crate::session::POLL_GAP_NS;
+use crate::table::Family;
 use crate::wire::{ANY, mode, part, verb};
 
 /// Which of its requests a wait or test completes.
@@ -43,11 +47,30 @@ impl Call<'_> {
     #[inline(always)]
     unsafe fn done(&mut self, index: usize, statuses: usize, status: usize) {
         let Some(&request) = self.scratch.requests.get(index) else { return };
-        if request != self.mpi.no_request {
+        if request != self.mpi.no_request && unsafe { self.is_news(request, index) } {
             let status = unsafe { self.mpi.status_at(self.arguments[statuses], status) };
             file_requests::end(request);
             let kind = if status.cancelled { part::DONE_CANCELLED } else { part::DONE };
             self.part(kind, request, status.source, status.tag, status.bytes);
+        }
+    }
+
+    /// Whether the agent has yet to hear of that end. Waits outside a loop of polls are not worth asking.
+    #[inline(always)]
+    unsafe fn is_news(&self, request: Handle, index: usize) -> bool {
+        let Family::Complete(which, test) = self.family else { return true };
+        if !test && !self.follows_poll {
+            ended::forget(request);
+            return true;
+        }
+        let array = usize::from(which != Which::One);
+        if self.entry.name.starts_with("MPI_Request_get_status") {
+            ended::note(request, Ended::Peeked)
+        } else if unsafe { self.handle_at(array, index) } == request {
+            ended::note(request, Ended::Inactive)
+        } else {
+            ended::forget(request);
+            true
         }
     }
 
@@ -101,11 +124,30 @@ pub unsafe fn probe(call: &mut Call, flag: bool, message: bool) {
             && (!flag || call.int_at(3, 0) != 0)
             && call.int(0) != call.mpi.proc_null
             && call.matched(part::PROBE, 2, status);
+        if found && flag && !message {
+            return emit_found(call);
+        }
         match found && message {
             true => call.emit(verb::PROBE, mode::MESSAGE, call.handle_at(status - 1, 0)),
             false => call.emit(verb::PROBE, mode::BLOCKING, 0),
         }
     }
+}
+
+/// A loop that polls for something else may find a message in each turn, and leave it for later.
+fn emit_found(call: &mut Call) {
+    const MOST_LEFT: usize = 64;
+    let (mut left, message) =
+        (std::mem::take(&mut call.scratch.left_messages), call.scratch.parts[0]);
+    if call.follows_poll && left.contains(&message) {
+        call.scratch.parts.clear();
+        call.emit(verb::TEST, mode::BLOCKING, 0);
+    } else {
+        left.truncate(MOST_LEFT - 1);
+        left.insert(0, message);
+        call.emit(verb::PROBE, mode::BLOCKING, 0);
+    }
+    call.scratch.left_messages = left;
 }
 
 pub unsafe fn probed_recv(call: &mut Call) {
@@ -139,6 +181,7 @@ pub unsafe fn complete(call: &mut Call, which: Which, test: bool) {
         Which::Any => 3 + flagged,
         Which::Some => 4,
     };
+    let (mut verb, left_ns) = (if test { verb::TEST } else { verb::WAIT }, call.scratch.left_ns);
     unsafe {
         let mut array = 0;
         if which == Which::Peeked {
@@ -150,6 +193,13 @@ pub unsafe fn complete(call: &mut Call, which: Which, test: bool) {
         }
         let count = call.scratch.requests.len();
         call.want_statuses(statuses, if which == Which::Any { 1 } else { count });
+        let is_over =
+            |&request: &Handle| request == call.mpi.no_request || ended::is_inactive(request);
+        // A wait for nothing is a part of the loop of polls that it is in.
+        let is_idle = !test && call.follows_poll && call.scratch.requests.iter().all(is_over);
+        if is_idle {
+            call.family = Family::Complete(which, true);
+        }
         if !call.run() {
             // Those that ended in an error are gone as well, and their handles will be used again.
             for index in (0..count).filter(|_| which != Which::Peeked) {
@@ -171,17 +221,21 @@ pub unsafe fn complete(call: &mut Call, which: Which, test: bool) {
                 }
             }
         }
+        if is_idle && call.start_ns.wrapping_sub(left_ns) < POLL_GAP_NS {
+            verb = verb::TEST;
+        }
     }
     let has_failed = test && call.scratch.parts.is_empty();
     let is_of_files =
         has_failed && file_requests::are_all(&call.scratch.requests, call.mpi.no_request);
     let mode = if is_of_files { mode::OF_FILES } else { mode::BLOCKING };
-    call.emit(if test { verb::TEST } else { verb::WAIT }, mode, 0);
+    call.emit(verb, mode, 0);
 }
 
 pub unsafe fn request(call: &mut Call, kind: u8, many: bool) {
     unsafe {
         let array = save_requests(call, many);
+        call.scratch.requests.iter().copied().for_each(ended::forget);
         // Before the call, after which another thread may be given the same handle.
         if kind == part::FREE {
             file_requests::end(call.scratch.requests[0]);

@@ -17,7 +17,7 @@ use crate::wire::{Slot, VERSION, mark, mode, record, verb};
 use crate::{handover, linker, stubs, sys};
 
 /// Polls that find nothing are one event while they follow each other this closely.
-const POLL_GAP_NS: u64 = 500;
+pub const POLL_GAP_NS: u64 = 500;
 
 /// Calls with further stacks, as in a deep recursion, have only their own site.
 pub const MOST_STACKS: usize = 4096;

@@ -16,6 +16,11 @@ use crate::wire::{ANY, Slot, mode, part, slot};
 use crate::{link, sys};
 
 impl Slot {
+    #[inline]
+    pub fn is_polling(&self) -> bool {
+        self.state.load(Relaxed) & slot::POLLING != 0
+    }
+
     /// The call has returned. An `idle` one is a poll that found nothing, so its run goes on.
     #[inline]
     pub fn leave(&self, idle: bool) {
@@ -109,7 +114,7 @@ impl Call<'_> {
         let polls = matches!(family, Family::Complete(_, true) | Family::Probe { flag: true, .. });
         let state = if polls { slot::POLLING | slot::ANY } else { 0 };
         let mut filling = Filling { slot, state, count: 0, polled: 0 };
-        if polls && slot.state.load(Relaxed) & slot::POLLING != 0 {
+        if polls && slot.is_polling() {
             filling.count = slot.count.load(Relaxed) as usize;
             (filling.state, filling.polled) = (slot.state.load(Relaxed), filling.count);
             slot.polls.store(slot.polls.load(Relaxed).wrapping_add(1), Relaxed);

@@ -124,6 +124,23 @@ fn a_rank_outside_mpi_is_named_however_the_others_wait_and_however_the_job_is_ki
 }
 
 #[test]
+fn calls_that_find_nothing_new_in_a_loop_of_polls_hide_no_hang() {
+    let cases =
+        [("mpich", "inactive"), ("openmpi", "peeked"), ("openmpi", "waited"), ("mpich", "probed")];
+    for cases in cases.chunks(2) {
+        side_by_side(cases, |&(mpi, how)| {
+            let site = Site::embedded();
+            let Some(diagnosis) = killed(&site, mpi, how, Kill::Ranks) else { return };
+            let chain = chain(&hang_of(&diagnosis, &[2], false));
+            assert!(
+                chain.len() > 1 && chain[chain.len() - 1].starts_with("3 "),
+                "{how}: {chain:?}"
+            );
+        });
+    }
+}
+
+#[test]
 fn a_deadlock_is_given_with_its_cycle_even_before_the_first_step() {
     let cases = [
         ("sends", &[0, 1][..], &["0 MPI_Send 1", "1 MPI_Send 0"][..]),

@@ -42,6 +42,27 @@ static void *halo(void *polls) {
     return 0;
 }
 
+/* Polls for the left neighbour's message. In each turn it also makes a call that finds nothing new. */
+static void poll_beside(const char *how) {
+    MPI_Request send, receive;
+    int found;
+    MPI_Send(&out, 1, MPI_INT, right, 4, WORLD);
+    MPI_Send_init(&out, 1, MPI_INT, right, 3, WORLD, &send);
+    MPI_Recv_init(&in, 1, MPI_INT, left, 3, WORLD, &receive);
+    for (int round = 0;; round++) {
+        if (rank == 2 && round == 3) stand();
+        MPI_Start(&send), MPI_Start(&receive);
+        for (int turn = 0, heard = 0; turn < 3 || !heard; turn++, usleep(200)) {
+            if (IS("inactive")) MPI_Test(&send, &found, MPI_STATUS_IGNORE);
+            if (IS("peeked")) MPI_Request_get_status(send, &found, MPI_STATUS_IGNORE);
+            if (IS("waited")) MPI_Wait(&send, MPI_STATUS_IGNORE), MPI_Waitall(0, &send, MPI_STATUSES_IGNORE);
+            if (IS("probed")) MPI_Iprobe(left, 4, WORLD, &found, MPI_STATUS_IGNORE);
+            MPI_Test(&receive, &heard, MPI_STATUS_IGNORE);
+        }
+        MPI_Wait(&send, MPI_STATUS_IGNORE);
+    }
+}
+
 static void *listen_for_ever(void *unused) {
     int word;
     MPI_Recv(&word, 1, MPI_INT, MPI_ANY_SOURCE, 99, WORLD, MPI_STATUS_IGNORE);
@@ -101,6 +122,8 @@ int main(int argc, char **argv) {
     } else if (IS("requests") || IS("polls")) {
         if (rank == 2) stand();
         for (;;) halo(IS("polls") ? "" : 0);
+    } else if (IS("inactive") || IS("peeked") || IS("waited") || IS("probed")) {
+        poll_beside(how);
     } else if (IS("threads")) {
         if (rank == 2) stand();
         for (;;) pthread_create(&thread, 0, halo, 0), pthread_join(thread, 0);
