@@ -108,6 +108,7 @@ impl Control {
             last_trouble: Mutex::default(),
             suspects: Mutex::default(),
             suspected: Notify::new(),
+            line: Default::default(),
             confirmations: Coalescer::default(),
             newcomers: Semaphore::new(NEWCOMERS_AT_ONCE),
             touch: Default::default(),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use ripplecast_common::ApiError;
 use ripplecast_net::memory::Dice;
@@ -14,15 +15,15 @@ use ripplecast_trace::ServerId;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::control::{Ended, Settings};
+use crate::control::{Ended, Settings, until};
 use crate::discovery::{self, Known, Lead};
 use crate::gate::Card;
 use crate::identity::Contact;
 use crate::leader::{Answer, Ask, Unanswered};
 use crate::raft::{Log, LogId, Raft, Vote};
-use crate::replica::Replica;
+use crate::replica::{Delta, Replica};
 use crate::transfer::Offered;
-use crate::{Command, Outcome};
+use crate::{Catalogue, Command, Outcome};
 
 /// How long a read or a proposal looks for a leader. It outlasts an election or two.
 pub(crate) const LEADER_TIMEOUT: Duration = Duration::from_secs(8);
@@ -67,6 +68,7 @@ pub(crate) struct Node {
     /// Servers that the leader should probe out of turn.
     pub suspects: Mutex<Vec<ServerId>>,
     pub suspected: Notify,
+    pub line: crate::leader::Line,
     pub confirmations: Coalescer<bool>,
     /// One permit for each server without a catalogue whose call the leader is working on.
     pub newcomers: Semaphore,
@@ -153,12 +155,13 @@ impl Node {
                 ask.have = if catches_up { self.replica.version() } else { u64::MAX };
                 let pause = backoff.next_pause();
                 let attempt = async {
-                    if let Some(target) = target
-                        && let Some(answer) = self.call_leader(target, &ask).await
-                    {
-                        return Some((target, answer));
+                    let call = OptionFuture::from(target.map(|it| self.call_leader(it, &ask)));
+                    match call.await.flatten() {
+                        Some(Ok(answer)) => return target.map(|it| (it, answer)),
+                        // Asking around for another leader would add to this one's work.
+                        Some(Err(NetError::Overloaded)) => {}
+                        _ => self.lost_touch.notify_one(),
                     }
-                    self.lost_touch.notify_one();
                     sleep(pause).await;
                     None
                 };
@@ -175,6 +178,13 @@ impl Node {
                         None
                     }
                 };
+                if let Some((_, (_, Delta::Large(version)))) = answer
+                    && self.replica.version() > ask.have
+                {
+                    // The rest of the news is probably on its way.
+                    let has_it = |copy: &Arc<Catalogue>| (copy.version >= version).then_some(());
+                    timeout(OVERDUE, until(self.replica.catalogue.subscribe(), has_it)).await.ok();
+                }
                 if let Some((leader, (outcome, delta))) = answer
                     && self.cluster() == ask.cluster
                     && self.catch_up(leader, ask.have, delta).await
@@ -189,17 +199,26 @@ impl Node {
         timeout(LEADER_TIMEOUT, tries).await.unwrap_or_else(|_| Err(self.no_majority()))
     }
 
-    async fn call_leader(&self, leader: ServerId, ask: &Ask) -> Option<Answer> {
+    async fn call_leader(&self, leader: ServerId, ask: &Ask) -> Option<Result<Answer, NetError>> {
         let mut call = std::pin::pin!(self.net.call(leader, ask, LEADER_TIMEOUT));
-        let reply = match timeout(OVERDUE, &mut call).await {
+        let prompt = timeout(OVERDUE, &mut call).await;
+        let is_late = prompt.is_err();
+        let reply = match prompt {
             Ok(reply) => reply,
             Err(_) => {
                 self.unanswered.lock().leader = Some(leader);
                 call.await
             }
         };
+        match reply {
+            Ok(Some(_)) if !is_late => *self.touch.queued.lock() = None,
+            Ok(Some(Err(NetError::Overloaded) | Ok((_, Delta::Large(_))))) => {
+                *self.touch.queued.lock() = Some(Instant::now());
+            }
+            _ => {}
+        }
         self.unanswered.lock().leader = reply.is_err().then_some(leader);
-        reply.transpose()?.flatten().inspect_err(|refusal| self.note_refusal(refusal)).ok()
+        Some(reply.transpose()?.flatten().inspect_err(|refusal| self.note_refusal(refusal)))
     }
 
     pub fn no_majority(&self) -> ApiError {

@@ -32,7 +32,7 @@ pub(crate) enum Delta {
         changes: Vec<Bytes>,
     },
     Whole(Arc<Catalogue>),
-    /// The whole, at this version, has to be [fetched](crate::transfer).
+    /// The whole, at this version, has to be [fetched](crate::transfer), unless the copy gets there otherwise.
     Large(u64),
 }
 

@@ -41,6 +41,8 @@ pub(crate) struct Touch {
     /// When the leader last answered this server, and when another server last passed on a new change.
     pub answered: Mutex<Option<Instant>>,
     pub advanced: Mutex<Option<Instant>>,
+    /// When a reply last showed that the leader has a long line. Its next may then take seconds too.
+    pub queued: Mutex<Option<Instant>>,
 }
 
 fn is_recent(moment: &Mutex<Option<Instant>>) -> bool {
@@ -49,7 +51,9 @@ fn is_recent(moment: &Mutex<Option<Instant>>) -> bool {
 
 impl Touch {
     pub fn has_sign_of_majority(&self) -> bool {
-        is_recent(&self.answered) || is_recent(&self.advanced)
+        is_recent(&self.answered)
+            || is_recent(&self.advanced)
+            || self.queued.lock().is_some_and(|it| it.elapsed() < LEADER_TIMEOUT)
     }
 }
 
@@ -58,7 +62,7 @@ impl Default for Touch {
         let (reads_begun, read_wanted, hearing_wanted, unheard) = Default::default();
         let (last_read, turns) =
             (watch::Sender::new((0, Ok(()))), Semaphore::new(CHANGES_AT_ONCE).into());
-        let (answered, advanced) = Default::default();
+        let (answered, advanced, queued) = Default::default();
         Self {
             reads_begun,
             read_wanted,
@@ -68,6 +72,7 @@ impl Default for Touch {
             turns,
             answered,
             advanced,
+            queued,
         }
     }
 }
@@ -139,6 +144,11 @@ impl Control {
     /// Whether the local copy is known to have all that was committed longer ago than this.
     pub fn lags_less_than(&self, time: Duration) -> bool {
         self.0.confirmed.lock().is_some_and(|since| since.elapsed() < time)
+    }
+
+    /// Why the leader has not answered, if there are signs that it still has a majority.
+    pub fn busy_leader(&self) -> Option<ApiError> {
+        self.0.touch.has_sign_of_majority().then(|| self.0.no_majority())
     }
 
     /// Whether the leader answers at once.

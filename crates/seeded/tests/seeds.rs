@@ -109,6 +109,11 @@ fn twice_the_jobs_that_slow_voters_can_take_bring_no_election() {
 }
 
 #[test]
+fn heartbeats_pass_the_calls_that_wait_for_a_very_slow_leader() {
+    run(&["overload", "2"]);
+}
+
+#[test]
 fn lost_tiles_are_copied_again_by_servers_that_have_restarted() {
     run(&["losses", "0..4"]);
 }

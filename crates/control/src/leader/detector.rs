@@ -28,6 +28,8 @@ use crate::{Command, Control, Member};
 
 /// Voters and leaders of jobs are probed this often, and in a small cluster everyone.
 const TICK: Duration = Duration::from_millis(200);
+/// The same while calls wait for the leader. Suspects are still probed at once.
+const BUSY_TICK: Duration = Duration::from_millis(900);
 /// Bounds the leader's idle load, whatever the cluster's size.
 const PROBES_PER_TICK: u64 = 50;
 const FIRST_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -159,7 +161,7 @@ pub(super) async fn run(node: &Node, raft: &Raft, lead: &Lead, stalled: &Stalled
         accused: Mutex::default(),
     };
     let mut probes = FuturesUnordered::new();
-    let (mut ticker, mut ticks) = (interval(TICK), 0);
+    let (mut ticker, mut ticks, mut last_round) = (interval(TICK), 0, Instant::now());
     ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let ticked = tokio::select! {
@@ -174,7 +176,8 @@ pub(super) async fn run(node: &Node, raft: &Raft, lead: &Lead, stalled: &Stalled
         let catalogue = node.replica.get();
         let mut due = std::mem::take(&mut *node.suspects.lock());
         prober.accused.lock().extend(due.iter().filter(|&&id| catalogue.is_alive(id)));
-        if ticked {
+        if ticked && (!node.line.is_long() || last_round.elapsed() > BUSY_TICK) {
+            last_round = Instant::now();
             let turns = (catalogue.members.len() as u64).div_ceil(PROBES_PER_TICK).max(1);
             due.extend(catalogue.members.keys().filter(|id| id.0 % turns == ticks % turns));
             due.extend(

@@ -3,11 +3,13 @@
 //! A deposed leader may go on for a while, but it can commit and confirm nothing.
 
 mod detector;
+mod line;
 mod room;
 mod suspicion;
 mod voters;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
@@ -16,9 +18,10 @@ use ripplecast_net::memory::Dice;
 use ripplecast_net::{Lane, NetError, Request};
 use ripplecast_store::Owner;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 pub(crate) use self::detector::{Suspect, Unanswered};
+pub(crate) use self::line::Line;
 pub(crate) use self::voters::choose as choose_voters;
 use crate::control::until;
 use crate::discovery::Lead;
@@ -28,6 +31,12 @@ use crate::node::{LEADER_TIMEOUT, Node};
 use crate::raft::{Proposal, Raft};
 use crate::replica::Delta;
 use crate::{Command, Outcome};
+
+/// A call waits twice. In a longer line, the leader would work only for callers that have given up.
+const LONGEST_WAIT: Duration = LEADER_TIMEOUT.checked_div(3).unwrap();
+/// By then a change has reached those who [follow](crate::follow).
+const NEWS_SPREADS: Duration = Duration::from_millis(500);
+const MANY_CHANGES: u64 = 32;
 
 /// A proposal, or with no command a read.
 #[derive(Serialize, Deserialize)]
@@ -46,7 +55,7 @@ pub(crate) type Answer = (Result<Outcome, ApiError>, Delta);
 impl Request for Ask {
     const NAME: &'static str = "control.ask";
     const LANE: Lane = Lane::Control;
-    /// None from a server that does not lead, and an error for a card that it refuses.
+    /// None from a server that does not lead, and an error for a card that it refuses, or if it is too busy.
     type Reply = Option<Result<Answer, NetError>>;
 }
 
@@ -71,6 +80,10 @@ pub(crate) fn register(node: &Arc<Node>) {
                 0 => Some(node.newcomers.acquire().await),
                 _ => None,
             };
+            let (arrived, first_version) = (Instant::now(), node.replica.version());
+            if timeout(LONGEST_WAIT, node.line.wait()).await.is_err() {
+                return Some(Err(NetError::Overloaded));
+            }
             let outcome = match ask.command {
                 Some(command) => match room::check(&node, &recent, &command).await {
                     Ok(()) => commit(&node, &raft, ask.id, command).await?,
@@ -78,7 +91,17 @@ pub(crate) fn register(node: &Arc<Node>) {
                 },
                 None => confirm(&node, &raft).await.then_some(Ok(Outcome::Done))?,
             };
-            Some(Ok((outcome, node.replica.since(ask.have))))
+            let version = node.replica.version();
+            // Many calls get this far at once.
+            node.line.wait().await;
+            // Its asker has been following all this while. Sending it all again would make the line longer still.
+            let is_old_news = arrived.elapsed() > NEWS_SPREADS
+                && node.replica.version() > first_version + MANY_CHANGES
+                && ask.card.is_none()
+                && (1..=version).contains(&ask.have);
+            let delta =
+                if is_old_news { Delta::Large(version) } else { node.replica.since(ask.have) };
+            Some(Ok((outcome, delta)))
         }
     });
     detector::register(node);
@@ -135,7 +158,7 @@ pub(crate) async fn lead_when_elected(node: &Arc<Node>) {
             let lead = Lead { term, contact: node.contact.clone() };
             node.hear_of_leader(lead.clone());
             while !confirm(node, &raft).await {
-                tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+                tokio::time::sleep(Duration::from_millis(20)).await;
             }
             let stalled = &detector::Stalled::default();
             let detector = detector::run(node, &raft, &lead, stalled);

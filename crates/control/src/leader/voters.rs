@@ -76,8 +76,11 @@ pub(super) async fn run(node: &Node, raft: &Raft, stalled: &Stalled) {
         } else if !idle.is_empty() {
             raft.change_membership(ChangeMembers::RemoveNodes(idle), false).await.is_ok()
         } else {
+            let seen = (catalogue.members_version, catalogue.voters.clone());
             drop(catalogue);
-            timeout(RECHECK, changes.changed()).await.ok();
+            let changed =
+                changes.wait_for(|it| it.members_version != seen.0 || it.voters != seen.1);
+            timeout(RECHECK, changed).await.ok();
             continue;
         };
         // The metrics that were read above are published a moment after the commit.

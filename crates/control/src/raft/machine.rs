@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
@@ -11,6 +12,8 @@ use openraft::storage::{EntryResponder, RaftLogReader, RaftSnapshotBuilder, Raft
 use openraft::vote::RaftLeaderId;
 use ripplecast_common::ApiError;
 use ripplecast_trace::ServerId;
+use tokio::task::yield_now;
+use tokio::time::Instant;
 
 use super::lineage::Lineage;
 use super::log::Edit;
@@ -25,6 +28,8 @@ const REMEMBERED_PROPOSALS: usize = 16_384;
 const RENEWAL_PART: u64 = 4;
 /// What an entry takes in the log beside its change.
 const ENTRY_BYTES: u64 = 128;
+/// Heartbeats share the thread, and wait no longer than this for a backlog of entries.
+const LONGEST_STRETCH: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Default)]
 struct State {
@@ -188,7 +193,12 @@ impl RaftStateMachine<Types> for Machine {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
+        let mut begun = Instant::now();
         while let Some((entry, responder)) = entries.try_next().await? {
+            if begun.elapsed() > LONGEST_STRETCH {
+                yield_now().await;
+                begun = Instant::now();
+            }
             let outcome = self.apply_entry(entry)?;
             if let Some(responder) = responder {
                 responder.send(outcome);

@@ -127,6 +127,10 @@ async fn status(
     let unready = server.control.check_ready().err();
     let confirmed = unready.is_none()
         && matches!(timeout(MAJORITY_TIMEOUT, server.control.read()).await, Ok(Ok(_)));
+    let busy = server.control.busy_leader().filter(|_| !confirmed && unready.is_none());
+    if let Some(busy) = busy.clone().filter(|_| !stale || caller.token.is_some()) {
+        return Err(busy.into());
+    }
     if !confirmed && !stale {
         let mismatch = server.net.mismatch().map(ApiError::from);
         return Err(mismatch.unwrap_or_else(|| ApiError::unavailable(NO_MAJORITY)).into());
@@ -163,8 +167,11 @@ async fn status(
     let problems = [
         unready.or(mismatch.map(ApiError::from)).map(|error| error.to_string()),
         unread.map(|error| error.to_string()),
-        (!confirmed).then(|| {
-            format!("{NO_MAJORITY}, so nothing can change, and this report may be old{cure}")
+        (!confirmed).then(|| match busy {
+            Some(busy) => format!("this report may be old, since {busy}"),
+            None => {
+                format!("{NO_MAJORITY}, so nothing can change, and this report may be old{cure}")
+            }
         }),
         (machines < 2 && !server.config.embedded)
             .then(|| "uploads are refused until servers on two machines are up".into()),
