@@ -1,4 +1,4 @@
-# Many jobs left a cluster without a leader (partly open)
+# Many jobs left a cluster without a leader (fixed in simulation, and untried on 300 machines)
 
 **Found by** `benches/watching.py --jobs 200` on 300 one-core servers. A tester of overload (a model) that had not written the code then showed two ways to the same symptom on one machine.
 
@@ -48,7 +48,39 @@ In the simulated backlog of 96 changes on six servers, the leader sends each 13 
 
 **Cost.** A read that finds another under way waits for that one first, so it takes up to two round trips. Jobs of one user and size no longer pass each other where only the later one counts as small. A change beside two others of its server takes a read more. None was timed.
 
-**Open.** `ripplecast-seeded overload` times a burst of 40 imports, and then offers 400 at twice that rate. With voters at about a fifteenth of a core, 70 and 100 servers have no election, and every job ends.
-200 and 300 servers have one election after another, and so do 70 whose voters are three times slower still. The cause was not traced, and no fix was tried.
+## The elections, traced
 
-**Expected failure.** `tests/known_issues/cluster/many-jobs-unseat-the-leader.py`.
+`ripplecast-seeded overload` times a burst of 40 imports, and then offers 400 at twice that rate. With voters at about a fifteenth of a core, 200 and 300 servers had one election after another, and so had 70 whose voters were three times slower still.
+
+**Cause.** The leader's control thread runs whatever is ready in the order of arrival. A heartbeat takes several tasks in a row, and each waited behind all servers' calls, until its round trip took over 1 s.
+Two things fed that. A reply brought all changes since its call was sent, so it grew with the wait. And a server whose call was late answered each probe with a call of its own.
+
+**Fix.**
+
+- Calls wait in a line (`leader/line.rs`), before their work and before their reply. Eight go on whenever the thread has nothing else to do. A backlog of entries is applied 20 ms at a time.
+- A call that has waited for 2.7 s is sent back, and its server tries again for up to 8 s. Its client then gets 503 with "too busy", and so does `cluster status`. Both used to name `cluster recover` at times.
+- A late reply names a version in place of the changes, which its server has been following anyway.
+- While the line is long, routine probes go out a fifth as often. The voters are chosen anew when members change, and not at every commit.
+
+**Tried.**
+
+| Attempt | Outcome |
+|---|---|
+| At most 64 changes and 64 reads under way, and two admitted at each yield | No election under load on 70 and 200 servers, but heartbeats still took up to 0.9 s |
+| Two calls for each yield, with no limit | Half again as slow on 70 servers, and an election on 300 |
+| Sixteen for each yield | Elections on 70. Tokio returns from a yield after 61 tasks, whatever is left, so the line has to look at the clock |
+
+**Measured,** once each, in virtual seconds.
+
+| Servers | Voters | Before | Now |
+|---|---|---|---|
+| 70 | A fifteenth of a core | 400 jobs took 36 s | 33 s |
+| 70 | A forty-fifth | Four elections | None under the load, and 106 s |
+| 300 | A fifteenth | Elections | None, and 37 s. The slowest heartbeat under the load took 0.32 s |
+
+On 66 real processes of a debug build, 900 clients opened traces and submitted runs for 40 s, while the voters were stopped for 40 of every 45 ms. There was no election, runs beyond the queue's limit got 429, and the next change worked at once.
+An earlier try had one election. There the clients' own process stopped the voters, for times that were not recorded. Neither try shows that the leader was at its limit.
+
+**Tests.** `overload 0` and `overload 2` in `crates/seeded`, of which the second fails without the fix.
+
+**Cost.** Two yields for each call, not timed on real processes. While calls wait for the leader, a dead server that no peer has complained of is found up to five times later.
