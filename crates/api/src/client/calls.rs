@@ -48,7 +48,13 @@ impl Client {
     pub fn recover_all(&self, keep_tokens: bool) -> Result<Founded, ApiError> {
         let request =
             FoundingRequest { keep_tokens, others_may_survive: true, ..Default::default() };
-        self.found("/v1/cluster/recover", request)
+        self.found("/v1/cluster/recover", request).map_err(|error| {
+            if !error.cause.contains("unknown field `others_may_survive`") {
+                return error;
+            }
+            ApiError::conflict("a server of 0.5.0 would leave out any survivor that is slow to answer")
+                .cure("check that all survivors answer, and run `ripplecast cluster recover ADDRESSES` with theirs")
+        })
     }
 
     /// The first server that answers does the work.

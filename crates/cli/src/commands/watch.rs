@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use clap::Args;
 use ripplecast_api::queries::FindingKind;
 use ripplecast_api::watch::{JobState, JobStatus, Standstill};
-use ripplecast_api::{ApiError, ErrorKind, Wait, segment};
+use ripplecast_api::{ApiError, ErrorKind, TraceId, Wait, segment};
 use ripplecast_trace::RankId;
 
 use super::diagnose::{list_findings, say_exclude};
@@ -42,7 +42,8 @@ impl Watch {
         let id = std::cell::OnceCell::new();
         let look = |wait_ms| {
             let status: JobStatus = session.client.get(&path, &Wait { wait_ms })?;
-            match *id.get_or_init(|| status.id) == status.id {
+            // A server of 0.5.0 gives none, and may be upgraded meanwhile.
+            match status.id == TraceId::default() || *id.get_or_init(|| status.id) == status.id {
                 true => Ok(status),
                 false => {
                     Err(ApiError::not_found(format!("the trace {:?} has been deleted", self.trace)))

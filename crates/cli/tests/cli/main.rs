@@ -21,6 +21,7 @@ mod http;
 mod installed;
 mod judged;
 mod labels;
+mod last_release;
 mod late_calls;
 mod like_work;
 mod lists;
