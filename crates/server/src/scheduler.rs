@@ -25,7 +25,7 @@ type Runner = Arc<
 struct Jobs {
     runners: Mutex<BTreeMap<JobKind, Runner>>,
     attempts: Mutex<BTreeMap<Fence, Attempt>>,
-    /// On an embedded server, the latest attempt that found the disk full.
+    /// On an embedded server, the latest attempt that found the disk full or failing.
     stuck: watch::Sender<Option<(JobId, ApiError)>>,
     /// The queue of the catalogue that was last asked about, with its version.
     queue: Mutex<(u64, BTreeMap<JobId, Waiting>)>,
@@ -64,13 +64,24 @@ async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finished, ApiErro
     jobs.attempts.lock().insert(fence, attempt.clone());
     jobs.stuck.send_if_modified(|stuck| stuck.take_if(|(job, _)| *job == fence.job).is_some());
     let _listed = Listed(jobs.clone(), fence);
-    let embedded = server.config.embedded;
     let claim = server.control.catalogue().claim(&attempt.job);
-    claim::scope(claim, runner(server, attempt)).await.inspect_err(|error| {
-        if embedded && error.waits_for_room() && !error.is_transient() {
-            jobs.stuck.send_replace(Some((fence.job, error.clone())));
-        }
-    })
+    let outcome = claim::scope(claim, runner(server.clone(), attempt)).await;
+    if let Err(error) = &outcome
+        && server.config.embedded
+        && let Some(error) = trouble_of_disk(&server, error).await
+    {
+        jobs.stuck.send_replace(Some((fence.job, error)));
+    }
+    outcome
+}
+
+/// Why further attempts will fail too until a user acts, since no other server could make them.
+async fn trouble_of_disk(server: &Server, error: &ApiError) -> Option<ApiError> {
+    if !error.is_transient() {
+        return error.waits_for_room().then(|| error.clone());
+    }
+    let cause = server.store.disk_failure().await?;
+    Some(ApiError::internal(cause).cure("mend the disk; the work then goes on by itself"))
 }
 
 impl Server {

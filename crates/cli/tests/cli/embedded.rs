@@ -131,3 +131,20 @@ fn a_command_names_the_suspended_one_that_it_would_wait_for() {
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(said.contains(&format!("process {}, is suspended", host.id())), "{said}");
 }
+
+#[test]
+fn a_command_names_a_disk_that_fails_its_writes_and_the_work_goes_on_later() {
+    let site = Site::embedded();
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/failed_writes.c");
+    let mut compile = std::process::Command::new("cc");
+    compile.args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(site.path("fail.so"));
+    succeeded("cc", compile.output().unwrap());
+    site.json("generate ring --name t --ranks 4 --steps 4");
+    let mut command = site.command("restep t --name halves --step-count 2");
+    command.env("LD_PRELOAD", site.path("fail.so")).stderr(Stdio::piped());
+    let mut running = crate::waits::Running(command.spawn().unwrap());
+    eventually("it gives up", || running.0.try_wait().unwrap().is_some());
+    let said = std::io::read_to_string(running.0.stderr.take().unwrap()).unwrap();
+    assert!(said.contains("Input/output error"), "{said}");
+    assert_eq!(site.json("wait halves")["state"], "ready");
+}
