@@ -1,4 +1,4 @@
-# A restore's server joined without `control/`, and replaced chunks (open for folders of 0.5.0)
+# A restore's server joined without `control/`, and replaced chunks
 
 **Found by** a tester of the operator's tools (a model) that had not written the code.
 
@@ -6,9 +6,11 @@
 
 **Cause.** Only `control/` said whose the packs were, so their votes counted in any cluster that the folder joined.
 
-**Fix.** The name of an empty file in `store/` says so too. If both the cluster and the server are others, the packs are [imported](bug-second-adoption-replaces-first.md) as after `adopt`. A folder that last ran under 0.5.0 has no such file, and joins as before.
-Importing every folder without `control/` was rejected: while another holder is down, the cluster's own votes would pass for foreign ones.
+**Fix.** The name of an empty file in `store/` says so too. If both the cluster and the server are others, the packs are [imported](bug-second-adoption-replaces-first.md) as after `adopt`.
+A folder that last ran 0.5.0 has no such file, so it may be the cluster's own or not. If it has chunks of an open trace or a snapshot, they are imported too, and so only fill gaps.
+That waits until the live servers must have all that was acknowledged, since the cluster's own votes would otherwise pass for foreign ones.
+Servers of 0.5.0 know no imports, so while one is listed such a folder is refused, with the cure.
 
-**Test.** `adoptions::a_restores_server_that_joins_without_…` in `crates/cli`. The rest is `tests/known_issues/cluster/join-without-control-replaces-chunks.py`.
+**Tests.** `adoptions::a_restores_server_that_joins_without_…` and `a_folder_that_names_no_cluster_…` in `crates/cli`. The refusal was tried beside real servers of 0.5.0, and has no test.
 
-**Cost.** Not measured. One more file, and each start lists `store/`.
+**Cost.** That wait and that refusal. One more file, and each start lists `store/`, which was not measured.

@@ -44,10 +44,14 @@ pub struct Settings {
     pub join: Vec<String>,
     /// It takes no peers, so it founds a cluster on an empty folder, and trusts its disk.
     pub is_alone: bool,
+    /// Every command starts it, so its runs are numbered on from one start to the next.
+    pub is_home: bool,
     /// For such a cluster.
     pub salter: crate::Salter,
     /// Whether its folder held packs as it started.
     pub has_packs: bool,
+    /// Whether nothing says whose those are: they are from 0.5.0, and the identity is lost.
+    pub has_unsigned_packs: bool,
     /// The highest number of a run among them.
     pub last_stored_run: u64,
     /// Random bits, for the id of a cluster that this start is told to found.

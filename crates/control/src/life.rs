@@ -71,6 +71,7 @@ async fn serve(node: &Arc<Node>, mut is_new: bool) -> Result<Ended, ApiError> {
         FolderOrigin::Own | FolderOrigin::Copied => {}
         FolderOrigin::Empty => {
             let View { card, voters, .. } = find_cluster(node).await;
+            node.note_unsigned_packs(card.cluster).await?;
             let identity = node.known.lock().identity.clone();
             node.enter(Identity { cluster: card.cluster, voters, ..identity }, "join").await?;
             is_new = true;

@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use ripplecast_api::{ApiError, ErrorKind};
 use ripplecast_control::{Catalogue, Identity, Settings};
-use ripplecast_store::Owner;
 use ripplecast_store::disk::{Claim, Disk, RealDisk, Reserve, is_full};
+use ripplecast_store::{Owner, Tenant};
 
 use crate::config::host_name;
 
@@ -151,6 +151,11 @@ impl Folder {
                 )));
             }
         }
+        let may_be_unsigned = settings.has_packs && !identity.has_cluster() && !settings.is_alone;
+        settings.has_unsigned_packs = match self.spare.as_ref().filter(|_| may_be_unsigned) {
+            Some(store) => Tenant::all(&**store)?.is_empty(),
+            None => false,
+        };
         (settings.profile.id, settings.mount) = (identity.id, self.mount()?);
         Ok(identity)
     }

@@ -62,6 +62,12 @@ impl Store {
         self.0.is_adopted.load(SeqCst) && self.layout().epoch == 0
     }
 
+    /// Whether this server has anything of `owner`.
+    pub async fn has_any_of(&self, owner: Owner) -> bool {
+        self.load(owner).await;
+        !self.0.packs.tallies(owner).is_empty()
+    }
+
     /// Saves imports of what it has of `owner`, and none of `members` has as the cluster's own.
     ///
     /// A server that the cluster has been waiting for has a `shared` past, whose records are own too.

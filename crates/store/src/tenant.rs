@@ -5,6 +5,7 @@ use std::io;
 use ripplecast_trace::ServerId;
 
 use crate::Store;
+use crate::disk::Disk;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tenant {
@@ -22,15 +23,19 @@ impl Tenant {
         let cluster = u128::from_str_radix(cluster, 16).ok()?;
         Some(Self { cluster, server: ServerId(server.parse().ok()?) })
     }
+
+    /// Those that the files beside the packs name.
+    pub fn all(disk: &dyn Disk) -> io::Result<Vec<Self>> {
+        Ok(disk.list()?.iter().filter_map(|name| Self::parse(name)).collect())
+    }
 }
 
 impl Store {
     /// Who last took part with these packs, unless that was under release 0.5.0. It blocks.
     pub fn tenant(&self) -> io::Result<Option<Tenant>> {
         let Some(spare) = &self.0.spare else { return Ok(None) };
-        let names = spare.disk.home.list()?;
         // A folder that was copied over another has both.
-        let mut tenants = Vec::from_iter(names.iter().filter_map(|name| Tenant::parse(name)));
+        let mut tenants = Tenant::all(&*spare.disk.home)?;
         tenants.sort_by_key(|tenant| tenant.server == self.id());
         Ok(tenants.first().copied())
     }

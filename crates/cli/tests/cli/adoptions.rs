@@ -183,18 +183,48 @@ fn serve_beside(site: &Site, other: &Site) -> (Running, String) {
 
 #[test]
 fn a_restores_server_that_joins_without_its_identity_replaces_no_chunk() {
+    for is_of_last_release in [false, true] {
+        let (own, trace) = original(2, RANKS);
+        let other = restore(&own, 2, 0);
+        send(&own, trace, 1);
+        send(&other, trace, 2);
+        other.json("cluster down --dir cluster");
+        std::fs::remove_dir_all(other.data(0).join("control")).unwrap();
+        if is_of_last_release {
+            unsign(&other.data(0));
+        }
+        let _server = serve_beside(&own, &other);
+        eventually("it has joined", || {
+            let status = own.client().status().unwrap();
+            status.servers.len() == 3 && status.healthy
+        });
+        assert_has(&own, trace, 1);
+    }
+}
+
+/// Release 0.5.0 has no file that says whose the packs are.
+fn unsign(folder: &std::path::Path) {
+    for file in std::fs::read_dir(folder.join("store")).unwrap().flatten() {
+        if file.file_name().to_string_lossy().starts_with("of-") {
+            std::fs::remove_file(file.path()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_folder_that_names_no_cluster_still_brings_the_only_copies() {
     let (own, trace) = original(2, RANKS);
-    let other = restore(&own, 2, 0);
+    let heir = restore(&own, 2, 0);
     send(&own, trace, 1);
-    send(&other, trace, 2);
-    other.json("cluster down --dir cluster");
-    std::fs::remove_dir_all(other.data(0).join("control")).unwrap();
-    let _server = serve_beside(&own, &other);
+    own.json("cluster down --dir cluster");
+    std::fs::remove_dir_all(own.data(0).join("control")).unwrap();
+    unsign(&own.data(0));
+    let _server = serve_beside(&heir, &own);
     eventually("it has joined", || {
-        let status = own.client().status().unwrap();
+        let status = heir.client().status().unwrap();
         status.servers.len() == 3 && status.healthy
     });
-    assert_has(&own, trace, 1);
+    assert_has(&heir, trace, 1);
 }
 
 #[test]

@@ -9,10 +9,12 @@ use ripplecast_store::{Arrival, SharedPast, Store, StoreError, Tenant};
 
 use super::adoption::IMPORTING_PROTOCOL;
 use crate::node::Node;
-use crate::{ClusterId, Command, Control};
+use crate::{ClusterId, Command, Control, Ended};
 
 const PREFIX: &str = "adopted-by-";
 const RETRY: Duration = Duration::from_secs(1);
+/// Stands for the cluster of packs that name none.
+const UNKNOWN: ClusterId = ClusterId(0);
 
 /// Whether a cluster has been waiting for a server, and shares its past up to a recovery.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,7 +60,7 @@ impl Note {
         // Packs that the present cluster has not imported are still those of the one before.
         let pending = Self::find(disk, cluster)?;
         let Some(past) = past.max(pending.map(|it| it.past)) else { return Ok(()) };
-        let from = pending.map(|it| it.from).or(cluster).unwrap_or(ClusterId(0));
+        let from = pending.map(|it| it.from).or(cluster).unwrap_or(UNKNOWN);
         match disk.create(&Self { by: next, from, past }.name()) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
             _ => disk.sync_names(),
@@ -82,12 +84,23 @@ impl Node {
         let note = self.write(move |disk| Note::leave(disk, cluster, next, past));
         Ok(note.await.map_err(StoreError::from)?)
     }
+
+    /// Comes before a folder with no identity joins. Packs that name no cluster may be any other's.
+    pub(crate) async fn note_unsigned_packs(
+        &self,
+        next: Option<ClusterId>,
+    ) -> Result<(), ApiError> {
+        match next.filter(|_| self.settings.has_unsigned_packs) {
+            Some(next) => self.note_move(next, Some(Past::Apart)).await,
+            None => Ok(()),
+        }
+    }
 }
 
 impl Control {
     /// Whether the packs are still to be imported. It blocks.
     pub(crate) fn has_foreign_packs(&self, store: &Store) -> bool {
-        !matches!(self.origin_of_packs(store), Ok(None))
+        self.0.settings.has_unsigned_packs || !matches!(self.origin_of_packs(store), Ok(None))
     }
 
     /// None if they are this cluster's. A folder that has lost its identity joins with no note.
@@ -120,6 +133,9 @@ impl Control {
         let (control, own) = (self.clone(), store.clone());
         let origin = offload(&self.0.disk, move || control.origin_of_packs(&own)).await;
         let Some((from, past)) = origin.map_err(StoreError::from)? else { return Ok(()) };
+        if from == UNKNOWN && !self.must_import_unknown(store).await? {
+            return self.remove_notes().await;
+        }
         // A cluster with an earlier protocol lists left-out servers, and its recovery has ended the terms.
         if epoch.is_none() && self.catalogue().protocol >= IMPORTING_PROTOCOL {
             self.propose(Command::EndTerms).await?;
@@ -133,7 +149,35 @@ impl Control {
         for owner in catalogue.unfixed_uploads() {
             store.import(owner, arrival, &live, shared).await?;
         }
+        self.remove_notes().await
+    }
+
+    async fn remove_notes(&self) -> Result<(), ApiError> {
         Ok(self.0.write(Note::remove_all).await.map_err(StoreError::from)?)
+    }
+
+    /// Whether packs of an unknown cluster could replace a chunk. Fails while they cannot be told from its own.
+    async fn must_import_unknown(&self, store: &Store) -> Result<bool, ApiError> {
+        let catalogue = self.read().await?;
+        for owner in catalogue.unfixed_uploads() {
+            if !store.has_any_of(owner).await {
+                continue;
+            }
+            let doubt = "this folder has chunks of an open trace, which without control/ may be another cluster's";
+            if catalogue.protocol < IMPORTING_PROTOCOL {
+                let error = ApiError::conflict(format!("{doubt}, and a server of 0.5.0 is listed")).cure(
+                    "move the folder aside and start on an empty one; if its chunks are needed, \
+                     upgrade the others first, and `ripplecast cluster forget` the dead",
+                );
+                self.0.ended.send_replace(Some(Ended::Failed(error.clone())));
+                return Err(error);
+            } else if !catalogue.can_cover(&[]) {
+                return Err(ApiError::unavailable(format!("{doubt}, and their holders are down"))
+                    .cure("start those, or give them up with `ripplecast cluster forget`"));
+            }
+            return Ok(true);
+        }
+        Ok(false)
     }
 }
 
