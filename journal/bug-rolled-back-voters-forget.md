@@ -14,14 +14,27 @@
 | A client's `Ripplecast-Version` | It shows the rollback only until the cluster has made as many changes again, and any client could claim it. So it cannot be allowed to stop a cluster |
 
 **Why the rest cannot be fixed.** If every server is rolled back, each disk is bit for bit what it was at a power loss at that moment. A restart after a power loss must go on by itself,
-so this one does too, and the later changes exist nowhere. Only random run names after every start would keep names apart, which would end `run-1`, `run-2`.
+so this one does too, and the later changes exist nowhere.
 
 A second reader (a model) checked this. The argument holds for whole disks, but the expected failure rolled back only the logs, and left packs that knew better. That case is now fixed, and the expected failure removes them too.
 
-A third reader (a model) found that it proves only the loss of the changes, among which may be a pin, while expiry stays on. Giving names again is a choice: every start of all voters could skip run numbers at random, as a recovery does.
-That was not built. Names would jump by millions at each power loss, and the about 1,700 skips that an id has room for would be used up, after which recoveries would give names again.
+A third reader (a model) found that it proves only the loss of the changes, among which may be a pin, while expiry stays on. Giving names again was a choice.
 
-**Tests.** `restores::logs_that_were_all_rolled_back_…` in `crates/cli`. `old_disks::voters_that_were_rolled_back_together_...` and `one_voter_that_was_not_rolled_back_...` in `crates/control`.
-**Expected failure.** `tests/known_issues/cluster/rolled-back-voters-forget.py`.
+**Fix for the names.** A leader that began to vote while no voter was at work, and has not joined yet, first commits a note. The next run then skips 20,000 to 200,000 numbers, by the leader's random tag.
+So does an `--alone` server. If the lost time had no such start and under 20,000 runs, no name comes back. Otherwise two histories of 100 runs each share one with a chance of 1 in 900.
+Trace ids have had tags all along. Trace names are chosen by users, and may come back as after a delete.
 
-**Cost.** When all voters start together, those with the longest log read it once more, and wait up to 0.5 s for servers that are silent. That was not timed.
+| Rejected | Why |
+|---|---|
+| A recovery's skip of millions | A gap of a million is how backups and stray packs tell another history, and about 1,700 such skips use up an id |
+| Skipping at the start, and not at the next run | A server with a lost run on its disk could no longer tell, and end expiry |
+| Skipping by the time since the last change | It is sure only at 1,000 numbers a second, which use up an id in 100 days |
+| Skipping in a home | Every command starts its server, and the tutorial of 0.5.0 types `run-3` |
+
+**Still open.** The lost changes, and the names in a home or while a server of 0.5.0 is listed.
+
+**Tests.** `founding::devices_that_are_all_rolled_back_…`, `restarts_in_turn_skip_…`, `old_disks::voters_that_were_rolled_back_together_…` and `one_voter_that_was_not_rolled_back_…` in `crates/control`. `restores::logs_that_were_all_rolled_back_…` in `crates/cli`.
+**Expected failures.** `tests/known_issues/cluster/rolled-back-voters-forget.py` and `.home.py`.
+
+**Cost.** Names have five digits or more after a restart of all. Over four such restarts, with runs between them, can pass a million. A restore of an earlier backup then keeps names apart only by chance, 1 in 40,000 for 100 runs each,
+and the next backup checks the cluster as it does a recovered one. When all voters start together, there is one more commit, and those with the longest log read it once more and wait up to 0.5 s for servers that are silent. That was not timed.

@@ -42,6 +42,8 @@ pub(crate) struct Known {
     pub identity: Identity,
     /// The catalogue's version once this start had joined.
     pub joined_at: Option<u64>,
+    /// Whether it began to vote while no voter was at work, so that all logs may have been rolled back.
+    pub is_cold: bool,
     /// Servers that called, or were named, before this one had caught up.
     pub callers: BTreeMap<ServerId, Contact>,
     /// Where others say that voters are now. Each is believed only once it has answered there.
@@ -61,10 +63,11 @@ pub(crate) struct Known {
 impl Known {
     pub fn new(identity: Identity) -> Self {
         let (callers, hints, stand_ins, visitors) = Default::default();
-        let (joined_at, bystander, without_majority, obstacle) = Default::default();
+        let (joined_at, is_cold, bystander, without_majority, obstacle) = Default::default();
         Self {
             identity,
             joined_at,
+            is_cold,
             callers,
             hints,
             stand_ins,

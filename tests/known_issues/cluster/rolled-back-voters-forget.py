@@ -1,4 +1,4 @@
-"""All servers' logs and packs are rolled back, and the next run gets the name of a lost one.
+"""All servers' logs are rolled back, and a confirmed pin is gone without a word.
 
 The control only restarts them.
 """
@@ -15,16 +15,13 @@ def check() -> tuple[bool, str, object]:
     logs = [Path(cluster.data(i), "control/raft") for i in range(3)]
     earlier = {log: log.read_bytes() for log in logs}
     cluster.start_all()
-    first = cluster.cli("run t --jitter share=2%").must()["run"]
+    cluster.cli("pin t").must()
     cluster.stop(0, 1, 2)
-    if not kit.CONTROL:
-        for log, then in earlier.items():
-            log.write_bytes(then)
-        for pack in Path().glob(f"*/data/store/packs/{first}-*"):
-            pack.unlink()
+    for log, then in {} if kit.CONTROL else earlier.items():
+        log.write_bytes(then)
     cluster.start_all()
-    second = cluster.cli("run t --jitter share=30%").must()["run"]
-    return first != second, "two names for two runs", f"{first} and {second}"
+    pinned = cluster.cli("traces t").must()["pinned"]
+    return pinned, "that the trace is pinned", pinned
 
 
 kit.main(check)

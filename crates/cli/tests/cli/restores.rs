@@ -341,9 +341,9 @@ fn logs_that_were_all_rolled_back_give_out_no_name_of_a_run_that_is_still_stored
     let logs = [0, 1, 2].map(|server| site.data(server).join("control/raft"));
     let earlier = logs.each_ref().map(|log| std::fs::read(log).unwrap());
     site.up(3);
-    assert_eq!(number_of_next_run(&site), 2);
+    assert!(number_of_next_run(&site) < 1_000_000);
     site.json("cluster down --dir cluster");
     logs.iter().zip(earlier).for_each(|(log, then)| std::fs::write(log, then).unwrap());
     site.up(3);
-    assert!(number_of_next_run(&site) > 2);
+    assert!(number_of_next_run(&site) > 1_000_000);
 }

@@ -20,6 +20,8 @@ pub(crate) struct Additions {
     pub forebears: Vec<(crate::ClusterId, crate::raft::History)>,
     pub audit: super::Audit,
     pub expired_tokens: std::collections::BTreeSet<super::TokenHash>,
+    /// Whether all voters have started anew since the last run was named.
+    pub has_started_cold: bool,
 }
 
 impl Catalogue {

@@ -236,6 +236,7 @@ impl Catalogue {
             Command::ExpireTokens => self.expire_tokens(now),
             Command::EndTerms => self.end_terms(),
             Command::NoteAudit(audit) => self.note_audit(audit),
+            Command::NoteColdStart => self.note_cold_start(),
             Command::Strike { server } => self.note_lapse(Lapse::Struck, server),
             Command::NoteThin { server } => self.note_lapse(Lapse::Thin, server),
             Command::WithdrawThin { members_version } => self.withdraw_thin(members_version),

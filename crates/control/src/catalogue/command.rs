@@ -293,6 +293,8 @@ pub enum Command {
     /// Begins a new term for every trace, since an adopted server may bring other bytes for its keys.
     EndTerms,
     NoteAudit(super::Audit),
+    /// All voters have started anew, perhaps on disks that were rolled back. The next run skips numbers.
+    NoteColdStart,
 }
 
 impl Command {
@@ -366,6 +368,7 @@ impl Command {
             | Self::ExpireTokens
             | Self::EndTerms
             | Self::NoteAudit(_)
+            | Self::NoteColdStart
             | Self::Rebuild { .. }
             | Self::Crashed { .. }
             | Self::Cover { .. }

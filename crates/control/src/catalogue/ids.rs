@@ -7,6 +7,7 @@
 //! JSON is exact only below 2^53, so clients know later traces by a [shorter id](Trace::public_id).
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use ripplecast_common::{RunId, TraceId};
@@ -25,6 +26,8 @@ const RECOVERED: u64 = 1_000_000_000 * SKIPPED;
 const SPREAD: u64 = 8 * SKIPPED;
 /// No skip begins beyond this, so that a run's number and its tag always fit into an id.
 const LAST_SKIP: u64 = u64::MAX >> (Owner::TAG_BITS + 1);
+/// How many numbers are skipped after a cold start. Several such skips fit into one of [`SKIPPED`].
+const COLD_SKIP: Range<u64> = SKIPPED / 50..SKIPPED / 5;
 
 /// From here on, a public id has only so many bits of its tag. Those of all numbers then stay below 2^53.
 const FIRST_SHORTENED: u64 = 1 << 52;
@@ -79,8 +82,29 @@ impl Catalogue {
     /// People type these, so they are only the number.
     pub(super) fn next_run_id(&mut self) -> RunId {
         self.last_run.0 += 1;
+        // From the first number on, so that no skipped one has the tag of a lost leader.
         self.run_tags.begin(self.last_run.0, self.tag);
+        if self.additions.has_started_cold {
+            Arc::make_mut(&mut self.additions).has_started_cold = false;
+            // The upper half is left to recoveries.
+            if self.last_run.0 < LAST_SKIP / 2 {
+                let spread = COLD_SKIP.end - COLD_SKIP.start;
+                self.last_run.0 += COLD_SKIP.start + u64::from(self.tag) % spread;
+            }
+        }
         self.last_run
+    }
+
+    /// Whether [`Command::NoteColdStart`](super::Command) would change anything.
+    pub(crate) fn would_note_cold_start(&self) -> bool {
+        self.has_additions() && !self.additions.has_started_cold
+    }
+
+    /// The skip waits for a run, so that a server with a lost run on its disk can still tell it.
+    pub(super) fn note_cold_start(&mut self) {
+        if let Some(additions) = self.additions_mut() {
+            additions.has_started_cold = true;
+        }
     }
 
     /// Servers and clients that outlive a recovery then take nothing new for what they knew.

@@ -205,6 +205,7 @@ impl Catalogue {
             | Command::ExpireTokens
             | Command::EndTerms
             | Command::NoteAudit(_)
+            | Command::NoteColdStart
             | Command::Rebuild { .. }
             | Command::Crashed { .. }
             | Command::SetAlive { .. }

@@ -24,7 +24,7 @@ pub(crate) use self::detector::{Suspect, Unanswered};
 pub(crate) use self::line::Line;
 pub(crate) use self::voters::choose as choose_voters;
 use crate::control::until;
-use crate::discovery::Lead;
+use crate::discovery::{Known, Lead};
 use crate::gate::Card;
 use crate::identity::ClusterId;
 use crate::node::{LEADER_TIMEOUT, Node};
@@ -124,6 +124,23 @@ async fn commit(
         return None;
     }
     timeout(LEADER_TIMEOUT, node.until_time_is_known()).await.ok()?;
+    // Once it has joined, it or another leader has done this.
+    let is_first = |known: &Known| known.is_cold && known.joined_at.is_none();
+    if is_first(&node.known.lock()) {
+        confirm(node, raft).await.then_some(())?;
+        if node.replica.get().would_note_cold_start() {
+            write(node, raft, node.dice.roll(), Command::NoteColdStart).await?.ok();
+        }
+    }
+    write(node, raft, id, command).await
+}
+
+async fn write(
+    node: &Node,
+    raft: &Raft,
+    id: u64,
+    command: Command,
+) -> Option<Result<Outcome, ApiError>> {
     let tag = node.tag(raft.server_metrics().borrow_watched().vote.leader_id.term);
     let change = node.replica.get().encode_change(command, node.time(), tag).into();
     Some(raft.client_write(Proposal { id, change }).await.ok()?.data)

@@ -72,7 +72,10 @@ pub(crate) async fn run(node: &Arc<Node>, is_new: bool) -> ApiError {
         node.raft_wanted.notified().await;
     }
     let newest = match is_new || node.settings.is_alone {
-        true => Membership::default(),
+        true => {
+            node.known.lock().is_cold = !is_new && !node.settings.is_home;
+            Membership::default()
+        }
         false => recover(node, &own).await,
     };
     let Err(error) = operate(node, newest).await;
@@ -123,6 +126,7 @@ async fn recover(node: &Arc<Node>, own: &Standing) -> Membership {
     let best = loop {
         let has_joined = node.replica.is_current();
         let startup = ask_peers(node, own, fence).await;
+        node.known.lock().is_cold = !startup.has_heard_working_voter();
         match startup.step(has_joined) {
             // With a shorter log it can elect only a voter that has looked.
             Step::Start(best) if best.last > own.last || startup.has_heard_working_voter() => {

@@ -303,10 +303,55 @@ fn a_lone_survivor_waits_after_a_restart_only_until_it_has_a_peer() {
 }
 
 async fn next_run(world: &World) -> u64 {
+    run_of(world, "t").await
+}
+
+async fn run_of(world: &World, name: &str) -> u64 {
     let server = world.get(0).unwrap();
-    let trace = server.propose(crate::world::create("t")).await.unwrap().trace();
+    let trace = server.propose(crate::world::create(name)).await.unwrap().trace();
     server.propose(seal(trace)).await.unwrap();
     server.until(|catalogue| catalogue.traces[&trace].recorded_run).await.0
+}
+
+#[test]
+fn devices_that_are_all_rolled_back_give_no_lost_runs_name_to_another() {
+    for (size, is_after_restart) in [(1, false), (2, true), (3, false), (3, true), (7, false)] {
+        on_each_seed(&Vec::from_iter(0..size), async |world| {
+            world.alone.store(size == 1, std::sync::atomic::Ordering::Relaxed);
+            assert_eq!(run_of(world, "kept").await, 1);
+            if is_after_restart {
+                kill_all(world);
+                world.start_all();
+            }
+            world.settle().await;
+            let devices = Vec::from_iter((0..size).map(|index| world.disk(index).snapshot()));
+            let mut names = std::collections::BTreeSet::new();
+            for _ in 0..3 {
+                let first = run_of(world, "a").await;
+                assert_eq!(run_of(world, "b").await, first + 1);
+                assert!(first < SKIPPED / 4 && names.insert(first) && names.insert(first + 1));
+                (0..size).for_each(|index| world.kill(index, |_| devices[index].snapshot()));
+                sleep(ms(1000)).await;
+                world.forget_history();
+                world.start_all();
+                world.settle().await;
+            }
+        });
+    }
+}
+
+#[test]
+fn restarts_in_turn_skip_no_runs_numbers() {
+    for size in [2, 3] {
+        on_each_seed(&Vec::from_iter(0..size), async |world| {
+            for index in 0..size {
+                world.kill(index, SimDisk::restart);
+                world.start(index);
+                world.settle().await;
+                assert_eq!(run_of(world, &format!("t{index}")).await, index as u64 + 1);
+            }
+        });
+    }
 }
 
 #[test]
