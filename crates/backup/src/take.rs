@@ -249,7 +249,11 @@ impl Copier<'_> {
         loop {
             let is_sound = |items: &&Vec<Item>| self.sound.lock().contains(&Name::of_bundle(items));
             let before = index.iter().filter(is_sound).count();
-            let listed = if is_settled { Ok(()) } else { self.relist(holding, number, &mut index) };
+            let listed = if is_settled {
+                Ok(())
+            } else {
+                self.relist(holding, number, mark.is_none(), &mut index)
+            };
             let store = |items: &Vec<Item>| self.store(holding, items, &earlier_bundles);
             let error = match listed.and_then(|()| index.par_iter().try_for_each(store)) {
                 Ok(()) => break,
@@ -284,11 +288,31 @@ impl Copier<'_> {
     }
 
     /// Makes `index` name what the page holds now, with as few new bundles as it can.
-    fn relist(&self, holding: &Holding, number: u32, index: &mut Index) -> Result<(), Failure> {
+    ///
+    /// What an open trace has lost stays in it, since the backups may have the last copy.
+    fn relist(
+        &self,
+        holding: &Holding,
+        number: u32,
+        is_open: bool,
+        index: &mut Index,
+    ) -> Result<(), Failure> {
         let mut items =
             list_page(&self.client, &holding.owner, number).map_err(Failure::Cluster)?;
         let listed = BTreeSet::from_iter(&items);
-        index.retain(|bundle| bundle.iter().all(|item| listed.contains(item)));
+        let places = BTreeSet::from_iter(items.iter().filter_map(Item::place));
+        let is_lost = |item: &Item| is_open && item.place().is_some_and(|it| !places.contains(&it));
+        let outdated = index.extract_if(.., |bundle| !bundle.iter().all(|it| listed.contains(it)));
+        for old in Vec::from_iter(outdated).iter().filter(|old| old.iter().any(is_lost)) {
+            let Ok(bundle) = self.shelf.read_bundle(old).map_err(Failure::Repository)? else {
+                continue;
+            };
+            let Bundle { items: lost, bytes } = bundle.only(is_lost);
+            if lost != *old {
+                self.shelf.put(Name::of_bundle(&lost), bytes).map_err(Failure::Repository)?;
+            }
+            index.push(lost);
+        }
         let bundled = BTreeSet::from_iter(index.iter().flatten().copied());
         items.retain(|item| !bundled.contains(item));
         index.extend(Item::batches(&items).into_iter().map(<[_]>::to_vec));

@@ -92,6 +92,11 @@ impl Item {
         matches!(self.id.key, Key::Chunk { .. })
     }
 
+    /// For a chunk or a declaration, what it shares with any other bytes that may take its place.
+    pub fn place(&self) -> Option<impl Ord + use<>> {
+        self.id.key.conflict().map(|_| self.id.key)
+    }
+
     pub fn size_bytes(items: &[Self]) -> u64 {
         items.iter().map(|item| u64::from(item.bytes)).sum()
     }
@@ -106,6 +111,14 @@ impl Bundle {
     /// Whether the bytes are exactly those that the items name. It hashes them all.
     pub fn is_whole(&self) -> bool {
         self.records().is_some()
+    }
+
+    /// Only these of its records. It must be whole.
+    #[must_use]
+    pub fn only(mut self, is_wanted: impl Fn(&Item) -> bool) -> Self {
+        let all = self.items.iter().map(|item| (*item, self.bytes.split_to(item.bytes as usize)));
+        let (items, bytes): (_, Vec<_>) = all.filter(|(item, _)| is_wanted(item)).unzip();
+        Self { items, bytes: bytes.concat().into() }
     }
 
     fn records(&self) -> Option<Vec<Record>> {

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use super::{GENERATE, chunk, flip_a_bit, largest, restore};
 use crate::accidents::{copy, files};
 use crate::support::Site;
-use crate::uploads::{open, upload};
+use crate::uploads::{open, read, upload};
 
 fn ending_in(site: &Site, end: &str) -> Vec<PathBuf> {
     let mut all = files(&site.path("backups"));
@@ -204,5 +204,30 @@ fn a_home_goes_on_after_a_backup_that_names_no_cluster_whatever_is_unpinned_or_d
             .for_each(|it| flip_a_bit(it));
         home.json("backup backups --verify");
         assert_eq!(home.json("backup backups --check")["backup"], 2);
+    }
+}
+
+#[test]
+fn chunks_that_an_open_trace_has_lost_stay_in_later_backups_unless_it_has_others() {
+    let mut site = Site::cluster(2);
+    let trace = open(&site.client(), "job", 3);
+    upload(&site.client(), trace, (0..3).map(|rank| chunk(rank, 0, 100))).unwrap();
+    site.json("backup backups");
+    site.json("cluster down --dir cluster");
+    for pack in [0, 1].iter().flat_map(|&server| files(&site.data(server).join("store/packs"))) {
+        std::fs::remove_file(pack).unwrap();
+    }
+    site.up(2);
+    for server in site.client().status().unwrap().servers {
+        site.json(&format!("cluster forget --lost-packs {}", server.address));
+    }
+    upload(&site.client(), trace, [chunk(1, 0, 100), chunk(2, 0, 7)]).unwrap();
+    for _ in 0..2 {
+        assert_eq!(site.json("backup backups --keep 1")["chunks"], 3);
+    }
+    let restored = Site::cluster(2);
+    restore(&restored, &site.path("backups"));
+    for (rank, number, bytes) in [chunk(0, 0, 100), chunk(1, 0, 100), chunk(2, 0, 7)] {
+        assert_eq!(read(&restored.client(), trace, rank, number).unwrap(), bytes);
     }
 }
