@@ -119,6 +119,11 @@ impl Catalogue {
         self.skip_runs();
     }
 
+    /// When the last recovery was, by the version that it went on from.
+    pub(crate) fn recovered_unix_ms(&self) -> u64 {
+        self.additions.skipped_versions.last().map_or(0, |skipped| skipped.end / (SKIPPED / 1000))
+    }
+
     /// False for a version that may be another history's alone.
     pub(crate) fn has_had_version(&self, version: u64) -> bool {
         let skips = &self.additions.skipped_versions;

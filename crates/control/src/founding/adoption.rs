@@ -10,7 +10,7 @@ use ripplecast_store::Owner;
 use super::orders::{Act, Done, Held};
 use super::survey::{self, Found};
 use crate::node::Node;
-use crate::{Catalogue, ClusterId, Control, FolderOrigin, Member, records};
+use crate::{Catalogue, ClusterId, Control, FolderOrigin, Member, Trace, records};
 
 /// The first protocol whose servers note their adoption, and rank adopted chunks below their own.
 pub(super) const IMPORTING_PROTOCOL: u8 = 6;
@@ -52,7 +52,7 @@ fn check_can_tell_own(catalogue: &Catalogue, known: &[Option<&Member>]) -> Resul
 impl Control {
     /// Moves servers of another cluster or history into this one, with their packs. They restart.
     ///
-    /// Unless it `is_forced`, it refuses those whose own cluster works, or was never this one and has other traces.
+    /// Unless it `is_forced`, it refuses those whose own cluster works, or has traces that no recovery has given up.
     pub async fn adopt(&self, addresses: &[String], is_forced: bool) -> Result<(), ApiError> {
         let (node, catalogue) = (&self.0, self.read().await?);
         let cluster = node.cluster().expect("it has read the catalogue");
@@ -120,7 +120,7 @@ impl Node {
         records::decode(&bytes.0).map_err(ApiError::internal)
     }
 
-    /// A recovery has given up what only the servers that it left out have. Nothing says so of strangers.
+    /// A recovery has given up what only the cluster before it had by then. Nothing says so of any other trace.
     async fn check_lose_no_trace(
         &self,
         catalogue: &Catalogue,
@@ -129,17 +129,24 @@ impl Node {
     ) -> Result<(), ApiError> {
         let cards = strays.iter().map(|it| &it.report.card);
         let listed = cards.filter(|card| catalogue.members.contains_key(&card.contact.id));
-        let mut given_up = BTreeSet::from_iter(listed.filter_map(|card| card.cluster));
-        given_up.extend(catalogue.forebears().chain(self.cluster()));
+        let listed = BTreeSet::from_iter(listed.filter_map(|card| card.cluster));
         for stray @ Found { address, report } in strays {
-            if report.is_blank || report.card.cluster.is_none_or(|it| given_up.contains(&it)) {
-                continue;
-            }
+            let other = report.card.cluster.filter(|&it| Some(it) != self.cluster());
+            let Some(cluster) = other.filter(|_| !report.is_blank) else { continue };
             let theirs = self.catalogue_of(stray, ticket).await?;
-            // A restarted server without a vote has no catalogue.
-            if theirs.version == 0
-                || theirs.traces.keys().any(|id| !catalogue.traces.contains_key(id))
-            {
+            let is_forebear = catalogue.forebears().any(|it| it == cluster);
+            let is_kin = is_forebear || listed.contains(&cluster);
+            let is_given_up = |trace: &Trace| {
+                is_forebear && trace.created_unix_ms < catalogue.recovered_unix_ms()
+                    || is_kin && catalogue.trace_is_deleted(trace.id)
+            };
+            let is_lost = |it: &Trace| !catalogue.traces.contains_key(&it.id) && !is_given_up(it);
+            let may_lose = match theirs.version {
+                // A restarted server without a vote has no catalogue.
+                0 => !is_kin,
+                _ => theirs.traces.values().any(|it| is_lost(it)),
+            };
+            if may_lose {
                 return Err(ApiError::conflict(format!(
                     "the server at {address} is of another cluster, whose own traces would be lost"
                 ))

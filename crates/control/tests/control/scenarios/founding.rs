@@ -466,6 +466,32 @@ fn adopt_takes_a_server_of_a_working_cluster_only_by_force() {
 }
 
 #[test]
+fn adopt_loses_a_trace_from_after_a_recovery_only_by_force_whichever_side_has_it() {
+    for (adopter, stray, lost) in [(1, 0, 3), (0, 1, 2)] {
+        on_each_seed(&[0, 1, 2], async |world| {
+            commit(world, 0, "before").await;
+            let newcomer = world.add_copy(SimDisk::new(0));
+            let part = |one| [1, 2].into_iter().for_each(|other| cut_both_ways(world, one, other));
+            [0, newcomer].into_iter().for_each(part);
+            sleep(ms(10_000)).await;
+            world.recover([0]).await.unwrap();
+            world.start(newcomer);
+            ready(world, newcomer).await;
+            sleep(ms(3000)).await;
+            commit(world, stray, "after").await;
+            sleep(ms(1000)).await;
+            world.kill(lost, SimDisk::restart);
+            world.network.heal();
+            sleep(ms(10_000)).await;
+            let (adopter, stray) = (world.get(adopter).unwrap(), [address(stray)]);
+            let refusal = adopter.adopt(&stray, false).await.unwrap_err();
+            assert!(refusal.cause.contains("traces would be lost"), "{refusal}");
+            adopter.adopt(&stray, true).await.unwrap();
+        });
+    }
+}
+
+#[test]
 fn three_servers_go_on_when_one_has_been_dead_for_seconds_and_another_restarts() {
     for (dead, restarted) in [(0, 1), (1, 0), (2, 1), (1, 2)] {
         on_each_seed(&[0, 1, 2], async |world| {
