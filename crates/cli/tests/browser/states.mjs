@@ -38,6 +38,12 @@ test('a stall says what its excess is of', async () => {
   assert.match(await text(region('Stalls')), /Over the usual.*\+298\.0 ms\sin the step/s);
 });
 
+test('a stall opens though its server is of release 0.5.0', async () => {
+  const strip = ({ stalls }) => stalls.forEach((stall) => ['why_step', 'why_group'].forEach((name) => delete stall[name]));
+  await withReplies(/stalls/, strip, () => open('/runs/late'));
+  assert.match(await region('Stalls').getByRole('link', { name: 'Step 8' }).first().getAttribute('href'), /step=8/);
+});
+
 test('a diagnosis with no fault does not hide the stalls below it', async () => {
   await withReplies(/diagnose/, (diagnosis) => (diagnosis.findings = []), () => open('/runs/late?judge=2..11'));
   assert.match(await text(region('Diagnosis')), /It still has \d stalls? that no finding covers, of up to 298\.0 ms in step 8/);

@@ -72,7 +72,7 @@ export function stallsCard(visit, actions) {
     // Every step of a recurring stall ends with the same sentence about them all.
     const told = new Set();
     const untold = (/** @type {string} */ answer) => answer.split(/(?<=\.) (?=[A-Z])/).filter((sentence) => !told.has(sentence) && told.add(sentence)).join(' ');
-    const rows = stalls.map(({ step, rank, why_group: group, why_step, excess_ns, answer, ...stall }) => [
+    const rows = stalls.map(({ step, rank, why_group: group, why_step = null, excess_ns, answer, ...stall }) => [
       link(viewAddress(visit, 'why', why_step === null ? { step, rank } : { step: why_step, rank, group }), `Step ${step}${rank === null ? '' : `, rank ${rank}`}`),
       [signedTime(excess_ns), h('div', { class: 'faint' }, measured(rank, stall))], unbroken(untold(answer)),
     ]);
