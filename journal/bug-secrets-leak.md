@@ -17,5 +17,7 @@
 **Open.** Runs are numbered across all groups, so the gap between two of a user's own tells how many others were made. It does not tell whose, or whether they still exist.
 Numbers for each group do not work, since groups overlap and all who see a run must know it by one name. Numbers from the clock would, at eight digits for every user.
 That would hide nothing: each reply has the catalogue's version, which counts all changes and by which late calls are refused, and free disk space and places in the queue are shared too.
+That was measured with a user of another group: over 5 and 20 small runs of an admin, the version in that user's replies rose by 10 and 40. Clients send it back, and servers of 0.5.0 compare it, so it cannot be enciphered while they may be asked.
+[The skip after a start of all voters](bug-rolled-back-voters-forget.md) hides the count only across that start. A skip at every run would blur one gap, but not the sum of many.
 
 **Expected failure.** `tests/known_issues/cluster/secrets-leak.py`.
