@@ -124,7 +124,9 @@ impl Draft {
         let trace = server.control.catalogue().trace(id)?.clone();
         let not_ready =
             || ApiError::conflict(format!("the trace {:?} is not ready yet", trace.name));
-        let run = trace.recorded_run.ok_or_else(not_ready)?;
+        let run = trace
+            .recorded_run
+            .ok_or_else(|| crate::upgrade::failure(&trace).unwrap_or_else(not_ready))?;
         let summarise = async {
             let bytes = ask(server, run, Summarise).await?.bytes()?;
             let held = memory::reserve_now(server, User::Holding, bytes.len() as u64);

@@ -164,7 +164,7 @@ pub(crate) fn is_outdated(trace: &Trace) -> bool {
 pub async fn graph(server: &Arc<Server>, trace: TraceId) -> Result<Arc<Graph>, ApiError> {
     let trace = find_trace(server, trace, |trace| !trace.graph.is_empty()).await?;
     if trace.graph.is_empty() {
-        return Err(trace.error.clone().unwrap_or_else(|| trace.not_ready()));
+        return Err(crate::upgrade::failure(&trace).unwrap_or_else(|| trace.not_ready()));
     }
     if is_outdated(&trace) {
         upgrade::start(server, &trace).await?;

@@ -27,9 +27,9 @@ pub(crate) fn find_run(catalogue: &Catalogue, by: &Caller, name: &str) -> Result
         return Ok(catalogue.run_for(by, id)?.id);
     }
     let trace = catalogue.find_trace(by, name)?;
-    upgrade::recorded_run(catalogue, trace).ok_or_else(|| match &trace.error {
+    upgrade::recorded_run(catalogue, trace).ok_or_else(|| match upgrade::failure(trace) {
         Some(error) => {
-            ApiError { cause: format!("{name} cannot be run: {}", error.cause), ..error.clone() }
+            ApiError { cause: format!("{name} cannot be run: {}", error.cause), ..error }
         }
         None => trace.not_ready(),
     })
@@ -66,7 +66,7 @@ pub(super) async fn trace(server: &Server, catalogue: &Catalogue, trace: &Trace)
         expires_at: catalogue.events_expire_at(trace),
         run: upgrade::recorded_run(catalogue, trace),
         progress,
-        error: trace.error.clone().filter(|_| !is_stranded).or_else(|| recorded?.error.clone()),
+        error: upgrade::failure(trace).filter(|_| !is_stranded).or_else(|| recorded?.error.clone()),
         snapshot: trace.snapshot.as_ref().map(|snapshot| SnapshotInfo {
             of: snapshot.of.clone(),
             taken_unix_ms: trace.created_unix_ms,

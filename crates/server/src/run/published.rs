@@ -163,13 +163,20 @@ impl PublishedRun {
     /// Fails if the run keeps only its summaries.
     pub fn check_detail(&self, server: &Server) -> Result<(), ApiError> {
         if self.is_former {
+            let trace = server.control.catalogue().trace(self.graph.trace)?.clone();
+            if let Some(ApiError { cause, cure, .. }) = crate::upgrade::failure(&trace) {
+                let cause = format!(
+                    "{} keeps only its summaries, since its trace could not be built again: {cause}",
+                    self.id
+                );
+                return Err(ApiError { cure, ..ApiError::conflict(cause) });
+            }
             let cause = format!(
                 "{} is from an earlier release or graph, whose timeline this one does not give \
                  again, and keeps only its summaries",
                 self.id
             );
-            let trace = server.control.catalogue().trace(self.graph.trace)?.name.clone();
-            let again = [vec![trace], self.scenario.words()].concat().join(" ");
+            let again = [vec![trace.name.clone()], self.scenario.words()].concat().join(" ");
             return Err(ApiError::conflict(cause)
                 .cure(format!("`ripplecast run {again}` makes a new run, which gives detail")));
         }

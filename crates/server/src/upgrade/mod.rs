@@ -82,6 +82,17 @@ pub(crate) fn word_failure(error: ApiError, accepted: Accepted) -> ApiError {
         .cure("its events and its runs' summaries are kept; please report this as a bug")
 }
 
+/// Why its build failed. Nothing but `rebuild` repeats one that an upgrade began.
+pub(crate) fn failure(trace: &Trace) -> Option<ApiError> {
+    let error = trace.error.clone()?;
+    if trace.generation() == 0 || error.kind == ErrorKind::Invalid {
+        return Some(error);
+    }
+    let first = error.cure.as_deref().unwrap_or("mend that");
+    let cure = format!("{first}; then `ripplecast rebuild {}` builds it again", trace.name);
+    Some(error.cure(cure))
+}
+
 /// Whether one release built it, and another before this one then refused it.
 pub(crate) fn is_stranded(trace: &Trace) -> bool {
     let is_earlier = |error: &ApiError| {
@@ -242,7 +253,8 @@ mod tests {
 
         let earlier = ApiError::invalid("the trace is incomplete");
         let own = word_failure(earlier.clone(), Accepted::Whole);
-        for (error, is_tried_again) in [(earlier, true), (own, false)] {
+        let passing = ApiError::internal("a pack is out of reach");
+        for (error, is_tried_again) in [(earlier, true), (own, false), (passing.clone(), false)] {
             let build_attempts = catalogue.traces[&trace].build_attempts;
             apply(&mut catalogue, Command::Rebuild { trace, build_attempts, needs });
             end(&mut catalogue, Err(error));
@@ -250,6 +262,9 @@ mod tests {
             assert_eq!(accepted(&catalogue, trace), Accepted::Whole);
             assert_eq!(is_outdated(&catalogue, trace), is_tried_again);
             assert_eq!(recorded_run(&catalogue, trace), Some(RunId(1)));
+            let cure = failure(trace).unwrap().cure.unwrap_or_default();
+            let may_pass = trace.error.as_ref() == Some(&passing);
+            assert_eq!(cure.contains("`ripplecast rebuild t`"), may_pass, "{cure}");
         }
     }
 }
