@@ -52,6 +52,12 @@ A model that had not written them checked three more against 0.5.0:
 | `denials::a_slowdown_has_its_own_price_...` | It went with a fix that was undone. Its case is the expected failure of [gains-mispriced](bug-gains-mispriced.md) |
 | `record::harmless` | Its calls doubled with the ring that they must fill |
 
+- The [check of an upgrade](bug-upgrade-check-knows-one-model.md) held 66 of 135 answers about old runs only to the new release's own. The same timeline must now give a new run's answer, and step times and ranks' figures must be the old release's.
+- `otf2::waits_and_tests_for_file_requests_...` has its loop back that goes on after the file's request has ended, with [today's reading](bug-otf2-message-polls-become-file-calls.md).
+- `record::gaps` no longer excuses lost work before a step's first call, and the judge demands all events of a replay unless the job was killed.
+
+The model that found these last three entries wrote their patches.
+
 ## Still looser
 
 - `sums` allows a rank's `caused_ns` 20 ns of rounding, where it was exact. A wait is now divided among its roots in whole nanoseconds, with all that later waits owe to it, so ranges of steps round otherwise than the whole.
@@ -62,10 +68,5 @@ A model that had not written them checked three more against 0.5.0:
 - `upgrade` cannot compare run-3's `waits` with what releases since 0.3.0 said, because that question is now refused. It holds `caused_ns` only to the same timeline's new run, and its total to the old one's.
   A model that had not made that change found it fair: no release stored the figure, its definition changed on purpose, and all other figures are still the old release's.
 - `upgrade` opens a copy of 0.5.0's cluster, which rightly refuses the old tokens. That they work after an upgrade in place was tried twice, outside the tests. A stored folder is always a copy, so a test would need that release's program or a forged identity.
-- The [check of an upgrade](bug-upgrade-check-knows-one-model.md) holds an old run's answer to 0.5.0's only if both releases give the same whole answer. Otherwise its reference is the new release's own answer after an upgrade, so a fault that repeats would pass.
-  In two trials, that was so for 66 of 135 questions, with every `waits` that was answered. Of those, 62 equalled a new run's answer, and the other 4 had 0.5.0's step times. The checker demands neither.
-- `otf2::waits_and_tests_for_file_requests_...` lost its loop that goes on after the file's request has ended. That is now [read otherwise](bug-otf2-message-polls-become-file-calls.md), and no test of OTF2 says how.
-- `record::gaps` takes a step for whole if all its calls are there. That was meant for what follows its last call, but also excuses lost work before its first.
-- The judge leaves out a rank's last events if a replay lacks them, in every job and not only in a killed one.
 - The judge lets a chain end at any rank that stalled with the origin, though [that is meant](bug-why-says-nobody-waited.md) only if the origin held nobody up. It still checks each hop.
 - No test runs the mixed load of [small-servers-pass-memory](bug-small-servers-pass-memory.md), whose expected failure was removed. In two trials it peaked at 434 and 438 MiB of 512.

@@ -11,7 +11,7 @@
 | Reply | Must equal |
 |---|---|
 | A result, or a trace's summary | That of the release which made the run. Only for a run that was going at the take-over may it be either, and it never changes |
-| An answer | That of the release at work, for the release that made the run. Where both releases agree, just that |
+| An answer | That of the release at work, for the release that made the run. If both releases give the timeline, a new run's. Step times and ranks' compute and waiting are always the old release's |
 | A refusal of detail | The reference's, and the two releases must give that job different results. `steps` is never refused |
 | A list of runs | The known ones, with at most one more for a trace from before, and one for each earlier what-if that was asked about since |
 

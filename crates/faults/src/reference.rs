@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::ensure;
 use fastrand::Rng;
 use ripplecast_api::{Client, ErrorKind, RunId, RunRequest, RunState, TraceId};
+use serde_json::Value;
 
 use crate::cluster::Cluster;
 use crate::history::{Call, Entry, History, Reply};
@@ -83,8 +84,15 @@ impl Reference {
 
         let (cluster, history) = start(next, &dir.join("own"))?;
         let own = Self::ask(&cluster.client, &history, histories)?;
-        let upgrade = Some(Box::new(Upgrade { inherited, own }));
-        Ok(Self { upgrade, ..Self::of(&runs_of(&entries), &entries, false)? })
+        let old = Self::of(&runs_of(&entries), &entries, false)?;
+        for (asked, hash) in &inherited.answers {
+            let Some(then) = old.answers.get(asked) else { continue };
+            ensure!(
+                figures(dir, then, &asked.1)? == figures(&later.dir, hash, &asked.1)?,
+                "the upgrade changed figures of {asked:?}"
+            );
+        }
+        Ok(Self { upgrade: Some(Box::new(Upgrade { inherited, own })), ..old })
     }
 
     /// That of one release, from a cluster that is up, with a new `history` of its own.
@@ -128,6 +136,22 @@ impl Reference {
         }
         Ok(reference)
     }
+}
+
+/// The part of a kept answer that no release may change: the steps' times, and each rank's own.
+fn figures(dir: &Path, hash: &str, question: &Question) -> anyhow::Result<Vec<Value>> {
+    let (list, fields) = match question.0.split('?').next() {
+        Some("steps") => ("steps", ["step", "start_ns", "duration_ns"]),
+        Some("waits") => ("ranks", ["compute_ns", "waiting_ns", "direct_ns"]),
+        _ => return Ok(Vec::new()),
+    };
+    let path = dir.join("answers").join(hash);
+    if !path.exists() {
+        return Ok(Vec::new());
+    }
+    let answer: Value = serde_json::from_slice(&std::fs::read(path)?)?;
+    let rows = answer[list].as_array().into_iter().flatten();
+    Ok(rows.flat_map(|row| fields.map(|field| row[field].clone())).collect())
 }
 
 fn start(binary: &Path, dir: &Path) -> anyhow::Result<(Cluster, Arc<History>)> {

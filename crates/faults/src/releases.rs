@@ -84,7 +84,7 @@ impl<'a> Releases<'a> {
         self.reference.upgrade.as_ref().filter(|_| self.makers[&run].new).map(|it| &it.own)
     }
 
-    /// For the answer to a question. Where both releases agree, an upgrade must change nothing.
+    /// For the answer to a question. A timeline that both releases give has a new run's.
     pub fn answerers(
         &self,
         run: RunId,
@@ -93,9 +93,10 @@ impl<'a> Releases<'a> {
     ) -> impl Iterator<Item = &'a Reference> {
         let (old, is_old) =
             (self.reference, self.makers[&run].old && self.may_be_old(entry.begin_us));
-        let said = |it: &'a Reference| (it.results.get(&asked.0), it.answers.get(asked));
+        let result = |it: &'a Reference| it.results.get(&asked.0);
         let upgrade = old.upgrade.as_ref().filter(|_| self.may_be_inherited(run, entry));
-        let heir = upgrade.map(|it| if said(old) == said(&it.own) { old } else { &it.inherited });
+        let heir =
+            upgrade.map(|it| if result(old) == result(&it.own) { &it.own } else { &it.inherited });
         let new = self.new_maker(run).filter(|_| self.may_be_new(entry));
         [is_old.then_some(old), heir, new].into_iter().flatten()
     }

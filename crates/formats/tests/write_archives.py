@@ -328,6 +328,13 @@ def files(job: Job) -> None:
     call("Wait")
     call("Wait")
 
+    call("Irecv", post)
+    call("File_iwrite")
+    call("Test")
+    call("Test", lambda now: raw.EvtWriter_IoOperationComplete(rank.handle, None, now, 0, 8, 1))
+    call("Test")
+    call("Wait", receive)
+
 
 def mixed(job: Job) -> None:
     rank, peer = job.ranks

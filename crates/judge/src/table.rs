@@ -15,7 +15,7 @@ pub struct Table {
     /// Whether its nodes' clocks were set apart.
     pub has_wrong_clocks: bool,
     /// Whether the job was killed.
-    pub(crate) is_partial: bool,
+    pub is_partial: bool,
     /// It makes each node's number the name of a host.
     pub(crate) host_prefix: &'static str,
 }

@@ -112,6 +112,10 @@ impl Answers for InMemory<'_> {
                 }
             }
         }
+        assert!(
+            self.table.is_partial || all.len() == self.table.events(),
+            "the replay lacks events"
+        );
         Ok(self.rows.retimed(all))
     }
 

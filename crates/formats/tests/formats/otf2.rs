@@ -284,7 +284,9 @@ fn waits_and_tests_for_file_requests_are_file_calls() {
     assert_eq!(ops[..8], [file, file, file, file, file, "irecv", "test", "test"]);
     assert_eq!(ops[8..13], ["irecv", file, file, file, "wait"]);
     // A loop with probes polls a message, and the first wait is for `MPI_PROC_NULL`.
-    assert_eq!(Vec::from_iter((13..ops.len()).filter(|&at| ops[at] == file)), [14, 20]);
+    assert_eq!(Vec::from_iter((13..21).filter(|&at| ops[at] == file)), [14, 20]);
+    // So does one that goes on after the file's request has ended.
+    assert_eq!(ops[21..], ["irecv", file, "test", file, "test", "wait"]);
 }
 
 #[test]

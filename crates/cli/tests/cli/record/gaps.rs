@@ -42,7 +42,7 @@ fn lose(site: &Site, arguments: &str, lost: &[Range<usize>]) -> Vec<Vec<i64>> {
                     let body = ChunkBody::decode(&chunk.bytes).unwrap();
                     let calls = body
                         .events()
-                        .filter(|it| !matches!(it.op, Op::Compute | Op::OffCpu(_) | Op::Resume));
+                        .skip_while(|it| matches!(it.op, Op::Compute | Op::OffCpu(_) | Op::Resume));
                     let own = calls.map(|it| it.step);
                     steps[gap].extend(own.filter(|&it| it != Step::NONE).map(|it| i64::from(it.0)));
                 }
