@@ -6,7 +6,7 @@
 
 **Cause.** Any rank that went round the common loop of messages less often made the job a farm. And only a trace that was trimmed got [both readings](bug-cut-ensemble.md) of a slower member.
 
-**Fix.** That rank must be linked to the others by messages, as workers are through their dealer. Otherwise it has steps of its own, as it had already if its loop held a collective.
+**Fix.** Some ranks that messages link, as workers are through their dealer, must differ among themselves. Otherwise each member has steps of its own, as it had already if its loop held a collective.
 An import with `--partial` gives both readings even if nothing is trimmed. Without the flag it counts as whole.
 
 **Test.** `killed::an_unmarked_ensemble_that_ends_between_steps_is_no_farm_and_gets_both_readings` in `crates/graph`. The opposite case is `steps::workers_that_lose_the_same_number_of_turns_are_still_a_farm`.

@@ -256,6 +256,13 @@ impl Case<'_> {
                 "The scenario's jitter is not among the findings. `compare` gives its cost.".into(),
             );
         }
+        if self.plan.unsure_waits_ns > (self.judged_ns / LEAST_PARTS) as u64 {
+            notes.push(
+                "Some waits end both a file request and messages, and no trace says which took longer. \
+                 Their time may be the files' or the network's, and a file hides a later sender."
+                    .into(),
+            );
+        }
         if unexplained_ns * LEAST_PARTS >= self.judged_ns && self.loses_in_polls() {
             notes.push(
                 "The unexplained time may be in polls that ended late. Either ranks slept between \

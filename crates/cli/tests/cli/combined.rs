@@ -246,6 +246,11 @@ fn the_range_holds_whether_a_wait_for_both_was_for_the_file_or_for_the_messages(
             let width_ns = int(&range["mean_step_ns"][1]) - int(&range["mean_step_ns"][0]);
             assert!(width_ns < 70_000_000, "{flags}: {range}");
         }
+        // Mending either gives back all 100 ms of the waits in one twin, and nothing in another.
+        let diagnosis = site.json("diagnose t");
+        let gains_ns = [0, 1].map(|end| int(&diagnosis["findings"][0]["gain_range_ns"][end]));
+        assert!(gains_ns[0] <= 0 && gains_ns[1] >= 100_000_000, "{diagnosis}");
+        assert!(diagnosis["notes"].to_string().contains("the files' or the network's"));
         let range = &site.json("run t --network latency=+1ms")["range"]["mean_step_ns"];
         let [low_us, high_us] = [0, 1].map(|end| int(&range[end]) / 1000);
         assert!(low_us <= 100_000 && high_us >= 101_000, "{range}");

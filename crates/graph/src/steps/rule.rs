@@ -303,19 +303,22 @@ fn programs(patterns: &[&RankPattern]) -> Vec<Vec<usize>> {
 }
 
 /// Whether nothing holds the level's ranks together, and one goes round its loop more or less often.
-/// One that no messages link to them gets no tasks from their dealer, and is another member of an ensemble.
+/// If all that messages link agree among themselves, nobody deals out tasks, and they are an ensemble's members.
 fn is_farm(patterns: &[&RankPattern], level: &Level) -> bool {
-    let has_level = |pattern: &&&RankPattern| {
-        pattern.periods.iter().any(|period| period.shape.count == level.shape.count)
-    };
-    let circles = BTreeSet::from_iter(patterns.iter().filter(has_level).map(|it| it.circle));
-    let differs = |pattern: &&RankPattern| {
-        let mut shapes = pattern.periods.iter().map(|period| &period.shape);
-        circles.contains(&pattern.circle)
-            && !has_level(&pattern)
-            && shapes.any(|shape| shape.has_message && shape.is_same_loop(&level.shape))
-    };
-    !level.shape.has_collective && patterns.iter().any(differs)
+    let (mut common, mut differs) = (BTreeMap::<u32, BTreeSet<u32>>::new(), false);
+    for pattern in patterns {
+        let shapes = pattern.periods.iter().map(|period| &period.shape).filter(|shape| {
+            shape.count == level.shape.count
+                || shape.has_message && shape.is_same_loop(&level.shape)
+        });
+        let counts = BTreeSet::from_iter(shapes.map(|shape| shape.count));
+        if !counts.is_empty() {
+            differs |= !counts.contains(&level.shape.count);
+            let shared = common.entry(pattern.circle).or_insert_with(|| counts.clone());
+            shared.retain(|count| counts.contains(count));
+        }
+    }
+    !level.shape.has_collective && differs && common.values().any(BTreeSet::is_empty)
 }
 
 fn no_such_count(wanted: u32, levels: &[Level]) -> BuildError {

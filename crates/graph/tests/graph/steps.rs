@@ -512,6 +512,24 @@ fn workers_that_lose_the_same_number_of_turns_are_still_a_farm() {
 }
 
 #[test]
+fn a_farm_is_one_beside_another_whose_workers_take_equal_turns() {
+    let mut trace = TraceBuilder::new(10);
+    for (turn, worker) in (0..60).flat_map(|turn| (0..10).map(move |worker| (turn, worker))) {
+        if turn < [0, 50, 50, 50, 50, 0, 60, 60, 60, 20][worker as usize] {
+            let (dealer, end_ns) = (worker / 5 * 5, (turn + 1) * MS + 10 * i64::from(worker));
+            trace
+                .rank(worker)
+                .compute_until(end_ns)
+                .send(dealer, end_ns + 1)
+                .recv(dealer, end_ns + 5);
+            trace.rank(dealer).recv(worker, end_ns + 2).send(worker, end_ns + 3);
+        }
+    }
+    let graph = build_with_steps(&trace.finish(), StepChoice::Pattern).unwrap();
+    assert!(graph.report.steps_from.contains("task farm"), "{}", graph.report.steps_from);
+}
+
+#[test]
 fn a_rank_cut_off_early_in_a_found_step_leaves_only_whole_steps() {
     let mut job = Job::new(3);
     (0..15).for_each(|_| _ = job.work("work", MS).halo("halo").sum("sum"));

@@ -1,0 +1,11 @@
+# `diagnose` priced one reading of a wait for a file and messages
+
+**Found by** a tester of recent fixes (a model) that had not written the code.
+
+**Showed as** all of such a wait's time as the gain from communication, or from file calls, with no range or note. Only `run` [had a range](bug-waitall-hides-file-wait.md).
+
+**Cause.** A finding's range is made apart from a run's.
+
+**Fix.** It moves out by the time of those waits, as far as the finding's steps have room for them. A note gives both readings.
+
+**Test.** `combined::the_range_holds_whether_a_wait_for_both_...` in `crates/cli`. The cost was not measured.
