@@ -179,6 +179,10 @@ impl Uploader {
     pub fn finish(&self) -> Result<(), ApiError> {
         self.flush()?;
         let (cut, deadline) = (self.begun()?.partial, Instant::now() + SEAL_PATIENCE);
+        if cut && self.has_changed_cluster() {
+            let cause = "the cluster was restored or recovered during this upload, and may lack its first chunks";
+            return Err(ApiError::conflict(cause).cure("run the command again"));
+        }
         while let Some(reason) = self.seal(cut)?.waiting {
             if Instant::now() > deadline {
                 return Err(ApiError::invalid(format!("the trace cannot be sealed: {reason}"))

@@ -83,3 +83,26 @@ fn a_wait_for_a_trace_does_not_end_with_another_of_its_name() {
     assert!(client.wait_for_known_trace("t", Some(TraceId(1)), |_| {}).is_err());
     assert_eq!(client.wait_for_trace("t", |_| {}).unwrap().id, TraceId(2));
 }
+
+#[test]
+fn a_partial_upload_is_not_cut_where_a_restore_may_have_lost_its_chunks() {
+    use ripplecast_api::upload::Uploader;
+    use ripplecast_trace::{ChunkSink, RankDeclaration, RankHasher, RankId, TraceHeader};
+
+    for saved_by in ["first", "restored"] {
+        let url = server(move |head, _| {
+            // One object serves as each of the three replies.
+            let all = json!({
+                "id": 1, "sealed": head.contains("/seal"), "partial": true, "copies": 1, "copysets": 0, "group_ranks": 1,
+                "server": "", "collectors": [], "chunks": 0, "declarations": 1,
+                "cluster": if head.contains("/chunks") { saved_by } else { "first" },
+            });
+            reply(200, &all.to_string())
+        });
+        let uploader = Uploader::new(client(&[&url]), "t");
+        uploader.begin(&TraceHeader { ranks: 1, partial: true, ..Default::default() }).unwrap();
+        let hash = RankHasher::default().hash();
+        uploader.declare(RankDeclaration { rank: RankId(0), chunks: 0, events: 0, hash }).unwrap();
+        assert_eq!(uploader.finish().is_ok(), saved_by == "first");
+    }
+}
