@@ -146,6 +146,7 @@ impl Catalogue {
                 if ChunkHash::of(&bytes) != catalogue {
                     return Err(ApiError::conflict("the backup's catalogue has not arrived whole"));
                 }
+                self.check_all_read(&bytes)?;
                 self.finish_restore(&Self::of_backup(&bytes, &deleted)?, roll);
                 self.restore = Restore::Complete { backup };
             }
@@ -185,4 +186,23 @@ fn decode(bytes: &[u8]) -> Result<Catalogue, ApiError> {
         return Err(ApiError::invalid("the backup's catalogue has work on a trace that it lacks"));
     }
     Ok(catalogue)
+}
+
+#[test]
+fn a_backup_of_this_release_is_refused_under_the_rules_of_the_last_as_that_one_did() {
+    use super::{Change, Command, Rules};
+    let bytes = Bytes::from(Catalogue { rules: Rules::V6, ..Catalogue::default() }.for_backup());
+    let backup = ChunkHash::of(&bytes);
+    for protocol in [5, 6] {
+        let mut catalogue = Catalogue { protocol, ..Catalogue::default() };
+        for step in [
+            RestoreStep::Begin,
+            RestoreStep::AddPiece { number: 0, bytes: bytes.clone() },
+            RestoreStep::Finish { catalogue: backup, deleted: Vec::new(), roll: 0 },
+        ] {
+            let command = Command::Restore { by: Caller::admin(), backup, step };
+            catalogue.apply_as_agreed(&Change { unix_ms: 0, command }).ok();
+        }
+        assert_eq!(catalogue.restored_from().is_some(), protocol == 6);
+    }
 }

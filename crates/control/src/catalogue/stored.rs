@@ -83,6 +83,17 @@ impl Catalogue {
         records::encode_large(&all, self.memory_bytes())
     }
 
+    /// Refuses a backup's catalogue that a member would, or did when this change was first applied.
+    pub(super) fn check_all_read(&self, snapshot: &[u8]) -> Result<(), ApiError> {
+        match snapshot {
+            [SNAPSHOT_MARK, VERSION, ..] if self.rules < Rules::V6 => {
+                Err(ApiError::conflict("a server of 0.5.0 cannot read this backup")
+                    .cure("upgrade all servers, and run this command again"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// The part of a snapshot that is read without the catalogue. Releases before 0.4.0 wrote none.
     pub(crate) fn heading_of<T: DeserializeOwned>(snapshot: &[u8]) -> Option<T> {
         let [SNAPSHOT_MARK, FIRST_TAGGED..=VERSION, rest @ ..] = snapshot else { return None };
