@@ -10,8 +10,10 @@ once the old server has entered, which was too late. Any other server on the lis
 
 **Fix.** A recovery notes them itself, under any rules, if the catalogue had one voter or one machine. A join notes them whenever all servers that are not covered are on one machine.
 
+Another tester (a model) found it again where the new servers ran 0.5.0, and one of those made the recovery. So a server now notes them already in the catalogue that it hands to the founder.
+
 **Not covered.** A cluster that grows while its first server still runs 0.5.0 goes by that release's rules, since every member must replay a change alike. Upgrade before growing, or let the copying end first.
 
-**Tests.** `a_server_that_was_alone_under_the_last_release_...`, `custody::a_count_on_one_machine_...` and `a_covered_server_on_the_list_...` in `crates/control`.
+**Tests.** `orders::a_lone_servers_catalogue_...`, `a_server_that_was_alone_under_the_last_release_...`, `custody::a_count_on_one_machine_...` and `a_covered_server_on_the_list_...` in `crates/control`.
 
 **Cost.** If a lone survivor is recovered a second time, the servers that were left out need `cluster adopt` or `cluster forget`, also if there is only one.

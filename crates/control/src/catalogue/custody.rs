@@ -184,12 +184,16 @@ impl Catalogue {
         }
     }
 
-    /// After a recovery: in the lost history, any server may have been up, and have taken any trace's data.
-    pub(super) fn note_unknown_past(&mut self) {
-        // An only voter may have run alone, under any release, and whoever else was listed.
+    /// For a recovery. An only voter may have run alone, under any release, and whoever else was listed.
+    pub(crate) fn note_lone_past(&mut self) {
         if self.voters.len() == 1 || self.rests_on_one_machine() {
             self.note_single_copies();
         }
+    }
+
+    /// After a recovery: in the lost history, any server may have been up, and have taken any trace's data.
+    pub(super) fn note_unknown_past(&mut self) {
+        self.note_lone_past();
         self.members.values_mut().for_each(|member| Arc::make_mut(member).covered = false);
         self.date_all_changes_now();
     }

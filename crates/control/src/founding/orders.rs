@@ -79,7 +79,12 @@ pub(super) enum Done {
 
 impl Done {
     fn read(catalogue: io::Result<Arc<Catalogue>>) -> Result<Self, ApiError> {
-        catalogue.map(|it| Self::Read(records::encode(&it).into())).map_err(|error| {
+        let read = |mut catalogue: Arc<Catalogue>| {
+            // The server that founds may run 0.5.0, which would not note it.
+            Arc::make_mut(&mut catalogue).note_lone_past();
+            Self::Read(records::encode(&catalogue).into())
+        };
+        catalogue.map(read).map_err(|error| {
             ApiError::conflict(format!("its log cannot be read: {error}"))
                 .cure("try again; to go on without its changes, stop it")
         })
@@ -283,4 +288,18 @@ pub(super) async fn take_charter(
         Some(first) => raft::found(node, &first).await,
         None => Ok(()),
     }
+}
+
+#[test]
+fn a_lone_servers_catalogue_tells_any_founder_that_its_data_has_one_copy() {
+    use crate::{Caller, Change, Command};
+    let (mut catalogue, by, header) = (Catalogue::default(), Caller::admin(), Default::default());
+    for command in
+        [Command::Enter(Entrant::default()), Command::CreateTrace { by, name: "t".into(), header }]
+    {
+        catalogue.apply_as_agreed(&Change { unix_ms: 0, command }).unwrap();
+    }
+    assert!(catalogue.membership().lost_machines.is_empty());
+    let Ok(Done::Read(bytes)) = Done::read(Ok(catalogue.into())) else { panic!("it is not read") };
+    assert_eq!(records::decode::<Catalogue>(&bytes.0).unwrap().membership().lost_machines.len(), 1);
 }
