@@ -180,6 +180,12 @@ impl Store {
         Ok(())
     }
 
+    /// Whether a server without peers has found a chunk or a declaration of `owner` damaged.
+    pub fn has_damaged_only_copy(&self, owner: Owner) -> bool {
+        self.0.settings.single_copy
+            && self.0.packs.loaded(owner).is_some_and(|log| log.index.read().has_unsound_chunk())
+    }
+
     pub(crate) async fn scrub_forever(self) {
         // A command with an embedded server is often over by then.
         sleep(Duration::from_secs(2)).await;

@@ -211,3 +211,21 @@ fn the_status_of_a_home_names_damage_that_an_earlier_command_found() {
     site.json("delete run-2");
     assert_eq!(site.json("cluster status")["problems"], json!([]));
 }
+
+#[test]
+fn the_status_of_a_home_names_an_open_trace_with_a_damaged_chunk_until_that_is_sent_again() {
+    let site = Site::embedded();
+    let upload = "generate ocean --name t --ranks 32 --steps 40 --part 0/2";
+    site.json(upload);
+    let pack = crate::accidents::files(&site.path("home/data/store/packs"));
+    let pack = pack.iter().max_by_key(|it| it.metadata().unwrap().len()).unwrap();
+    let mut bytes = fs::read(pack).unwrap();
+    let at = bytes.len() / 2;
+    bytes[at] ^= 1;
+    fs::write(pack, bytes).unwrap();
+    site.error("backup backups");
+    let problems = site.json("cluster status")["problems"].to_string();
+    assert!(problems.contains("open traces with damaged chunks"), "{problems}");
+    site.json(upload);
+    assert_eq!(site.json("cluster status")["problems"], json!([]));
+}

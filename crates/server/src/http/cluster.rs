@@ -7,9 +7,9 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use futures::FutureExt;
 use futures::future::join_all;
-use ripplecast_api::{ApiError, ClusterStatus, ServerInfo, Wait};
+use ripplecast_api::{ApiError, ClusterStatus, ServerInfo, TraceId, Wait};
 use ripplecast_control::{Caller, Catalogue, Command, LostChunks, Member, NO_MAJORITY_CURE};
-use ripplecast_store::{COPIES, Health, StoreError};
+use ripplecast_store::{COPIES, Health, Owner, StoreError};
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
@@ -164,6 +164,10 @@ async fn status(
     let mismatch = server.net.mismatch().filter(|it| catalogue.has_address(&it.address));
     let awaited = Vec::from_iter(catalogue.awaited_by_drains().map(|it| it.id.to_string()));
     let cure = if unready.is_none() { format!("; {NO_MAJORITY_CURE}") } else { String::new() };
+    let is_damaged = |id: &TraceId| server.store.has_damaged_only_copy(Owner::Trace(id.0));
+    let open = catalogue.traces.uploading().filter(|it| it.is_open()).map(|it| it.id);
+    let damaged = open.filter(is_damaged).filter_map(|id| catalogue.trace_for(&caller, id).ok());
+    let damaged = Vec::from_iter(damaged.map(|trace| format!("{:?}", trace.name)));
     let problems = [
         unready.or(mismatch.map(ApiError::from)).map(|error| error.to_string()),
         unread.map(|error| error.to_string()),
@@ -182,6 +186,12 @@ async fn status(
             .then(|| format!("{LOST}: {}; {LOST_CURE}", loss(lost, &catalogue, &caller))),
         (lost_earlier.chunks > 0)
             .then(|| format!("{LOST_EARLIER}: {}", loss(lost_earlier, &catalogue, &caller))),
+        (!damaged.is_empty()).then(|| {
+            let names = damaged.join(", ");
+            format!(
+                "open traces with damaged chunks: {names}; upload those again, or delete the trace"
+            )
+        }),
         (chunks > 0).then(|| format!("chunks that no server that is up has: {chunks}")),
         (open_traces > 0).then(|| {
             format!("open traces that may have chunks only on servers that are down: {open_traces}")

@@ -276,6 +276,12 @@ impl Index {
         self.pending_records
     }
 
+    pub fn has_unsound_chunk(&self) -> bool {
+        let mut all = self.groups.values().flat_map(|group| &group.places);
+        self.packs.values().any(|pack| pack.unsound_records > 0)
+            && all.any(|(id, place)| id.key.conflict().is_some() && !place.is_sound())
+    }
+
     pub fn pending_in(&self, group: u32) -> u64 {
         self.groups.get(&group).map_or(0, |group| group.pending_records)
     }
