@@ -16,4 +16,4 @@ Without a majority, as with two members, each keeps its own steps and they are n
 **Cost.** The other members' later steps are left out, with any stall in them. No time was measured.
 
 **A slow majority.** A second reader (a model) found that the readings were missing if most members are the slow ones, since the median member was compared with the slowest.
-The fastest is now, and the label names all members of both paces. The second test no longer exempts that case.
+The fastest is now, and the label names all members of both paces. The second test no longer exempts that case, and `a_slow_majority_and_another_model_...` builds both twins.

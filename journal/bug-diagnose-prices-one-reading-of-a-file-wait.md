@@ -7,5 +7,6 @@
 **Cause.** A finding's range is made apart from a run's.
 
 **Fix.** It moves out by the time of those waits, as far as the finding's steps have room for them. A note gives both readings.
+`tolerance` says "at least", with both readings. A run whose range has some width no longer says that no event changed.
 
 **Test.** `combined::the_range_holds_whether_a_wait_for_both_...` in `crates/cli`. The cost was not measured.

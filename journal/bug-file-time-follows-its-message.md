@@ -6,7 +6,7 @@
 
 **Cause.** What a call's edges leave over comes after them. That is right if the message was slow. A file runs beside the messages, and hides their delay.
 
-**Fix.** [The two give the same rows](bug-waitall-hides-file-wait.md), so the figure stays and the range holds both. At the low end, a file call that long outlasts its messages has no edges and keeps its whole length.
+**Fix.** [The two give the same rows](bug-waitall-hides-file-wait.md), so the figure stays and the range holds both. At the low end, a file call that long outlasts its messages ends with those or after its whole length, whichever is later.
 Where such waits stay communication, every scenario's range widens by their time.
 
 **Not chosen.** A figure without the edges would lose a sender's stall. One with the file's time before them needs two entries for one event.

@@ -165,6 +165,10 @@ pub struct Tolerance {
     pub limit_ns: Nanos,
     /// The mean step for each latency that was tried, in ascending order.
     pub points: Vec<LatencyPoint>,
+    /// Whether some waits end both a file request and messages. The figures hold if the messages ended
+    /// last. If the file did, the job tolerates more.
+    #[serde(default)]
+    pub files_may_hide_more: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -111,14 +111,17 @@ impl Comparison {
             change.uncovered = Uncovered::of(change, &self.runs, &routes);
         }
         let note = words::other_pieces(&self.runs, &self.factors);
+        let has_other_pieces = note.is_some();
         self.runs[NEW].notes.extend(note);
         let scatters = self.factors.iter().filter_map(Scatter::of).collect();
-        Plan::new(
+        let mut plan = Plan::new(
             self.runs,
             (changes, scatters),
             Chance::new(chance_ns, self.noise, &self.factors),
             has_events,
-        )
+        );
+        plan.has_other_pieces = has_other_pieces;
+        plan
     }
 
     /// Its hosts, or else the run in which they are slower if they have no names.

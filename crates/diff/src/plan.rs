@@ -48,6 +48,8 @@ pub struct Plan {
     pub(crate) scatters: Vec<Scatter>,
     pub(crate) has_events: [bool; 2],
     pub(crate) chance: Chance,
+    /// Whether some compute comes in other pieces that have two readings.
+    pub(crate) has_other_pieces: bool,
     pricings: [Pricing; 2],
 }
 
@@ -222,7 +224,7 @@ impl Plan {
         changes.sort_by(by_size);
         changes.sort_by_cached_key(|change| Turn::of(change, &runs));
         let pricings = SIDES.map(|side| Pricing::new(&runs, &changes, side, has_events));
-        Self { runs, changes, scatters, has_events, chance, pricings }
+        Self { runs, changes, scatters, has_events, chance, has_other_pieces: false, pricings }
     }
 
     /// Those for what got faster, and those for what got slower. Either may have no scenario.

@@ -201,6 +201,10 @@ pub fn answer(plan: &Plan, diff: &Diff) -> String {
     };
     let is_slight = (change_ns.0.abs() as f64) < LISTED_SHARE * old.mean_step_ns.0 as f64;
     match diff.findings.iter().find(|it| (it.step_ns.0 > 0) == (change_ns.0 > 0)) {
+        None if is_slight && plan.has_other_pieces => {
+            answer += " Either some work is only divided otherwise, or its iterations and their pace \
+                       have changed and cancel out."
+        }
         None if is_slight && diff.findings.is_empty() => {
             answer += " No cause makes 1% of a difference."
         }

@@ -29,11 +29,13 @@ pub struct LatencySearch {
     elasticity: f64,
     /// Each with its slowdown, as a share of that allowed.
     tried: Vec<(i64, f64)>,
+    /// Whether some waits may have been for a file, which would hide more latency than a try shows.
+    pub files_may_hide_more: bool,
 }
 
 impl LatencySearch {
     fn from(first_ns: i64, elasticity: f64) -> Self {
-        Self { first_ns, elasticity, tried: Vec::new() }
+        Self { first_ns, elasticity, tried: Vec::new(), files_may_hide_more: false }
     }
 
     /// Starts where a sample of the `recorded` run's windows slows by `slowdown`, a share.
@@ -62,7 +64,10 @@ impl LatencySearch {
             }
         }
         let elasticity = sample.slope().map_or(1., |slope| (slope * latency_ns as f64).max(1.));
-        Ok(Self::from(latency_ns, elasticity))
+        Ok(Self {
+            files_may_hide_more: plan.unsure_waits_ns > 0,
+            ..Self::from(latency_ns, elasticity)
+        })
     }
 
     pub fn scenario(added_latency_ns: i64) -> Scenario {

@@ -88,9 +88,10 @@ impl Tolerance {
             while_busy("trying latencies", || session.client.post("/v1/tolerance", &request))?;
         output.show(&reply, |text, Reply { run, trace, partial, body }| {
             let percent = body.slowdown_percent;
+            let least = if body.files_may_hide_more { "at least " } else { "" };
             text.line(match body.tolerated_latency_ns {
                 Some(latency) => format!(
-                    "{trace} tolerates {} more latency between nodes before its steps slow by {percent}%.",
+                    "{trace} tolerates {least}{} more latency between nodes before its steps slow by {percent}%.",
                     time(latency)
                 ),
                 None => format!(
@@ -104,6 +105,12 @@ impl Tolerance {
                 table.row(&[&latency, &time(step.other_ns), &signed_percent(step.change_percent), &point.run]);
             }
             text.table(&table);
+            if body.files_may_hide_more {
+                text.paragraph(
+                    "Some waits end both a file request and messages. These figures hold if the messages \
+                     ended last. If the file did, it hides more latency.",
+                );
+            }
             text.source(run, trace, partial.as_deref());
         })
     }

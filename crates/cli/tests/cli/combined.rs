@@ -220,21 +220,21 @@ fn waits_for_both(bytes: u64, [file_ms, message_ms]: [i64; 2]) -> String {
 #[test]
 fn the_range_holds_whether_a_wait_for_both_was_for_the_file_or_for_the_messages() {
     let twins = [[10, 0], [10, 8], [8, 10], [0, 10]];
-    // Each with what it makes of the file's time and of the messages', in percent.
+    // Each with what it makes of the file's time and of the messages' in percent, and the range's most width in ms.
     let changes = [
-        ("--slow-io by=100%", [200, 100]),
-        ("--slow-io by=-50%", [50, 100]),
-        ("--slow-comm by=200%", [100, 300]),
-        ("--slow-comm by=-50%", [100, 50]),
-        ("--slow-io by=100% --slow-comm by=-50%", [200, 50]),
-        ("--network latency=200%,bandwidth=50%", [100, 200]),
+        ("--slow-io by=100%", [200, 100], 31),
+        ("--slow-io by=-50%", [50, 100], 16),
+        ("--slow-comm by=200%", [100, 300], 61),
+        ("--slow-comm by=-50%", [100, 50], 16),
+        ("--slow-io by=100% --slow-comm by=-50%", [200, 50], 76),
+        ("--network latency=200%,bandwidth=50%", [100, 200], 70),
     ];
     for bytes in [8, 50_000_000] {
         let (site, rows) = (Site::embedded(), waits_for_both(bytes, twins[0]));
         assert!(twins.iter().all(|&twin| waits_for_both(bytes, twin) == rows));
         std::fs::write(site.path("t.csv"), rows).unwrap();
         assert!(!site.text("import t.csv --name t").contains("nanoseconds"));
-        for (flags, [file, message]) in changes {
+        for (flags, [file, message], most_ms) in changes {
             let range = &site.json(&format!("run t {flags}"))["range"];
             for [file_ms, message_ms] in twins {
                 let true_ns = 90_000_000 + (file_ms * file).max(message_ms * message) * 10_000;
@@ -244,13 +244,15 @@ fn the_range_holds_whether_a_wait_for_both_was_for_the_file_or_for_the_messages(
                 }
             }
             let width_ns = int(&range["mean_step_ns"][1]) - int(&range["mean_step_ns"][0]);
-            assert!(width_ns < 70_000_000, "{flags}: {range}");
+            assert!(width_ns < most_ms * 1_000_000, "{flags}: {range}");
         }
         // Mending either gives back all 100 ms of the waits in one twin, and nothing in another.
         let diagnosis = site.json("diagnose t");
         let gains_ns = [0, 1].map(|end| int(&diagnosis["findings"][0]["gain_range_ns"][end]));
         assert!(gains_ns[0] <= 0 && gains_ns[1] >= 100_000_000, "{diagnosis}");
         assert!(diagnosis["notes"].to_string().contains("the files' or the network's"));
+        assert!(site.text("tolerance t").contains("tolerates at least"));
+        assert!(!site.text("run t --slow-io by=100%").contains("No event changed"));
         let range = &site.json("run t --network latency=+1ms")["range"]["mean_step_ns"];
         let [low_us, high_us] = [0, 1].map(|end| int(&range[end]) / 1000);
         assert!(low_us <= 100_000 && high_us >= 101_000, "{range}");
@@ -340,4 +342,28 @@ fn a_wait_that_estimated_clocks_tie_to_one_member_may_have_been_for_another() {
     site.text("import t.csv --name t");
     let notes = site.json("waits t")["notes"].to_string();
     assert!(notes.contains("either for the rank that is charged, or for a member"), "{notes}");
+}
+
+/// Rank 0 waits for 10 ms a step, for a write and a message that rank 1 sends after 2 ms. It then works for a second.
+#[test]
+fn a_write_hides_a_later_sender_only_until_it_ends() {
+    let mut rows = "rank,step,op,start_ns,end_ns,peer,bytes,request\n".to_owned();
+    for step in 0..10 {
+        let [start, sent, end] = [0, 2, 10].map(|ms| (10 * step + ms) * 1_000_000);
+        for (rank, row) in [
+            (1, format!("compute,{start},{sent},,,")),
+            (1, format!("send,{sent},{sent},0,8,")),
+            (1, format!("compute,{sent},{end},,,")),
+            (0, format!("irecv,{start},{start},1,8,1")),
+            (0, format!("MPI_File_iwrite,{start},{start},,,2")),
+            (0, format!("wait,{start},{end},,,1 2")),
+        ] {
+            rows += &format!("{rank},{step},{row}\n");
+        }
+    }
+    let site = Site::embedded();
+    std::fs::write(site.path("t.csv"), rows + "0,9,compute,100000000,1100000000,,,\n").unwrap();
+    site.text("import t.csv --name t");
+    let range = &site.json("run t --delay rank=1,step=3,for=500ms")["range"]["total_ns"];
+    assert_eq!([0, 1].map(|end| (int(&range[end]) + 500_000) / 1_000_000), [1592, 1600]);
 }

@@ -429,6 +429,10 @@ fn the_same_work_in_more_pieces_and_more_iterations_at_a_quicker_pace_get_both_r
         let diff = site.json(&format!("diff before {twin}"));
         assert_eq!(diff["findings"], json!([]), "{diff}");
         assert!(diff["notes"].to_string().contains("step by +10.0"), "{diff}");
+        assert!(
+            diff["answer"].as_str().unwrap().ends_with("have changed and cancel out."),
+            "{diff}"
+        );
     }
     job("longer", 5, 10.);
     assert!(!site.json("diff before longer")["notes"].to_string().contains("pieces"));

@@ -3,7 +3,7 @@
 //! An edge costs what the model says, capped at what the trace allows. The residual is the rest.
 //! A call is anchored once, which also notes how the [ends](super::ends) of a range differ in it.
 
-use ripplecast_tile::{End, Link};
+use ripplecast_tile::{End, Link, LinkKind};
 use ripplecast_trace::{Collective, Op};
 
 use super::Matched;
@@ -176,7 +176,7 @@ impl<'a> Anchor<'a> {
         };
         let edges = self.draft.edge_slot.len() - self.current.first_edge;
         if kind.op.is_file_call() && self.outlasts_messages(kind, first_close) {
-            self.note_no_edges(call);
+            self.note_file_beside(call, edges);
         } else if self.current.doubted > 0 || kind.idle_ns.is_some() {
             self.note_low_end(edges);
         }
@@ -381,15 +381,15 @@ impl<'a> Anchor<'a> {
         has_messages && is_far_over(self.current.end_ns - self.current.ready_ns, 0)
     }
 
-    /// A file's time runs beside the messages and not after them, so it may hide all that delays those.
-    fn note_no_edges(&mut self, call: &Call) {
-        let edges = self.current.first_edge as u32..self.draft.edge_slot.len() as u32;
+    /// A file's time runs beside the messages and not after them, so it is an edge from the call's own start.
+    fn note_file_beside(&mut self, call: &Call, edges: usize) {
+        let Current { index, first_edge, doubted, .. } = self.current;
+        let link = Link { kind: LinkKind::File, off_node: false, bytes: 0, queued_bytes: 0 };
+        let (slot, link) =
+            (self.layout.call(self.rank, index), self.prices.of(self.window, link).link);
         let low = &mut self.draft.ends[End::Low as usize];
-        if !edges.is_empty() {
-            low.dropped.truncate(low.dropped.partition_point(|&edge| edge < edges.start));
-            low.dropped.extend(edges);
-            low.set_entry(self.first_entry + self.current.index, 0, call.end_ns - call.start_ns);
-        }
+        low.add_edge(first_edge + edges, Edge { slot, link, cost_ns: call.end_ns - call.start_ns });
+        low.set_entry(self.first_entry + index, edges - doubted + 1, 0);
     }
 
     /// Of the call's `edges` that are only likely, it keeps the latest if the call was seen to wait for it.

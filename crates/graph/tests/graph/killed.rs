@@ -5,7 +5,7 @@ use ripplecast_trace::{
     ChunkBody, ChunkSink, MemoryTrace, Nanos, RankId, Step, StepChoice, TraceBuilder, TraceHeader,
 };
 
-use crate::replay::{as_recorded, build, rewritten_by_rank};
+use crate::replay::{as_recorded, build, recorded, rewritten_by_rank};
 use crate::snapshots::arrived;
 
 const MS: i64 = 1_000_000;
@@ -319,5 +319,30 @@ fn an_unmarked_ensemble_that_ends_between_steps_is_no_farm_and_gets_both_reading
         let has_both = |label: &String| label.contains("Either the first are slow");
         assert_eq!(graph.report.partial.as_ref().map(has_both), may_be_cut_off.then_some(true));
         assert_eq!(last_steps(graph), [100, 100, 100, 100, 50, 50]);
+    }
+}
+
+/// Two of three pairs take 40 ms a step. They are slow if they are to make 120 steps, and another model if 30.
+#[test]
+fn a_slow_majority_and_another_model_are_cut_alike_and_get_both_readings() {
+    let job = |longer_steps: u32| {
+        let mut job = TraceBuilder::new(6);
+        for rank in 0..6 {
+            let (steps, length_ns) =
+                if rank < 2 { (120, 10 * MS) } else { (longer_steps, 40 * MS) };
+            for step in 1..=steps {
+                let own = job.rank(rank).step(step).comm(1 + u64::from(rank / 2));
+                own.compute(length_ns - HOP_NS).allreduce(i64::from(step) * length_ns);
+            }
+        }
+        job.finish()
+    };
+    let [slow, other] = [120, 30].map(job);
+    assert_ne!(recorded(&slow), recorded(&other));
+    for (slow, other) in cut_at(&slow, 1005).into_iter().zip(cut_at(&other, 1005)) {
+        assert_eq!((&slow.plan, &slow.report.partial), (&other.plan, &other.report.partial));
+        let label = slow.report.partial.unwrap();
+        assert!(label.contains("on ranks 2..5 and 10.00 ms on ranks 0..1"), "{label}");
+        assert!(label.contains("Either the first are slow, or they are another model"), "{label}");
     }
 }

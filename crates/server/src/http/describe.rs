@@ -118,6 +118,7 @@ pub(super) async fn runs(
         if let (Some((_, before)), Some(after)) = (&recorded, &mut summary)
             && after.digest == before.digest
             && after.variants.iter().all(|variant| variant.digest == before.digest)
+            && after.range.is_none_or(|range| range.total_ns[0] == range.total_ns[1])
             && !scenario.is_as_recorded()
         {
             after.notes.push(NOTHING_CHANGED.to_owned());

@@ -64,7 +64,9 @@ async fn tolerance(
     let (low_ns, high_ns) = search.bounds_ns();
     let (tolerated_latency_ns, limit_ns) =
         (high_ns.map(|_| Nanos(low_ns)), Nanos(high_ns.unwrap_or(low_ns)));
-    let body = Tolerance { slowdown_percent, tolerated_latency_ns, limit_ns, points };
+    let files_may_hide_more = search.files_may_hide_more;
+    let body =
+        Tolerance { slowdown_percent, tolerated_latency_ns, limit_ns, points, files_may_hide_more };
     Ok(Json(Reply { run: reply.run, trace, partial: reply.partial, body }))
 }
 
