@@ -37,11 +37,13 @@ pub fn write_library(folder: &Path, bytes: &[u8]) -> anyhow::Result<()> {
     write().with_context(|| format!("{} cannot be written", library.display()))
 }
 
-/// The same in a folder that only ever holds this build of it.
+/// The same in a folder that only ever holds this build of it. A power loss can leave a copy with
+/// its length and without its bytes, and every process of a job would crash on that.
 pub fn provide_library(folder: &Path, bytes: &[u8]) -> anyhow::Result<()> {
     crate::files::create_private_dir(folder)?;
-    let library = folder.join(LIBRARY_FILE).metadata();
-    let is_there = library.is_ok_and(|file| file.len() == bytes.len() as u64);
+    let library = folder.join(LIBRARY_FILE);
+    let is_there = library.metadata().is_ok_and(|file| file.len() == bytes.len() as u64)
+        && std::fs::read(library).is_ok_and(|own| own == bytes);
     if is_there { Ok(()) } else { write_library(folder, bytes) }
 }
 

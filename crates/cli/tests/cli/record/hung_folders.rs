@@ -101,6 +101,24 @@ fn the_prolog_keeps_its_library_out_of_tmp_and_can_leave_it_in_the_spools() {
 }
 
 #[test]
+fn the_prolog_replaces_copies_of_the_library_that_have_lost_their_bytes() {
+    let Some(site) = site(0) else { return };
+    for setting in ["on", "shared"] {
+        let copies = || {
+            let mut prolog = site.command("slurm prolog --spools spools");
+            let lines = prolog.env("RIPPLECAST_RECORD", setting).output().unwrap();
+            let lines = succeeded("the prolog", lines);
+            let paths = lines.lines().find_map(|line| line.strip_prefix("export LD_PRELOAD="));
+            let read = |path: &str| (path.to_owned(), fs::read(path).unwrap());
+            Vec::from_iter(paths.unwrap().split(':').map(read))
+        };
+        let whole = copies();
+        whole.iter().for_each(|(path, bytes)| fs::write(path, vec![0; bytes.len()]).unwrap());
+        assert!(copies() == whole, "{setting}");
+    }
+}
+
+#[test]
 fn a_job_that_loses_either_of_its_hosts_copies_is_recorded_without_the_shared_one() {
     let runs_programs = |folder: &str| {
         rustix::fs::statvfs(folder).is_ok_and(|it| !it.f_flag.contains(StatVfsMountFlags::NOEXEC))
