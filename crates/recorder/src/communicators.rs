@@ -151,7 +151,6 @@ pub unsafe fn free(call: &mut Call, waits: bool) {
 
 #[derive(Clone, Copy)]
 pub enum Object {
-    Comm,
     Window,
     /// Its handle is a pointer in every MPI.
     File,
@@ -184,7 +183,7 @@ pub unsafe fn open(call: &mut Call, object: Object, comm: usize, new: usize) {
 /// `handle` and `request` are positions.
 pub unsafe fn sync(call: &mut Call, object: Object, handle: usize, request: usize) {
     let handle = match object {
-        Object::Comm | Object::Window => call.handle(handle),
+        Object::Window => call.handle(handle),
         Object::File => call.arguments[handle] as Handle,
     };
     unsafe {

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicUsize;
 
 use crate::collectives::Block::{self, Each, EachTyped, Empty, Same};
 use crate::collectives::{Layout, NeighbourLayout};
-use crate::communicators::Object::{self, Comm, File, Window};
+use crate::communicators::Object::{self, File, Window};
 use crate::communicators::Origin;
 use crate::entry::{Binding, Entry, enter};
 use crate::point::Which;
@@ -77,7 +77,7 @@ impl Family {
             Probe { .. } => 2,
             Collective(layout) => layout.comm,
             NewComm(Origin::Copy | Origin::Parent | Origin::Group, _) => 0,
-            Open { comm, .. } | Sync { object: Comm, handle: comm, .. } => comm,
+            Open { comm, .. } => comm,
             _ => return None,
         })
     }
@@ -241,7 +241,7 @@ pub static MPI_3: &[&[&Entry]] = functions! {
     Intercomm_merge intercomm_merge BLOCKING => NewComm(Origin::Parent, 2);
     Comm_create_group comm_create_group BLOCKING => NewComm(Origin::Group, 3);
     Intercomm_create intercomm_create BLOCKING => NewComm(Origin::Members, 5);
-    Comm_set_info comm_set_info BLOCKING => sync(Comm, 0);
+    Comm_set_info comm_set_info BLOCKING => Unmodelled(0);
     Comm_free comm_free BLOCKING => FreeComm { waits: false };
     Comm_disconnect comm_disconnect BLOCKING => FreeComm { waits: true };
 

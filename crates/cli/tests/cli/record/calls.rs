@@ -243,3 +243,16 @@ fn lammps_is_recorded_with_its_functions_as_regions() {
         assert!(rank.parts("LAMMPS_NS::CommBrick::forward_comm").count() > 40);
     }
 }
+
+#[test]
+fn giving_a_communicator_hints_ties_no_ranks_and_is_counted() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if build(&site, mpi, "hints") {
+            record(&site, "t", &format!("{} ./hints", launcher(mpi, 2)));
+            let rank = Recorded::new(&site, "t", 0);
+            assert_eq!(rank.parts("main").count(), 0, "{mpi}");
+            assert_eq!(rank.counters["not modelled: MPI_Comm_set_info calls"], 1, "{mpi}");
+        }
+    }
+}
