@@ -11,7 +11,7 @@
 **Fix.** The library keeps the handles of a rank's open file requests, and marks a run of failed tests that named only those. The agent writes that as a file call, also while messages are open or other threads call MPI.
 Passing the handles on instead would have made a record of each poll.
 
-A loop that polls files and messages in turn waits for both, and stays communication. Work and pauses between the tests stay what they were, so they do not follow `--slow-io`.
+A loop that polls files and messages in turn waits for both, and stays communication. Work and pauses between the tests stay what they were, so only [the range](bug-naps-hide-file-wait.md) of `--slow-io` holds them.
 
 **Test.** `record::files::polls_are_file_calls_only_if_they_can_be_for_nothing_else`, in `crates/cli`.
 

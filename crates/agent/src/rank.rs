@@ -2,6 +2,7 @@
 //!
 //! The ring lies in the job's memory, where a stray write can reach it, so no word is trusted.
 
+use ripplecast_trace::file_waits::Pauses;
 use ripplecast_trace::setup::{KEPT_RANKS, RECORDED_CALLS, REORDERED_WORLD, TRACER_TIME};
 use ripplecast_trace::{MAX_RANKS, Measure, Nanos, OffCpu, Op, RankId, SinkError, WriteError};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -148,6 +149,8 @@ pub struct Rank<'a> {
     pub uncounted_calls: u64,
     /// The main thread's empty polls since its last other call, beyond one for each record.
     tight_polls: u64,
+    /// Between its tests of file requests.
+    pauses: Pauses,
     pub whereabouts: Whereabouts,
     /// The threads, starts and requests of the calls that are under way, and whose posts have been written.
     pub posted_early: Vec<(u32, Nanos, u64)>,
@@ -172,6 +175,7 @@ impl<'a> Rank<'a> {
             asleep_ns: 0,
             uncounted_calls: 0,
             tight_polls: 0,
+            pauses: Pauses::default(),
             whereabouts: Whereabouts::new(hello),
             posted_early: Vec::new(),
             ahead: FxHashMap::default(),
@@ -275,6 +279,15 @@ impl<'a> Rank<'a> {
         };
         let op = self.calls.translate(line, site, call, thread != self.main_thread);
         let laid = ripplecast_timeline::Call { thread, op, site: regions, start, end };
+        if call.verb == verb::TEST && op.is_file_call() {
+            self.pauses.add_test(start.0, end.0);
+            if !call.is_empty_poll() {
+                let counters = std::mem::take(&mut self.pauses).take_counters();
+                counters.for_each(|(name, count)| line.output.writer.count(name, count));
+            }
+        } else if !call.parts.is_empty() {
+            self.pauses = Pauses::default();
+        }
         if call.is_empty_poll() && op.is_file_call() {
             return Ok(line.poll_files(laid)?);
         }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use ripplecast_tile::{Evidence, GraphPlan, RegionId};
-use ripplecast_trace::file_waits::UNSURE_NS;
+use ripplecast_trace::file_waits::{PAUSES_NS, UNSURE_NS};
 use ripplecast_trace::setup::{BORROWED_TIME, RECORDED_CALLS, TRACER_TIME};
 use ripplecast_trace::{Nanos, Op, words};
 use rustc_hash::FxHashMap;
@@ -322,7 +322,7 @@ impl Findings {
         let counted = |name| u128::from(survey.counters.get(name).copied().unwrap_or(0));
         let agents_ns = 1000 * counted(TRACER_TIME).max(counted(BORROWED_TIME));
         self.recording_ns = agents_ns + RECORDED_CALL_NS * counted(RECORDED_CALLS);
-        let is_told = |name: &str| ![RECORDED_CALLS, UNSURE_NS].contains(&name);
+        let is_told = |name: &str| ![RECORDED_CALLS, UNSURE_NS, PAUSES_NS].contains(&name);
         for (name, &count) in survey.counters.iter().filter(|it| is_told(it.0)) {
             let (what, matters) = match name.split_once(": ") {
                 Some(("not modelled", what)) if what.contains("taken") => {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ripplecast_tile::{
     Blocks, GraphPlan, Network, NodeInfo, OddSteps, RegionId, RegionInfo, Shard, StepGroup,
 };
-use ripplecast_trace::file_waits::UNSURE_NS;
+use ripplecast_trace::file_waits::{PAUSES_NS, UNSURE_NS};
 use ripplecast_trace::setup::REORDERED_WORLD;
 use ripplecast_trace::{CommId, Nanos, NodeId, Part, RegionKey};
 
@@ -88,6 +88,7 @@ pub(crate) fn recipe(
         clocks_are_estimated: spec.reading.clock_slack_ns.is_some(),
         clock_slack_ns: spec.reading.clock_slack_ns.unwrap_or(0),
         tasks_each: tasks_each(survey),
+        file_pauses_ns: survey.counters.get(PAUSES_NS).copied().unwrap_or(0),
         unsure_waits_ns: survey.counters.get(UNSURE_NS).copied().unwrap_or(0),
         rank_node,
         nodes,

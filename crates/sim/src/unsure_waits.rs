@@ -1,4 +1,5 @@
-//! Widens the range of a prediction by the waits that may be for a file or for messages.
+//! Widens the range of a prediction by the waits that may be for a file or for messages, and by the
+//! pauses that may be work or a wait for a file.
 //!
 //! A replay takes each such wait for one of the two. Under the other reading it changes by another
 //! factor, and no chain of waits holds more of them than all ranks do, nor more than the run's length.
@@ -25,10 +26,9 @@ pub struct UnsureWaits {
 }
 
 impl UnsureWaits {
-    /// `None` if there are none, or the replays of the variant's range cover both readings.
-    pub fn of(model: &Model, variant: usize) -> Option<Self> {
+    /// Each kind that the trace has, unless the replays of the variant's range cover both readings.
+    pub fn of(model: &Model, variant: usize) -> impl Iterator<Item = Self> {
         let (plan, own) = (model.plan(), &model.variants[variant]);
-        (plan.unsure_waits_ns > 0 && model.costs() == Costs::Anchored).then_some(())?;
         let network = own.network_factors;
         let (mut factors, mut bounds) = match network {
             Some(factors @ [least, _]) => (factors, [least, f64::INFINITY]),
@@ -37,7 +37,11 @@ impl UnsureWaits {
         let scale = |all: &mut [f64; 2], own: [f64; 2]| *all = [all[0] * own[0], all[1] * own[1]];
         let is_of_calls =
             |rule: &Rule| matches!(rule.change, Change::SlowComm { .. } | Change::SlowIo { .. });
+        let mut of_files = [1.; 2];
         for rule in &own.rules {
+            if let Change::SlowIo { .. } = rule.change {
+                scale(&mut of_files, rule.factors());
+            }
             match rule.change {
                 Change::Delay { .. } => {}
                 Change::Jitter { .. } => bounds[1] = f64::INFINITY,
@@ -52,9 +56,15 @@ impl UnsureWaits {
         let may_hide = (network.is_some() || !own.rules.iter().all(is_of_calls))
             && plan.unmodelled.iter().any(|what| may_hide_files(what));
         let spread = (factors[1] - factors[0]).max(if may_hide { 1. } else { 0. });
-        let delays_ns = limits::delays_ns(plan, own) * limits::slowest(own.rules.iter());
-        let chain_ns = model.touched_ns().min(plan.unsure_waits_ns as f64);
-        (spread > 0.).then_some(Self { chain_ns, spread, bounds, delays_ns })
+        let kinds =
+            [(plan.unsure_waits_ns, spread), (plan.file_pauses_ns, of_files[1] - of_files[0])];
+        let is_open = move |&(ns, spread): &(u64, f64)| {
+            ns > 0 && spread > 0. && model.costs() == Costs::Anchored
+        };
+        kinds.into_iter().filter(is_open).map(move |(ns, spread)| {
+            let delays_ns = limits::delays_ns(plan, own) * limits::slowest(own.rules.iter());
+            Self { chain_ns: model.touched_ns().min(ns as f64), spread, bounds, delays_ns }
+        })
     }
 
     /// Widens the least and the greatest that replays gave for a figure, which is the mean of so many `parts`.

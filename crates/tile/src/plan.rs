@@ -222,6 +222,8 @@ pub struct GraphPlan {
     pub tasks_each: Option<u64>,
     /// All ranks' time in waits that may be for a file or for messages.
     pub unsure_waits_ns: u64,
+    /// The same between the tests of file requests, which may be work or waiting.
+    pub file_pauses_ns: u64,
 }
 
 impl GraphPlan {

@@ -3,6 +3,8 @@
 //! A file call keeps the edges of the messages that it completes, so their senders can still hold it up.
 //! Only the time that they leave over is the file's.
 
+use std::mem::take;
+
 use crate::{Op, Part, PartKind, Unmodelled};
 
 /// Messages of so many bytes in all take hardly longer than their latency.
@@ -19,6 +21,32 @@ pub const MAY_END_FILE: &str = "not modelled: waits for messages that may also e
     whose time is taken for communication and may be the file's";
 /// Adds up the lengths of all waits that may be for either, which widen the range of a prediction.
 pub const UNSURE_NS: &str = "nanoseconds in waits that may be for a file or for messages";
+const PAUSES: &str = "not modelled: pauses between the tests of a file request, \
+    which are taken for work and may be waiting";
+/// Adds up those pauses, which widen the range of `--slow-io`.
+pub const PAUSES_NS: &str = "nanoseconds between the tests of file requests";
+
+/// The time between the tests of a rank's current loop.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Pauses {
+    last_end_ns: Option<i64>,
+    count: u64,
+    sum_ns: u64,
+}
+
+impl Pauses {
+    pub fn add_test(&mut self, start_ns: i64, end_ns: i64) {
+        let last_ns = self.last_end_ns.replace(end_ns).unwrap_or(start_ns);
+        self.count += u64::from(last_ns < start_ns);
+        self.sum_ns = self.sum_ns.saturating_add(start_ns.saturating_sub(last_ns).max(0) as u64);
+    }
+
+    /// What to count if the last test has ended a file request.
+    pub fn take_counters(&mut self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
+        let (count, sum_ns) = (take(&mut self.count), take(&mut self.sum_ns));
+        [(PAUSES, count), (PAUSES_NS, sum_ns)].into_iter().filter(move |_| sum_ns > 0)
+    }
+}
 
 /// Whether what a trace does not model says that a file may have some time which counts as communication.
 pub fn may_hide_files(unmodelled: &str) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! Items come in the order of their times, which never go back.
 
-use ripplecast_trace::file_waits::{MAY_END_FILE, UNSURE_NS};
+use ripplecast_trace::file_waits::{MAY_END_FILE, Pauses, UNSURE_NS};
 use ripplecast_trace::{MpiCall, Nanos, Op, Quirk, RankId, Unmodelled};
 
 use super::Archive;
@@ -93,6 +93,7 @@ pub(super) struct Thread<'a> {
     set_up_comms: u32,
     /// Whether the previous call tested a request, left it open, and has no record of the outcome.
     has_peeked: bool,
+    pauses: Pauses,
     /// Whether only calls with `MPI_PROC_NULL` lack the records of their messages.
     records_all_messages: bool,
 }
@@ -132,6 +133,7 @@ impl<'a> Thread<'a> {
             requests: 0,
             has_persistent_messages: false,
             has_peeked: false,
+            pauses: Pauses::default(),
             set_up_comms: SET_UP_COMMS,
             records_all_messages: archive.anchor.creator.starts_with("Score-P"),
         })
@@ -322,6 +324,13 @@ impl<'a> Thread<'a> {
         {
             counters.add(MAY_END_FILE);
             counters.add_many(UNSURE_NS, call.end.0.abs_diff(call.start.0));
+        }
+        // No record says which of them succeeds.
+        if is_of_file && op == Op::Test {
+            self.pauses.add_test(call.start.0, call.end.0);
+            self.pauses.take_counters().for_each(|(name, count)| counters.add_many(name, count));
+        } else if op != Op::Other {
+            self.pauses = Pauses::default();
         }
         if is_of_file {
             self.call.function.op = calls::FILE_CALL;

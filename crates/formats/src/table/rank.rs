@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 
 use rayon::prelude::*;
-use ripplecast_trace::file_waits::{OtherRequests, UNSURE_NS};
+use ripplecast_trace::file_waits::{OtherRequests, Pauses, UNSURE_NS};
 use ripplecast_trace::setup::{KEPT_RANKS, NO_NODE, OVERLAPPING_CALLS};
 use ripplecast_trace::words::{count, near_names};
 use ripplecast_trace::{Event, Nanos, Op, Part, PartKind, RankId, RankWriter, RegionKey, Step};
@@ -52,6 +52,7 @@ struct Checker {
     counters: Counters,
     mentions: Mentions,
     file_polls: FilePolls,
+    pauses: Pauses,
     probes: Probes,
     sizes: Sizes,
     unopened: u64,
@@ -112,12 +113,24 @@ impl Checker {
         let is_open = |request| self.open.contains_key(&request) || self.probes.is_open(request);
         let taken = self.mentions.op_of(row.op, parts, is_open, !self.open.is_empty());
         let since_ns = self.file_polls.since_ns().filter(|_| taken == Op::Test).unwrap_or(start_ns);
+        if row.op == Op::Test {
+            self.pauses.add_test(start_ns, start_ns + row.length_ns as i64);
+        }
+        let ends_request = parts.iter().any(|part| part.kind.ends_request());
+        if row.op == Op::Test && ends_request && taken == FILE_CALL {
+            self.pauses
+                .take_counters()
+                .for_each(|(name, count)| self.counters.add_many(name, count));
+        }
         self.file_polls.push(
             (std::mem::replace(&mut row.op, taken), start_ns),
             taken,
             parts,
             !self.open.is_empty(),
         );
+        if self.file_polls.since_ns().is_none() {
+            self.pauses = Pauses::default();
+        }
         if let Some((op, counter)) = self.beside_file(taken, parts) {
             row.op = op;
             self.counters.add(counter);

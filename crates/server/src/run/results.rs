@@ -284,7 +284,7 @@ fn widen_ranges(run: &mut RunSummary, passes: &[Arc<Model>], recorded: &RunSumma
     for (own, (model, at)) in run.variants.iter_mut().zip(each) {
         let mut range =
             own.range.unwrap_or(PredictionRange::of([(own.step_times, own.total_ns); 3]));
-        if let Some(waits) = UnsureWaits::of(model, at) {
+        for waits in UnsureWaits::of(model, at) {
             range = PredictionRange {
                 mean_step_ns: waits.widen(range.mean_step_ns, mean_ns, steps),
                 median_step_ns: waits.widen(range.median_step_ns, median_ns, 1.),

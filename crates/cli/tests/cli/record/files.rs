@@ -15,6 +15,10 @@ fn polls_are_file_calls_only_if_they_can_be_for_nothing_else() {
                 .map(|cells| rows.contains(cells));
             assert_eq!(has, [true, false, true, false], "{mpi}{threads}");
             assert!(rows.contains(",5,file_io,") && !rows.contains(",5,test,"), "{mpi}{threads}");
+            // The write may have ended before its first test.
+            let has_polled = rows.matches(",1,file_io,").count() > 2;
+            let is_counted = site.text("traces t").contains("pauses between the tests of a file");
+            assert!(is_counted || !has_polled, "{mpi}{threads}");
             // One of them may complete the write.
             assert!(rows.matches(",6,file_io,").count() <= 1, "{mpi}{threads}");
         }
