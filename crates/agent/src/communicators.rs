@@ -4,13 +4,11 @@
 //! order. So those three and a count of the ones made before name each.
 
 use std::cell::Cell;
-use std::collections::VecDeque;
 use std::rc::Rc;
 
 use ripplecast_trace::{CommId, RankId};
 use rustc_hash::FxHashMap;
 
-use crate::posts::MOST_FREED;
 use crate::rank::Hello;
 use crate::wire::FORESEEN;
 
@@ -70,8 +68,6 @@ pub struct Communicators {
     live: FxHashMap<u64, Rc<Comm>>,
     /// By parent, and by membership with tag. A parent's counts go when it is freed.
     made: FxHashMap<Option<CommId>, FxHashMap<u64, u64>>,
-    /// Those that were freed last, by their handles. Their attributes' callbacks may still use them.
-    retired: VecDeque<(u64, Rc<Comm>)>,
 }
 
 impl Communicators {
@@ -86,8 +82,7 @@ impl Communicators {
             ascend: true,
             hash: 0,
         };
-        let (live, made, retired) = Default::default();
-        let mut all = Self { rank, ranks, live, made, retired };
+        let mut all = Self { rank, ranks, live: Default::default(), made: Default::default() };
         all.create(hello.own, hello.own, 0, &[rank.0.into()], &[]);
         all.live.insert(hello.world, Comm::new(CommId::WORLD, Rc::new(world)));
         all
@@ -101,7 +96,6 @@ impl Communicators {
 
     /// With no `local` group, the new one is a copy of its parent.
     pub fn create(&mut self, handle: u64, parent: u64, tag: u64, local: &[u64], remote: &[u64]) {
-        self.retired.retain(|it| it.0 != handle);
         let Some((comm, made)) = self.next(parent, tag, local, remote) else {
             return self.free(handle);
         };
@@ -170,26 +164,7 @@ impl Communicators {
         self.live.extend(comm.map(|comm| (new, comm)));
     }
 
-    /// The program has freed it.
-    pub fn retire(&mut self, handle: u64) {
-        self.retired.retain(|it| it.0 != handle);
-        if let Some(comm) = self.live.get(&handle) {
-            self.retired.truncate(MOST_FREED - 1);
-            self.retired.push_front((handle, comm.clone()));
-        }
-        self.free(handle);
-    }
-
-    /// Brings one back for a call if it is retired, or takes it away again.
-    pub fn lend(&mut self, handle: u64, begins: bool) {
-        match self.retired.iter().find(|it| it.0 == handle) {
-            Some((_, comm)) if begins => _ = self.live.insert(handle, comm.clone()),
-            Some(_) => _ = self.live.remove(&handle),
-            None => {}
-        }
-    }
-
-    fn free(&mut self, handle: u64) {
+    pub fn free(&mut self, handle: u64) {
         if let Some(comm) = self.live.remove(&handle) {
             self.made.remove(&Some(comm.id));
         }
@@ -203,8 +178,8 @@ mod tests {
     #[test]
     fn a_replaced_world_keeps_its_number_only_with_all_ranks() {
         for (ranks, is_world) in [(&[0, 1, 2][..], true), (&[0, 2, 1], true), (&[0, 1], false)] {
-            let (live, made, retired) = Default::default();
-            let mut all = Communicators { rank: RankId(0), ranks: 3, live, made, retired };
+            let (live, made) = Default::default();
+            let mut all = Communicators { rank: RankId(0), ranks: 3, live, made };
             all.replace_world(5, ranks);
             assert_eq!(all.get(5).unwrap().id == CommId::WORLD, is_world, "{ranks:?}");
         }

@@ -19,7 +19,7 @@ use crate::wire::{mode, part, verb};
 const MOST_REPORTED: usize = 256;
 const MOST_IN_FLIGHT: usize = 4096;
 /// Others may still wait for the rank on a communicator that it has freed, so it reports the last few.
-pub const MOST_FREED: usize = 32;
+const MOST_FREED: usize = 32;
 
 type Needs = Vec<Need>;
 
@@ -163,16 +163,6 @@ impl Posts {
         if let Some(Collectives { id: Some(id), entered, .. }) = freed {
             self.freed.truncate(MOST_FREED - 1);
             self.freed.push_front((id, entered));
-        }
-    }
-
-    /// A callback's call has begun or ended on one that may have been freed.
-    pub fn lend_comm(&mut self, handle: u64, comms: &Communicators) {
-        let Some(comm) = comms.get(handle) else { return self.rename_comm(handle, None) };
-        let place = self.freed.iter().position(|it| it.0 == comm.id);
-        if let Some((id, entered)) = place.and_then(|place| self.freed.remove(place)) {
-            let own = Collectives { id: Some(id), entered, neighbours: Vec::new() };
-            self.collectives.insert(handle, own);
         }
     }
 

@@ -18,7 +18,7 @@ use crate::watch::Watch;
 use crate::whereabouts::Whereabouts;
 use crate::wire::{LONG_STRETCH_NS, Usage, VERSION, mark, part, record, verb};
 
-const CALLED_BACK: &str = "not modelled: calls in some callbacks of attributes and errors";
+const CALLED_BACK: &str = "not modelled: calls in callbacks, such as those of attributes";
 const UNSEEN_WORK: &str = "not modelled: threads that do a rank's work and never call MPI";
 
 #[derive(Debug, thiserror::Error)]
@@ -340,7 +340,7 @@ impl<'a> Rank<'a> {
                 let (call, file) = names.split_once('\n').ok_or(Error::Damaged)?;
                 sites.add(call, file, offset, &mut timeline.line.output);
             }
-            (record::CALLED_BACK, []) => timeline.writer().count(CALLED_BACK, 1),
+            (record::CALLED_BACK, []) => timeline.writer().count(CALLED_BACK, record.aux.into()),
             (record::STACK, words) => {
                 let frames = text(words).lines().map_while(RawFrame::parse).collect();
                 let frames = sites.with_maker(frames, None);
@@ -363,8 +363,7 @@ impl<'a> Rank<'a> {
             (record::FILE_BYTES, &[at, bytes]) => {
                 timeline.line.output.measure(time(at), Measure::FileBytes(bytes))
             }
-            (record::COMM_FREE, &[handle]) => calls.communicators.retire(handle),
-            (record::COMM_LENT, &[handle]) => calls.communicators.lend(handle, record.aux != 0),
+            (record::COMM_FREE, &[handle]) => calls.communicators.free(handle),
             (record::COMM_RENAME, &[old, new]) => calls.communicators.rename(old, new),
             (record::CONCURRENT, []) => calls.expect_races(),
             (record::BEGUN, &[start]) => {
@@ -433,7 +432,7 @@ mod tests {
         #[test]
         fn any_records_give_an_error_or_chunks_that_decode(
             input in prop::collection::vec(
-                (prop_oneof![4 => Just(record::CALL), 1 => 0u8..20], 0u32..2, prop::collection::vec(word(), 0..14)),
+                (prop_oneof![4 => Just(record::CALL), 1 => 0u8..18], 0u32..2, prop::collection::vec(word(), 0..14)),
                 0..60,
             ),
         ) {

@@ -143,7 +143,6 @@ impl Whereabouts {
                 self.meetings.take(record.aux, words, &mut self.posts, comms)
             }
             (record::COMM_FREE, &[handle]) => self.posts.rename_comm(handle, None),
-            (record::COMM_LENT, &[handle]) => self.posts.lend_comm(handle, comms),
             (record::COMM_RENAME, &[old, new]) => self.posts.rename_comm(old, Some(new)),
             (record::JOINED, &[handle]) => _ = self.posts.join(handle),
             _ => {}

@@ -11,13 +11,15 @@ use crate::stack::Stacks;
 use crate::table::Family;
 use crate::usage::Meter;
 use crate::wire::{LONG_EVENT_NS, READ_EVERY_NS, Slot, mode, record, verb};
-use crate::{collectives, communicators, file_requests, meetings, point, session, sys, world};
+use crate::{
+    callbacks, collectives, communicators, file_requests, meetings, point, session, sys, world,
+};
 
 const RECENT_SITES: usize = 256;
 
 /// A thread's clock and buffers, kept from call to call.
 pub struct Scratch {
-    pub clock: Clock,
+    clock: Clock,
     meter: Meter,
     /// Known from the first reading of the meter.
     pub thread: u32,
@@ -34,7 +36,7 @@ pub struct Scratch {
     /// Those of the call at hand.
     pub parts: Vec<[u64; 3]>,
     pub requests: Vec<Handle>,
-    pub statuses: Vec<[u64; 4]>,
+    statuses: Vec<[u64; 4]>,
     /// The messages that its probes have found since it last did anything but poll.
     pub left_messages: Vec<[u64; 3]>,
 }
@@ -119,6 +121,7 @@ impl Scratch {
             session::note_thread(self.thread);
             self.free_with_thread();
         }
+        callbacks::report();
         self.meter.read(self.thread, &mut self.clock, now_ns)
     }
 
@@ -291,7 +294,9 @@ impl Call<'_> {
                 Family::Unmodelled(request) => {
                     if self.run() {
                         self.note_file_bytes();
-                        if self.entry.mode == mode::IMMEDIATE && self.entry.is_of_files() {
+                        if self.entry.mode == mode::IMMEDIATE
+                            && self.entry.name.starts_with("MPI_File_")
+                        {
                             file_requests::begin(self.handle_at(request, 0));
                         }
                     }
@@ -334,11 +339,7 @@ impl Call<'_> {
             self.scratch.slot = session::slot(self.scratch.thread);
         }
         self.announce(start_ns);
-        self.lend_scratch();
         self.code = unsafe { self.entry.call_as(self.family, self.arguments) };
-        if self.family.lends_scratch() {
-            self.start_ns = start_ns.max(self.scratch.left_ns);
-        }
         let mut end_ns = self.scratch.clock.now_ns();
         if end_ns >= self.scratch.meter.due_ns {
             end_ns = self.scratch.read_meter(end_ns)[0];
@@ -348,14 +349,6 @@ impl Call<'_> {
         unsafe { world::settle(self.mpi) };
         self.failed = self.code != 0 && !self.mpi.is_truncation(self.code);
         !self.failed
-    }
-
-    /// Tells the compiler that a callback's call may change it while MPI runs.
-    #[inline(always)]
-    fn lend_scratch(&mut self) {
-        if self.family.lends_scratch() {
-            std::hint::black_box(&raw mut *self.scratch);
-        }
     }
 
     /// Notes the call's end, and looks its stack up if the last call's end was long ago.
@@ -378,7 +371,6 @@ impl Call<'_> {
         (self.start_ns, self.end_ns) = (now_ns, now_ns);
         self.leave(now_ns);
         self.emit(verb, mode::BLOCKING, 0);
-        self.lend_scratch();
         self.code = unsafe { self.entry.call(self.arguments) };
     }
 

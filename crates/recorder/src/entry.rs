@@ -12,10 +12,11 @@ use std::ops::Index;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crate::call::{self, Scratch};
-use crate::callbacks::{Caller, Loan};
+use crate::callbacks::{self, Counts};
+use crate::communicators::Object;
 use crate::point::Which;
 use crate::table::Family;
-use crate::wire::{part, record};
+use crate::wire::part;
 use crate::{linker, session, stubs, world};
 
 pub type Word = usize;
@@ -163,8 +164,6 @@ struct Thread {
     /// When it entered Fortran's `MPI_Finalize`, while it is in there.
     ending_ns: Cell<Option<u64>>,
     fortran_caller: Cell<Word>,
-    /// The same for a callback's call, until that reaches the C interface.
-    fortran_callback: Cell<Option<Word>>,
     /// Never dropped, since MPI may be called from an exit handler, after destructors have run.
     scratch: ManuallyDrop<UnsafeCell<Scratch>>,
 }
@@ -172,13 +171,7 @@ struct Thread {
 thread_local! {
     static THREAD: Thread = const {
         let scratch = ManuallyDrop::new(UnsafeCell::new(Scratch::new()));
-        Thread {
-            inside: Cell::new(None),
-            ending_ns: Cell::new(None),
-            fortran_caller: Cell::new(0),
-            fortran_callback: Cell::new(None),
-            scratch,
-        }
+        Thread { inside: Cell::new(None), ending_ns: Cell::new(None), fortran_caller: Cell::new(0), scratch }
     };
 }
 
@@ -226,7 +219,7 @@ unsafe extern "C-unwind" fn dispatch(entry: &'static Entry, arguments: Arguments
 #[inline(always)]
 unsafe fn intercept(entry: &'static Entry, family: Family, arguments: Arguments) -> c_int {
     // SAFETY: a `Thread` has no destructor, so it lasts as long as this thread. `inside` keeps a
-    // second borrow of its scratch away, but for a `Loan`. The arguments are the caller's, and valid if MPI's are.
+    // second borrow of its scratch away. The arguments are the caller's, and valid if MPI's are.
     unsafe {
         if matches!(family, Family::Place) {
             world::is_asked_about(arguments[0]);
@@ -241,7 +234,7 @@ unsafe fn intercept(entry: &'static Entry, family: Family, arguments: Arguments)
             stubs::starts(arguments.layer(), thread.inside.get().is_none());
         }
         if let Some(outer) = thread.inside.get() {
-            return within(thread, outer, entry, arguments);
+            return within(outer, entry, arguments);
         }
         let caller = match thread.fortran_caller.get() {
             0 => caller,
@@ -283,57 +276,16 @@ unsafe fn intercept(entry: &'static Entry, family: Family, arguments: Arguments)
 }
 
 /// Makes a call that comes from a profiling tool, a callback or MPI itself, within the program's `outer` one.
-#[inline(never)]
-unsafe fn within(
-    thread: &Thread,
-    outer: (&Entry, Arguments),
-    entry: &'static Entry,
-    arguments: Arguments,
-) -> c_int {
+unsafe fn within(outer: (&Entry, Arguments), entry: &Entry, arguments: Arguments) -> c_int {
+    if entry.family.communicates() && session::recording().is_some() {
+        count_if_called_back(outer, entry, arguments);
+    }
     unsafe {
-        let recording = session::recording().filter(|_| !stubs::is_other_mpi(outer.1.layer()));
-        let (layer, is_fortran) = (arguments.layer(), entry.binding == Binding::Fortran);
-        // A tool's own calls go to a layer below it.
-        let is_on_top = is_fortran || layer == outer.1.layer() || !stubs::is_tool(outer.1.layer());
-        let is_programs = |&caller: &Word| {
-            recording.is_some()
-                && match Caller::at(caller) {
-                    // MPI-IO has tables of functions of its own, which end with calls of MPI.
-                    Caller::Pointer => is_on_top && !outer.0.is_of_files(),
-                    caller => caller == Caller::Program,
-                }
-        };
-        let bound = thread.fortran_callback.replace(None);
-        let _restore = Restore(&thread.fortran_callback, bound);
-        let caller = bound.or_else(|| Some(arguments.caller()).filter(is_programs));
-        if is_fortran {
-            thread.fortran_callback.set(caller);
+        if entry.binding == Binding::Fortran {
             return entry.call(arguments);
         }
         if let (Family::Init, Family::Finalize) = (outer.0.family, entry.family) {
             return session::finalize_within_init(entry, arguments);
-        }
-        // A call that needs no other rank is not worth the wait that it would cut in two.
-        let is_wanted = entry.family.communicates()
-            || matches!(outer.0.family, Family::FreeComm { .. })
-                && matches!(entry.family, Family::FreeComm { .. } | Family::Pcontrol);
-        if let (Some(mpi), Some(caller)) = (recording, caller)
-            && is_wanted
-            && outer.0.family.lends_scratch()
-            && !stubs::is_other_mpi(layer)
-        {
-            let comm = entry.family.comm().map(|at| mpi.handle(arguments[at]));
-            let _loan = Loan::begin(thread.scratch.get(), outer.0.family, comm);
-            let _restore = Restore(&thread.inside, thread.inside.take());
-            let _restore = Restore(&thread.fortran_caller, thread.fortran_caller.replace(caller));
-            return dispatch(entry, arguments);
-        }
-        // Bindings of C++ look like a tool, and so does a library that holds one.
-        let may_be_programs = outer.0.family.runs_attributes() && layer == outer.1.layer();
-        if caller.is_some() && entry.family.communicates()
-            || may_be_programs && entry.family.posts()
-        {
-            session::write(record::CALLED_BACK, 0, &[]);
         }
         if let Some(mpi) = session::recording().filter(|mpi| mpi.tools_place.is_some())
             && !stubs::is_other_mpi(arguments.layer())
@@ -344,4 +296,29 @@ unsafe fn within(
         }
         entry.call(arguments)
     }
+}
+
+fn count_if_called_back(outer: (&Entry, Arguments), entry: &Entry, arguments: Arguments) {
+    let runs_attributes = matches!(
+        outer.0.family,
+        Family::FreeComm { .. } | Family::NewComm(..) | Family::Close(Object::Window)
+    );
+    let is_fortran = entry.binding == Binding::Fortran;
+    // A tool's own calls go to a layer below it.
+    let is_same_layer = is_fortran || arguments.layer() == outer.1.layer();
+    let counts = if runs_attributes && entry.family.posts() && is_same_layer {
+        // Its binding's call of the C interface is counted.
+        if is_fortran {
+            return;
+        }
+        Counts::All
+    } else if outer.0.name.starts_with("MPI_File_") {
+        // MPI-IO has tables of functions of its own, which end with calls of MPI.
+        Counts::Direct
+    } else if is_same_layer || !stubs::is_tool(outer.1.layer()) {
+        Counts::Pointers
+    } else {
+        Counts::Direct
+    };
+    callbacks::note(arguments.caller(), counts);
 }

@@ -14,7 +14,7 @@ use crate::link::Link;
 use crate::lock::BiasedLock;
 use crate::mpi::Mpi;
 use crate::wire::{Slot, VERSION, mark, mode, record, verb};
-use crate::{handover, linker, stubs, sys};
+use crate::{callbacks, handover, linker, stubs, sys};
 
 /// Polls that find nothing are one event while they follow each other this closely.
 pub const POLL_GAP_NS: u64 = 500;
@@ -409,6 +409,7 @@ unsafe fn begin(link: Link, start_ns: impl FnOnce() -> u64) -> Result<(), String
 }
 
 pub unsafe fn finalize(entry: &Entry, arguments: Arguments, now_ns: u64) -> c_int {
+    callbacks::report();
     with(|session| {
         session.link.announce_end();
         session.write(&compose(record::END, 0, &[now_ns], &[]))

@@ -3,7 +3,6 @@
 //! It is a few stores to memory that only this thread writes. The call has not been checked yet, so
 //! only arguments that are passed by value are read, and MPI is asked at most for a datatype's size.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use crate::call::Call;
@@ -26,33 +25,6 @@ impl Slot {
     pub fn leave(&self, idle: bool) {
         let state = if idle { self.state.load(Relaxed) & !slot::IN_CALL } else { 0 };
         self.state.store(state, Release);
-    }
-}
-
-/// A copy of what a slot shows of a call that posts nothing.
-pub struct Shown {
-    slot: &'static Slot,
-    state: u32,
-    site: u32,
-    words: Vec<u64>,
-}
-
-impl Shown {
-    fn places(slot: &Slot) -> impl Iterator<Item = &AtomicU64> {
-        let head = [&slot.since_ns, &slot.last_ns, &slot.polls, &slot.count];
-        head.into_iter().chain(slot.parts.as_flattened())
-    }
-
-    pub fn of(slot: &'static Slot) -> Self {
-        let words = Self::places(slot).map(|place| place.load(Relaxed)).collect();
-        Self { slot, state: slot.state.load(Relaxed), site: slot.site.load(Relaxed), words }
-    }
-
-    pub fn restore(&self) {
-        let slot = self.slot;
-        Self::places(slot).zip(&self.words).for_each(|(place, &word)| place.store(word, Relaxed));
-        slot.site.store(self.site, Relaxed);
-        slot.state.store(self.state, Release);
     }
 }
 

@@ -145,11 +145,8 @@ pub mod record {
     /// number of parts. Its verb under its thread, its start, its request or 0, and the parts. If it makes a
     /// communicator, the local group's size follows, and then a `COMM` from its parent on.
     pub const AHEAD: u8 = 17;
-    /// A callback of the program has made a call that is not recorded.
+    /// Callbacks of the program have made `aux` calls within others, which are not recorded.
     pub const CALLED_BACK: u8 = 18;
-    /// The handle of the communicator on which a callback makes a call, which may have been freed already.
-    /// `aux` is 1 before that call, and 0 after it.
-    pub const COMM_LENT: u8 = 19;
 }
 
 /// In [`record::AHEAD`], the handle of the communicator that is being made.

@@ -1,4 +1,4 @@
-"""A collective in the callback that copies an attribute is not in the trace."""
+"""A collective in an attribute's callback is not in the trace."""
 
 from pathlib import Path
 
@@ -8,14 +8,14 @@ SOURCE = Path(__file__).resolve().parents[3] / "crates/cli/tests/cli/record/prog
 
 
 def check() -> tuple[bool, str, str]:
-    indirect = "MPI_Comm_dup(with(copy, MPI_COMM_NULL_DELETE_FN), &comm);"
-    call = "copy(0, 0, 0, 0, 0, &argc);" if kit.CONTROL else indirect
-    Path("job.c").write_text(SOURCE.read_text().replace(indirect, call))
-    kit.shell("mpicc.mpich -w job.c -o job")
-    kit.cli("record --name t -- mpirun.mpich -n 2 ./job copy").must()
+    free = "MPI_Comm_free(&comm);"
+    first = "MPI_Comm_delete_attr(comm, key);" * kit.CONTROL
+    Path("job.c").write_text(SOURCE.read_text().replace(free, first + free))
+    kit.shell("mpicc.mpich job.c -o job")
+    kit.cli("record --name t -- mpirun.mpich -n 2 ./job yes").must()
     kit.cli("export t -o t.csv").must()
-    count = Path("t.csv").read_text().count(",barrier,copy,")
-    return count == 2, "its barrier on both ranks", f"{count} of them"
+    count = Path("t.csv").read_text().count(",allreduce,")
+    return count == 2, "an allreduce on both ranks", f"{count} of them"
 
 
 kit.main(check)

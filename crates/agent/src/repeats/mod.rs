@@ -246,10 +246,7 @@ impl Repeats {
     fn is_outdated_by(&self, record: &Record) -> bool {
         let is_named = |handle: &u64| self.handles.contains(handle);
         match (record.kind, record.words) {
-            (
-                record::COMM | record::COMM_FREE | record::COMM_LENT | record::WORLD,
-                [handle, ..],
-            ) => is_named(handle),
+            (record::COMM | record::COMM_FREE | record::WORLD, [handle, ..]) => is_named(handle),
             (record::COMM_RENAME, handles) => handles.iter().any(is_named),
             (record::CALL, [how, _, _, handle, ..]) => {
                 (how >> 8) as u8 == mode::PERSISTENT && is_named(handle)
