@@ -7,6 +7,7 @@
 **Cause.** A backup had only what the cluster listed. A seal names a trace's lost chunks, but nothing names those of an open one.
 
 **Fix.** A backup takes over from the last each chunk and declaration of an open trace under whose key the cluster has nothing.
+The manifest marks them. At first it did not, and another tester (a model) found that a recovered cluster was then refused the URL for lacking them.
 
 **Rejected.** Failing the backup would stop those of all other traces, also for a chunk that was never acknowledged.
 

@@ -31,10 +31,12 @@ Trace ids have had tags all along. Trace names are chosen by users, and may come
 | Skipping by the time since the last change | It is sure only at 1,000 numbers a second, which use up an id in 100 days |
 | Skipping in a home | Every command starts its server, and the tutorial of 0.5.0 types `run-3` |
 
+A tester (a model) found that about nine such skips passed for a recovery, so that backups refused their own cluster after an unpin. They now look for a million under one tag, which `backups::keep::a_cluster_that_has_only_restarted_…` tests.
+
 **Still open.** The lost changes, and the names in a home or while a server of 0.5.0 is listed.
 
 **Tests.** `founding::devices_that_are_all_rolled_back_…`, `restarts_in_turn_skip_…`, `old_disks::voters_that_were_rolled_back_together_…` and `one_voter_that_was_not_rolled_back_…` in `crates/control`. `restores::logs_that_were_all_rolled_back_…` in `crates/cli`.
 **Expected failures.** `tests/known_issues/cluster/rolled-back-voters-forget.py` and `.home.py`.
 
-**Cost.** Names have five digits or more after a restart of all. Over four such restarts, with runs between them, can pass a million. A restore of an earlier backup then keeps names apart only by chance, 1 in 40,000 for 100 runs each,
-and the next backup checks the cluster as it does a recovered one. When all voters start together, there is one more commit, and those with the longest log read it once more and wait up to 0.5 s for servers that are silent. That was not timed.
+**Cost.** Names have five digits or more after a restart of all. Over four such restarts, with runs between them, can pass a million. A restore of an earlier backup then keeps names apart only by chance, 1 in 40,000 for 100 runs each.
+When all voters start together, there is one more commit, and those with the longest log read it once more and wait up to 0.5 s for servers that are silent. That was not timed.

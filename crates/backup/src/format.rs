@@ -216,6 +216,9 @@ pub(crate) struct Page {
     pub index: Hex,
     /// The hash of the sizes and times that its bundles had when they were known to be sound.
     pub stamp: Option<Hex>,
+    /// How many of its first bundles the cluster had lost, so that they come from an earlier backup.
+    #[serde(default)]
+    pub lost_bundles: usize,
 }
 
 /// The records of each bundle of a page.

@@ -76,7 +76,7 @@ impl Previous {
         [self.id].into_iter().chain(self.manifest.restored_from.map(|Hex(hash)| hash))
     }
 
-    /// Whether the cluster has each of its chunks, unless it has deleted their trace.
+    /// Whether the cluster has each of its chunks, unless it has deleted their trace or had lost them by then.
     fn chunks_are_in(
         &self,
         client: &Client,
@@ -98,7 +98,8 @@ impl Previous {
             let listed = list_page(client, &page.owner, page.number);
             let listed = listed.map_err(|error| crate::take::not_copied(holding, error))?;
             let (listed, index) = (BTreeSet::from_iter(listed), backup.index(page)?);
-            if index.iter().flatten().any(|item| item.is_chunk() && !listed.contains(item)) {
+            let mut held = index.iter().skip(page.lost_bundles).flatten();
+            if held.any(|item| item.is_chunk() && !listed.contains(item)) {
                 return Ok(false);
             }
         }
@@ -108,8 +109,13 @@ impl Previous {
 
 /// Manifests of release 0.5.0 name no cluster. But every recovery, restore and copy skips runs.
 pub(crate) fn is_of_same(manifest: &Manifest, plan: &BackupPlan) -> bool {
+    let then = last_run(&manifest.history);
+    let has_only_restarted = || {
+        Catalogue::of_backup(&plan.catalogue, &[])
+            .is_ok_and(|now| !now.has_skipped_runs_since(then))
+    };
     [&*plan.cluster, ""].contains(&manifest.cluster())
-        && last_run(&plan.history) < last_run(&manifest.history) + SKIPPED
+        && (last_run(&plan.history) < then + SKIPPED || has_only_restarted())
 }
 
 fn last_run(history: &str) -> u64 {

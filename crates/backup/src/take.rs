@@ -246,20 +246,20 @@ impl Copier<'_> {
             self.sound.lock().extend(&bundles);
         }
         let earlier_bundles = BTreeSet::from_iter(bundles);
-        loop {
+        let lost_bundles = loop {
             let is_sound = |items: &&Vec<Item>| self.sound.lock().contains(&Name::of_bundle(items));
             let before = index.iter().filter(is_sound).count();
-            let listed = if is_settled {
-                Ok(())
-            } else {
-                self.relist(holding, number, mark.is_none(), &mut index)
+            let listed = match is_settled {
+                true => Ok(0),
+                false => self.relist(holding, number, mark.is_none(), &mut index),
             };
             let store = |items: &Vec<Item>| self.store(holding, items, &earlier_bundles);
-            let error = match listed.and_then(|()| index.par_iter().try_for_each(store)) {
-                Ok(()) => break,
-                Err(Failure::Cluster(error)) => error,
-                Err(failure) => return Err(failure),
-            };
+            let error =
+                match listed.and_then(|lost| index.par_iter().try_for_each(store).map(|()| lost)) {
+                    Ok(lost) => break lost,
+                    Err(Failure::Cluster(error)) => error,
+                    Err(failure) => return Err(failure),
+                };
             if index.iter().filter(is_sound).count() > before {
                 since = Instant::now();
             }
@@ -271,7 +271,7 @@ impl Copier<'_> {
                 return Err(Failure::Cluster(error));
             }
             std::thread::sleep(backoff.next_pause());
-        }
+        };
 
         let hash = match earlier.filter(|it| it.1 == index) {
             Some((page, _)) => page.index,
@@ -280,7 +280,7 @@ impl Copier<'_> {
         self.note_done(1);
         let (owner, name) = (holding.owner.clone(), holding.name.clone());
         Ok(Copied {
-            page: Page { owner, name, number, mark, index: hash, stamp: None },
+            page: Page { owner, name, number, mark, index: hash, stamp: None, lost_bundles },
             bundles: bundles_of(&index),
             chunks: index.iter().flatten().filter(|item| item.is_chunk()).count() as u64,
             bytes: index.iter().map(|items| Item::size_bytes(items)).sum(),
@@ -289,19 +289,21 @@ impl Copier<'_> {
 
     /// Makes `index` name what the page holds now, with as few new bundles as it can.
     ///
-    /// What an open trace has lost stays in it, since the backups may have the last copy.
+    /// What an open trace has lost stays in it, since the backups may have the last copy. Those
+    /// bundles come first, and it says how many they are.
     fn relist(
         &self,
         holding: &Holding,
         number: u32,
         is_open: bool,
         index: &mut Index,
-    ) -> Result<(), Failure> {
+    ) -> Result<usize, Failure> {
         let mut items =
             list_page(&self.client, &holding.owner, number).map_err(Failure::Cluster)?;
         let listed = BTreeSet::from_iter(&items);
         let places = BTreeSet::from_iter(items.iter().filter_map(Item::place));
         let is_lost = |item: &Item| is_open && item.place().is_some_and(|it| !places.contains(&it));
+        let mut lost_bundles = 0;
         let outdated = index.extract_if(.., |bundle| !bundle.iter().all(|it| listed.contains(it)));
         for old in Vec::from_iter(outdated).iter().filter(|old| old.iter().any(is_lost)) {
             let Ok(bundle) = self.shelf.read_bundle(old).map_err(Failure::Repository)? else {
@@ -311,12 +313,13 @@ impl Copier<'_> {
             if lost != *old {
                 self.shelf.put(Name::of_bundle(&lost), bytes).map_err(Failure::Repository)?;
             }
-            index.push(lost);
+            index.insert(lost_bundles, lost);
+            lost_bundles += 1;
         }
         let bundled = BTreeSet::from_iter(index.iter().flatten().copied());
         items.retain(|item| !bundled.contains(item));
         index.extend(Item::batches(&items).into_iter().map(<[_]>::to_vec));
-        Ok(())
+        Ok(lost_bundles)
     }
 
     /// Returns once the repository has this bundle.

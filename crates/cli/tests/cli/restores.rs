@@ -299,7 +299,7 @@ fn a_cluster_with_ids_from_before_tags_adopts_no_server_of_an_unrelated_one() {
     assert!(refusal.contains("was ever in this cluster"), "{refusal}");
 }
 
-fn number_of_next_run(site: &Site) -> u64 {
+pub fn number_of_next_run(site: &Site) -> u64 {
     let run = site.json("run kept --jitter share=1% --fresh");
     run["run"].as_str().unwrap().strip_prefix("run-").unwrap().parse().unwrap()
 }

@@ -119,9 +119,19 @@ impl Catalogue {
         self.skip_runs();
     }
 
-    /// When the last recovery was, by the version that it went on from.
-    pub(crate) fn recovered_unix_ms(&self) -> u64 {
-        self.additions.skipped_versions.last().map_or(0, |skipped| skipped.end / (SKIPPED / 1000))
+    /// When a recovery left this cluster behind, by the version that it went on from. In doubt it is earlier.
+    pub(crate) fn left_unix_ms(&self, forebear: ClusterId) -> Option<u64> {
+        let skipped =
+            self.additions.skipped_versions.get(self.forebears().position(|it| it == forebear)?)?;
+        Some(skipped.end / (SKIPPED / 1000))
+    }
+
+    /// Whether a recovery, a restore or a copy has skipped runs after this number. The skips of cold
+    /// starts may add up to as much, but each has a tag of its own.
+    pub fn has_skipped_runs_since(&self, number: u64) -> bool {
+        let later = self.run_tags.0.iter().map(|it| it.0).filter(|&first| first > number);
+        let numbers = Vec::from_iter([number].into_iter().chain(later).chain([self.last_run.0]));
+        numbers.windows(2).any(|pair| pair[1] >= pair[0] + SKIPPED)
     }
 
     /// False for a version that may be another history's alone.

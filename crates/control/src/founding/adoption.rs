@@ -137,7 +137,7 @@ impl Node {
             let is_forebear = catalogue.forebears().any(|it| it == cluster);
             let is_kin = is_forebear || listed.contains(&cluster);
             let is_given_up = |trace: &Trace| {
-                is_forebear && trace.created_unix_ms < catalogue.recovered_unix_ms()
+                catalogue.left_unix_ms(cluster).is_some_and(|left| trace.created_unix_ms < left)
                     || is_kin && catalogue.trace_is_deleted(trace.id)
             };
             let is_lost = |it: &Trace| !catalogue.traces.contains_key(&it.id) && !is_given_up(it);

@@ -225,9 +225,33 @@ fn chunks_that_an_open_trace_has_lost_stay_in_later_backups_unless_it_has_others
     for _ in 0..2 {
         assert_eq!(site.json("backup backups --keep 1")["chunks"], 3);
     }
+    // Copied folders are recovered, and lack nothing that the cluster had at the last backup.
+    site.json("cluster down --dir cluster");
+    std::fs::rename(site.path("cluster"), site.path("original")).unwrap();
+    copy(&site.path("original"), &site.path("cluster"));
+    site.up(2);
+    assert_eq!(site.json("backup backups --keep 1")["chunks"], 3);
     let restored = Site::cluster(2);
     restore(&restored, &site.path("backups"));
     for (rank, number, bytes) in [chunk(0, 0, 100), chunk(1, 0, 100), chunk(2, 0, 7)] {
         assert_eq!(read(&restored.client(), trace, rank, number).unwrap(), bytes);
     }
+}
+
+#[test]
+fn a_cluster_that_has_only_restarted_is_the_same_however_many_runs_it_has_skipped() {
+    let mut site = Site::cluster(2);
+    for line in [
+        "generate ring --name kept --ranks 4 --steps 3",
+        "pin kept",
+        "backup backups",
+        "unpin kept",
+    ] {
+        site.json(line);
+    }
+    while crate::restores::number_of_next_run(&site) < 1_000_002 {
+        site.json("cluster down --dir cluster");
+        site.up(2);
+    }
+    site.json("backup backups");
 }

@@ -492,6 +492,27 @@ fn adopt_loses_a_trace_from_after_a_recovery_only_by_force_whichever_side_has_it
 }
 
 #[test]
+fn a_second_recovery_gives_up_no_trace_that_the_first_cluster_took_after_the_first() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        [1, 2].into_iter().for_each(|other| cut_both_ways(world, 0, other));
+        sleep(ms(10_000)).await;
+        world.recover([0]).await.unwrap();
+        sleep(ms(3000)).await;
+        commit(world, 1, "after").await;
+        sleep(ms(1000)).await;
+        kill_all(world);
+        world.network.heal();
+        world.start(0);
+        sleep(ms(3000)).await;
+        world.recover([0]).await.unwrap();
+        world.start(1);
+        sleep(ms(3000)).await;
+        let refusal = world.get(0).unwrap().adopt(&[address(1)], false).await.unwrap_err();
+        assert!(refusal.cause.contains("traces would be lost"), "{refusal}");
+    });
+}
+
+#[test]
 fn three_servers_go_on_when_one_has_been_dead_for_seconds_and_another_restarts() {
     for (dead, restarted) in [(0, 1), (1, 0), (2, 1), (1, 2)] {
         on_each_seed(&[0, 1, 2], async |world| {
