@@ -7,7 +7,8 @@
 **Cause.** A flush could not lie in a pause, so the loop was given up.
 
 **Fix.** It may, and its time is left out of the pause's length. Taking every flush for waiting would hide one during which the message came, and call it a slow transfer.
-So a long one just before the success stays the rank's own, with the polls before it, and the range's low end has the other reading. That end also leaves out a first call that stands for many polls.
+A first attempt kept only those in the last 100 us, and a second tester (a model) showed a transfer that took longer after one.
+So a long one that polls do not outlast stays the rank's own, with the polls before it, and the range's low end has the other reading. That end also leaves out a first call that stands for many polls.
 
 **Tests.** `a_spin_survives_a_flush_…` in `crates/graph`, and `a_long_flush_that_ends_a_spin_may_be_waiting` in `crates/sim`.
 

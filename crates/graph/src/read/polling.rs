@@ -65,6 +65,8 @@ struct Pause {
     /// With the latter, and however short.
     elapsed_ns: i64,
     flush_ns: i64,
+    /// Its compute in regions that the loop only passes through: an interruption, or a task.
+    passing_ns: i64,
     /// Whether the trace shows compute in it.
     computes: bool,
     /// Whether any of that is known to be a nap.
@@ -273,13 +275,19 @@ impl Polling {
                 self.loop_regions.extend(blocks().map(|block| block.kind.region));
             }
         }
+        let is_own = |region: RegionKey| {
+            let region = *self.leads_to.get(&region).unwrap_or(&region);
+            [last.kind.region, poll.kind.region].contains(&region) || self.naps.contains(&region)
+        };
         let stray = blocks().filter(|_| length_ns > 0).find(|block| {
-            let region = *self.leads_to.get(&block.kind.region).unwrap_or(&block.kind.region);
-            ![last.kind.region, poll.kind.region].contains(&region)
-                && !self.loop_regions.contains(&block.kind.region)
-                && !self.naps.contains(&region)
+            !is_own(block.kind.region) && !self.loop_regions.contains(&block.kind.region)
         });
         let stray = stray.map(|block| block.kind.region);
+        let passes = |block: &&Call| {
+            let region = block.kind.region;
+            length_ns > 0 && self.loop_regions.last() != Some(&region) && !is_own(region)
+        };
+        let passing_ns = blocks().filter(passes).map(|block| block.end_ns - block.start_ns).sum();
         if let Some(region) = stray {
             let errand = self.errand.filter(|errand| errand.region == region);
             let (pieces, before_ns) = errand.map_or((0, 0), |it| (it.pieces, it.length_ns));
@@ -288,7 +296,16 @@ impl Polling {
         }
         let (until, computes) = (self.held.len(), blocks().next().is_some());
         let naps = blocks().any(|block| self.naps.contains(&block.kind.region));
-        self.pauses.push(Pause { until, length_ns, elapsed_ns, flush_ns, computes, naps, stray });
+        self.pauses.push(Pause {
+            until,
+            length_ns,
+            elapsed_ns,
+            flush_ns,
+            passing_ns,
+            computes,
+            naps,
+            stray,
+        });
     }
 
     /// Notes for how long the loop that has just succeeded may have overslept.
@@ -332,14 +349,14 @@ impl Polling {
                     >= FEWEST_PAUSES.max(suspect_ns.pow(2) / HABIT_NS.pow(2))
         };
         let latest = &self.held[self.last_poll()];
-        let has_succeeded = latest.kind.opens + latest.kind.closes > 0;
         let (mut first, mut last) = (0, 0);
         for pause in &self.pauses {
             let lasted_ns = self.held[last].end_ns - self.held[first].start_ns;
-            // The message may have come during a long flush, unless polls go on failing after it.
-            let may_have_delayed = has_succeeded
-                && pause.flush_ns > lasted_ns / GROWTH
-                && latest.start_ns - self.held[pause.until].start_ns < LONG_NS;
+            // The message may have come during a long flush or task, and its transfer taken more polls.
+            let aside_ns = pause.flush_ns + pause.passing_ns;
+            let after_ns = latest.start_ns - self.held[pause.until].start_ns;
+            let may_have_delayed =
+                aside_ns > lasted_ns / GROWTH && after_ns < aside_ns.max(LONG_NS);
             let waits = !may_have_delayed
                 && (pause.length_ns == 0
                     || pause.stray.is_none()
@@ -353,7 +370,7 @@ impl Polling {
     /// since the last pause in a region that is neither the loop's nor its errand's. Gives their length.
     fn mark_idle(&mut self, first: usize) -> Option<i64> {
         let Kind { opens, closes, .. } = self.held[self.held.len() - 1].kind;
-        (opens == 0 && closes > 0).then_some(())?;
+        (opens == 0).then_some(())?;
         let before = &self.pauses[..self.pauses.partition_point(|it| it.until <= first)];
         let errand = self.errand.filter(|it| it.pieces >= FEWEST_PAUSES).map(|it| it.region);
         let strays = |it: &Pause| it.stray.is_some() && it.stray != errand;
@@ -361,7 +378,7 @@ impl Polling {
         let from = before[..before.len() - own.len()].last().map_or(0, |stray| stray.until);
         let pieces = own.iter().filter(|it| it.length_ns > 0).count() as i64;
         let ends_in_flush = own.last().is_some_and(|it| it.flush_ns > 0 && it.length_ns == 0);
-        (pieces >= FEWEST_PAUSES || ends_in_flush).then_some(())?;
+        (pieces >= FEWEST_PAUSES && closes > 0 || ends_in_flush).then_some(())?;
         // A loop's first poll is made in any case, unless it stands for many.
         let Call { start_ns, end_ns, kind, .. } = self.held[from];
         let (from, since_ns) = if kind.events > 1 { (from, start_ns) } else { (from + 1, end_ns) };
@@ -378,8 +395,9 @@ impl Polling {
             .fold((0, 0), |(pieces, ns), pause| (pieces + 1, ns + pause.length_ns));
         let length_ns = self.held[self.held.len() - 1].end_ns - self.held[first].start_ns;
         let may_be_work = self.held[first].kind.doubt.may_be_work
+            || self.pauses.iter().filter(computed).any(|pause| pause.passing_ns >= LONG_NS)
             || pieces >= FEWEST_PAUSES && 2 * computed_ns >= length_ns;
-        let idle_ns = self.mark_idle(first);
+        let idle_ns = self.mark_idle(first).or(self.held[first].kind.doubt.idle_ns);
         self.long_pauses +=
             self.pauses.drain(..).filter(|it| it.length_ns >= LONG_NS).count() as u64;
         out.extend(self.held.drain(..first));

@@ -254,8 +254,9 @@ fn a_spin_survives_a_flush_unless_that_may_have_delayed_its_end() {
             }
         })
     };
-    assert_eq!([kept_us(19_000, 20), kept_us(19_000, 500_000), kept_us(19_999, 20)], [0; 3]);
+    assert_eq!([kept_us(19_000, 20), kept_us(100, 500), kept_us(19_999, 20)], [0; 3]);
     assert_eq!([kept_us(19_998, 500_000), kept_us(19_999, 500_000)], [509_999, 510_000]);
+    assert_eq!(kept_us(19_000, 500_000), 509_500, "a transfer can take many polls");
 }
 
 #[test]
@@ -275,6 +276,15 @@ fn a_spin_from_nested_regions_survives_an_interrupt_in_any_of_them() {
         assert_eq!([kept_us(0, None), kept_us(1, None)], [0; 2], "{depth} deep");
         assert!(kept_us(0, Some("solve")) > 9500, "work in another region is no part of it");
     }
+}
+
+#[test]
+fn a_long_task_that_ends_a_spin_is_work_though_the_loop_always_enters_its_region() {
+    let kept_us = spin_kept_us("halo/poll", |rank, turn| {
+        let task_ns = if turn == 19_999 { 30 * MS } else { 100 };
+        rank.region("halo/tasks").compute(task_ns).region("halo").compute(100);
+    });
+    assert!(kept_us >= 30_000, "{kept_us}");
 }
 
 #[test]

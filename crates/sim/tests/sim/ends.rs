@@ -72,14 +72,37 @@ fn long_pieces_between_polls_may_be_work_or_waiting() {
 /// The message came at some time in the flush, so the polls before it may have been one wait for it.
 #[test]
 fn a_long_flush_that_ends_a_spin_may_be_waiting() {
+    for polls_after in [0, 150, 4500] {
+        let mut trace = TraceBuilder::new(2);
+        trace.rank(0).compute(12 * MS).send(1, 12 * MS + US);
+        let poller = trace.rank(1).irecv(0, 0, 0);
+        (1..=10_000).for_each(|turn| _ = poller.test(&[], turn * US));
+        poller.call(Op::Flush, &[], 15 * MS);
+        (1..=polls_after).for_each(|turn| _ = poller.test(&[], 15 * MS + turn * US));
+        poller.test(&[0], poller.now_ns() + US);
+        let graph = laid_out(&trace.finish(), None, 1);
+        let added = added_ns(&graph, "--trim rank=0,over=5ms,to=2ms", 1, Protocol::Ahead);
+        assert!(added[0] <= -10 * MS && added[1..] == [0; 2], "{polls_after}: {added:?}");
+    }
+}
+
+/// In one program it is a task, which takes longer on a slower core. In the other it is an interruption.
+#[test]
+fn a_long_block_amid_a_spin_may_be_work() {
     let mut trace = TraceBuilder::new(2);
-    trace.rank(0).compute(12 * MS).send(1, 12 * MS + US);
     let poller = trace.rank(1).irecv(0, 0, 0);
-    (1..=10_000).for_each(|turn| _ = poller.test(&[], turn * US));
-    poller.call(Op::Flush, &[], 15 * MS).test(&[0], 15 * MS + US);
+    for turn in 0..1000 {
+        let end_ns = poller.now_ns() + 5 * US;
+        poller.region("poll").test(&[], end_ns);
+        poller.region("tasks").compute(if turn == 300 { MS } else { 10 });
+        poller.region("").compute(10);
+    }
+    let sent_ns = poller.now_ns();
+    poller.region("poll").test(&[0], sent_ns + US);
+    trace.rank(0).compute(sent_ns).send(1, sent_ns + US);
     let graph = laid_out(&trace.finish(), None, 1);
-    let added = added_ns(&graph, "--trim rank=0,over=5ms,to=2ms", 1, Protocol::Ahead);
-    assert!(added[0] <= -10 * MS && added[1..] == [0; 2], "{added:?}");
+    let added = added_ns(&graph, "--slow-compute rank=1,by=100%", 1, Protocol::Ahead);
+    assert!(added[0] == 0 && added[2] >= MS, "{added:?}");
 }
 
 #[test]
