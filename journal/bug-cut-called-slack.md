@@ -4,8 +4,10 @@
 
 **Cause.** Such a stall is priced by the end of the run, which the kill sets.
 
-**Fix.** In a cut trace, a stall that made a step of its own group long is named, with a note that the job may have lost more.
+**Fix.** A stall that still delays its own group at the cut is named, with a note that the job may have lost more. It is no origin of a step that lost time itself.
 
-**Test.** `judged::the_cut_of_a_killed_job_is_no_slack`. The judge's killed jobs now say that they are cut off, as a stored trace does.
+**Failed attempt.** Asking only that it made a step of its own group long named stalls that a coupling had absorbed long before the cut, as a tester (a model) showed.
 
-**Cost.** Not measured.
+**Tests.** `judged::the_cut_of_a_killed_job_is_no_slack` and `several::a_stall_that_a_coupling_absorbed_...`. The judge's killed jobs now say that they are cut off, as a stored trace does.
+
+**Cost.** Not measured. One more replay for such a stall.

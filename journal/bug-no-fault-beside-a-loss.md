@@ -26,7 +26,8 @@ finding has `judged_cost_ns` besides. Mending only the server's pieces that lie 
 The same holds after a warm-up, which a tester (a model) showed to be missing, and for the first times of what only some steps have, such as a coupling. There the quick ones must not come back in a row, or they are a rhythm. Asking that of each single step let one light step bring "no fault" back.
 A first attempt called that a slower network, and a tester (a model) showed it false of a coupling whose messages grow. `denials::a_rare_call_...` builds both.
 
-`stalls` has both readings in a note. After quick first steps, `why` gives them too, and calls a step "as usual" in place of "healthy". If `stalls` lists nothing and another step group's steps lost time, it says so (130002883).
+`stalls` has both readings in a note. After quick first steps, `why` gives them too, and calls a step "as usual" in place of "healthy". If `stalls` lists nothing and most ranks of another step group took longer than usual, it says so (130002883).
+Going by that group's lengths alone made a loss of its waiting for a slower model's ordinary work, as a tester (a model) showed. `diagnose` had done the same, and no longer does.
 
 In seed 122000386 a coupling is slower from its seventh time, which costs 340 ms. A tester (a model) found that `why` said only "more work", and it now gives both readings too.
 The slower network is a finding on one of the two models alone, since the other's table takes it for usual. Its gain stays 9 ns, but its range now holds what the other model's calls have lost since their quick times.

@@ -10,6 +10,7 @@ Work of every step that has no such surplus does not count if most of its waitin
 
 That left "no fault" for equally slow stages that are over half of the ranks, and small delays for more than three. The stages above the first gap in load are now taken together (`diagnose/roles.rs`).
 Up to half of the ranks are one bottleneck. More are an `imbalance`, priced by sharing the work evenly, since they are the job's main work. As a bottleneck, two balanced models beside a light coupler would have "lost" most of their run.
+The light ranks get their part as a fixed time a step. A tester (a model) showed that a share of their own work multiplied their hiccups too.
 
 **Failed attempt.** Going by the path alone lost the last stage with 1% of noise. The account's path starts from the last wait, which is then a sound stage's.
 

@@ -8,14 +8,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use rayon::prelude::*;
 use ripplecast_sim::loss::thresholds::FEWEST;
-use ripplecast_sim::loss::{LossTable, TimeKind};
-use ripplecast_tile::Phase;
+use ripplecast_sim::loss::{LossTable, PeerGroup, TimeKind};
+use ripplecast_tile::{Phase, StepGroup};
 use ripplecast_trace::words::{count, counted, time};
 use ripplecast_trace::{Nanos, RankId, Step};
 
-use crate::answer::{AlikeSteps, Interval, Stall, StallKind, Stalls, StallsQuery, Verdict, Why};
+use crate::answer::{
+    AlikeSteps, CauseKind, Interval, Stall, StallKind, Stalls, StallsQuery, Verdict, Why,
+};
 use crate::bounds::{Bounds, OTHER_KIND, routine_ns};
 use crate::diagnose::LEAST_PARTS;
 use crate::incident::{Entry, Incident};
@@ -247,7 +250,7 @@ impl Run {
         found.notes.extend(self.quick_opening(&table, query.steps)?.map(|it| it.note));
         found.notes.extend(listing.few_steps_note());
         if found.found == 0 && query.steps.is_none() {
-            found.notes.extend(self.other_groups_note()?);
+            found.notes.extend(self.other_groups_note(&table)?);
         }
         found.notes.extend(listing.heavier_note());
         found.notes.extend(listing.slight_note(steps));
@@ -255,19 +258,22 @@ impl Run {
         Ok(found)
     }
 
-    /// On the first other step group whose steps lost time. What all its ranks lose is no incident.
-    fn other_groups_note(&self) -> Result<Option<String>> {
-        let (summary, groups) = (&self.summary, self.summary.plan.groups.iter());
-        let least_ns = (summary.outline.total().0 / LEAST_PARTS).max(1);
-        for (at, group) in groups.enumerate() {
-            if at != summary.group_index && group.steps.len() >= FEWEST {
-                let lost_ns = self.of_group(at).stalled_ns(None, least_ns)?;
-                if lost_ns >= least_ns {
-                    return Ok(Some(format!(
-                        "Step group {at} has steps that lost {} in all. `--group {at}` lists them.",
-                        time(Nanos(lost_ns))
-                    )));
-                }
+    /// On the first other step group in whose long steps most ranks took longer than usual. That is no incident.
+    fn other_groups_note(&self, table: &LossTable) -> Result<Option<String>> {
+        let least_ns = (self.summary.outline.total().0 / LEAST_PARTS).max(1);
+        let shared = table.slowdowns.iter().filter(|it| it.ranks > 1 && !it.column.kind.is_call());
+        let sums_ns = shared.map(|it| (it.peers, it.excess_ns)).into_grouping_map().sum();
+        for (peers, ns) in sums_ns.into_iter().sorted().filter(|it| it.1 >= least_ns) {
+            let PeerGroup { ranks, group, has_steps, .. } = &table.peers[peers as usize];
+            if *has_steps
+                && *group != self.summary.group_index
+                && self.of_group(*group).stalled_ns(None, least_ns)? >= least_ns
+            {
+                return Ok(Some(format!(
+                    "In another step group, most of {} took {} longer than usual in all. Ask with `--group {group}`.",
+                    ripplecast_trace::words::ranks(ranks.iter().map(|it| it.0)),
+                    time(Nanos(ns))
+                )));
             }
         }
         Ok(None)
@@ -301,7 +307,29 @@ impl Run {
                     ns >= lengths.scatter_ns.max(crate::rhythm::least_ns(lengths.usual_ns))
                 })
         };
-        Ok(sum_ns(&mut listed.iter().copied().filter(is_unusual)))
+        let unusual = listed.iter().copied().filter(is_unusual);
+        let longest =
+            unusual.clone().filter(|&it| lengths.loses(it)).max_by_key(|&it| lengths.value_ns(it));
+        match longest {
+            Some(step) if !self.waits_for_another_model(step)? => Ok(sum_ns(&mut unusual.clone())),
+            _ => Ok(0),
+        }
+    }
+
+    /// Whether a step is long for the ordinary work of another group that steps, whose own steps show what it loses.
+    fn waits_for_another_model(&self, step: usize) -> Result<bool> {
+        let (plan, group) = (&self.summary.plan, self.summary.group());
+        let is_other = |it: &StepGroup| it != group && it.steps.len() >= FEWEST;
+        if !plan.groups.iter().any(is_other) {
+            return Ok(false);
+        }
+        let why = self.explain_stall((group.steps[step], None))?;
+        let theirs = why
+            .causes
+            .iter()
+            .filter(|it| it.kind == CauseKind::Bottleneck && is_other(plan.group_of(it.rank)));
+        Ok(why.origin.is_none()
+            && 4 * theirs.map(|it| it.excess_ns.0).sum::<i64>() >= 3 * why.excess_ns.0)
     }
 }
 

@@ -147,13 +147,8 @@ fn blames_start_up(answer: &Value) -> bool {
     answer["origin"]["region"] == START_UP
 }
 
-/// Whether it says that the job may have turned slow after its first steps, or that another group lost time.
-fn denies_nothing(answer: &Value) -> bool {
-    let mut notes = list(&answer["notes"]).iter().filter_map(Value::as_str);
-    notes.any(|note| {
-        note.contains("Either ") && note.contains("turned slow")
-            || note.contains("has steps that lost")
-    })
+fn note<'a>(answer: &'a Value, words: &str) -> Option<&'a str> {
+    list(&answer["notes"]).iter().filter_map(Value::as_str).find(|note| note.contains(words))
 }
 
 /// A rank, given as a number or as an object that has one.
@@ -212,6 +207,19 @@ impl Truth {
     /// The outcome of an answer that finds no trouble.
     fn all_clear(&self) -> Outcome {
         if self.trouble == Trouble::None { Outcome::Right } else { Outcome::FalseHealthy }
+    }
+
+    /// Its notes may name another group's ranks, or say that the job may have turned slow early. That is true only
+    /// of a fault of those ranks, or of one that slows all.
+    fn all_clear_but_for_notes(&self, answer: &Value) -> Outcome {
+        if let Some(note) = note(answer, "In another step group") {
+            let is_theirs = ranks_in(note).iter().all(|rank| self.culprits.contains(rank));
+            return if is_theirs { Outcome::CannotTell } else { Outcome::WrongRank };
+        }
+        match (note(answer, "turned slow"), self.trouble) {
+            (Some(_), Trouble::AllRanks | Trouble::Network | Trouble::None) => Outcome::CannotTell,
+            _ => self.all_clear(),
+        }
     }
 
     /// The outcome of an answer that admits lost time and blames no rank.
@@ -287,8 +295,7 @@ impl Truth {
         match why["verdict"].as_str().unwrap_or("") {
             _ if self.leads_with_innocent(why) => Outcome::WrongRank,
             "origin" => self.of_origin(&why["origin"]),
-            "healthy" if denies_nothing(why) => self.all_clear().min(Outcome::CannotTell),
-            "healthy" | "imbalance" => self.all_clear(),
+            "healthy" | "imbalance" => self.all_clear_but_for_notes(why),
             "always_slow" => self.of_slow(causes).unwrap_or(match self.trouble {
                 Trouble::Stall | Trouble::Slow => Outcome::WrongRank,
                 _ => self.all_clear(),
@@ -338,10 +345,7 @@ impl Truth {
                 (self.of_why(worst), worst["answer"].to_string())
             }
             Some(worst) => (self.nobody(), worst["answer"].to_string()),
-            None if denies_nothing(reply) => {
-                (self.all_clear().min(Outcome::CannotTell), reply["notes"].to_string())
-            }
-            None => (self.all_clear(), "none".to_owned()),
+            None => (self.all_clear_but_for_notes(reply), format!("none, {}", reply["notes"])),
         }
     }
 }

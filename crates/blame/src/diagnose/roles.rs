@@ -73,15 +73,21 @@ impl Case<'_> {
         let sum_ns =
             all.iter().map(|(peers, ns)| peers.ranks.len() as f64 * *ns as f64).sum::<f64>();
         let mean_ns = sum_ns / all.iter().map(|it| it.0.ranks.len()).sum::<usize>() as f64;
-        let by = |role: &&(_, i64)| format!("{:.1}%", 100. * (mean_ns / role.1 as f64 - 1.));
-        let clauses = all.iter().chunk_by(by);
-        let clauses = clauses.into_iter().map(|(by, alike)| {
+        let group = &self.plan.groups[all[0].0.group];
+        let steps = (0..group.steps.len()).filter(|&at| self.judges(group.phase_at(at).0)).count();
+        // A share added to a light rank's work would multiply its hiccups too.
+        let change = |role: &&(_, i64)| match mean_ns - role.1 as f64 {
+            ..0. => ("by", format!("{:.1}%", 100. * (mean_ns / role.1 as f64 - 1.))),
+            more_ns => ("for", format!("{:.0}ns", (more_ns / steps as f64).max(1.))),
+        };
+        let mut mend = Scenario::default();
+        for ((key, value), alike) in &all.iter().chunk_by(change) {
             let mut clause = self.all_off(true);
-            clause.0.insert("by".into(), by);
+            clause.0.remove("by");
+            clause.0.insert(key.into(), value);
             clause.0.insert("rank".into(), listed(runs(ranks_of(alike).iter().map(|it| it.0))));
-            clause
-        });
-        let mend = Scenario { slow_compute: clauses.collect(), ..Scenario::default() };
+            if key == "by" { &mut mend.slow_compute } else { &mut mend.delay }.push(clause);
+        }
         let [(peers, spent_ns), (_, reference_ns)] = [all[roles.heavy - 1], all[roles.heavy]];
         let mut finding = self.blank(FindingKind::Imbalance, ranks);
         finding.least = Some(LeastEvidence {

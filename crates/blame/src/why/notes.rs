@@ -40,6 +40,13 @@ pub(super) fn own_delay(why: &mut Why, (table, bounds): Losses, (rank, phase): (
 impl Search<'_> {
     pub fn notes(&self, origin: Option<&Finding>) -> Vec<String> {
         let mut notes = origin.map(|origin| self.notes_on(origin)).unwrap_or_default();
+        if self.is_hidden_by_cut {
+            notes.push(
+                "A stall of that time still delays its own group where the trace is cut off. The cut \
+                 decides which group ends last, so the job may have lost more than the run gains."
+                    .to_owned(),
+            );
+        }
         self.note_path(origin, &mut notes);
         notes
     }
@@ -50,13 +57,6 @@ impl Search<'_> {
         if finding.gain_to == GainTo::Run {
             notes.push(
                 "The step's length does not show the stall, so the gain is to the whole run."
-                    .to_owned(),
-            );
-        }
-        if self.is_hidden_by_cut(finding) {
-            notes.push(
-                "The stall made a step of its own group long. The trace is cut off, and the cut \
-                 decides which group ends last, so the job may have lost more."
                     .to_owned(),
             );
         }

@@ -42,14 +42,28 @@ pub(super) struct Search<'a> {
     pub priced: Vec<Finding<'a>>,
     /// The largest incident beside the path whose removal gives the run little back.
     pub absorbed: Option<Finding<'a>>,
+    /// Whether that may be only because the trace is cut off.
+    pub is_hidden_by_cut: bool,
     seen: BTreeSet<Heading>,
 }
 
 impl<'a> Search<'a> {
     pub fn new(run: &'a Run, (table, bounds): (&'a LossTable, Bounds), target: &'a Target) -> Self {
-        let (path, priced, absorbed, seen) = Default::default();
+        let (path, priced, absorbed, is_hidden_by_cut, seen) = Default::default();
         let [ledger, net] = [(); 2].map(|()| Ledger::new(run, table));
-        Self { run, table, bounds, target, path, ledger, net, priced, absorbed, seen }
+        Self {
+            run,
+            table,
+            bounds,
+            target,
+            path,
+            ledger,
+            net,
+            priced,
+            absorbed,
+            is_hidden_by_cut,
+            seen,
+        }
     }
 
     pub fn best_gain_ns(&self) -> i64 {
@@ -151,19 +165,16 @@ impl<'a> Search<'a> {
             .then(doubt)?
     }
 
-    /// Whether a stall made a step of another group long, in a trace whose cut decides which group ends last.
-    pub fn is_hidden_by_cut(&self, finding: &Finding) -> bool {
-        let (summary, phase) = (&self.run.summary, finding.piece.phase);
-        let own = summary.of_group(summary.plan.group_at(phase));
-        let shows = |step| {
-            own.lengths.is_long(step) && 2 * own.lengths.excess_ns(step) >= finding.excess_ns
-        };
-        self.run.ends_amid_groups()
-            && own.group_index != summary.group_index
-            && finding.gain_to == GainTo::Run
-            && finding.kind != OriginKind::Transfer
-            && 2 * finding.gain_ns < finding.excess_ns
-            && own.group().step_index(phase).is_some_and(shows)
+    /// Whether a stall still delays its own group where the trace is cut off. The cut then decides which group
+    /// ends last, and so what the run gains.
+    fn outlasts_cut(&self, finding: &Finding) -> Result<bool> {
+        let (plan, phase) = (&self.run.summary.plan, finding.piece.phase);
+        let group = plan.group_at(phase);
+        Ok(self.run.ends_amid_groups()
+            && group != self.run.summary.group_index
+            && plan.step_of(phase).is_some()
+            && 2 * trial::gain_to_last_step_ns(&self.run.of_group(group), finding)?
+                >= finding.excess_ns)
     }
 
     /// Prices the largest incidents of the step, and of other ranks at the same time, on the whole run.
@@ -223,18 +234,19 @@ impl<'a> Search<'a> {
                     return Ok(Some(finding));
                 }
                 let Some(finding) = self.price(incident, None, GainTo::Run)? else { continue };
-                if is_twins
-                    || finding.gain_ns >= bounds.single_ns.max(finding.excess_ns / 4)
-                    || self.is_hidden_by_cut(&finding)
-                {
+                if is_twins || finding.gain_ns >= bounds.single_ns.max(finding.excess_ns / 4) {
                     return Ok(Some(finding));
                 }
                 if !incident.may_be_waiting() && incident.needs_no_gain(summary, table) {
+                    self.is_hidden_by_cut |=
+                        self.absorbed.is_none() && self.outlasts_cut(&finding)?;
                     self.absorbed.get_or_insert(finding);
                 }
             }
         }
-        let is_doubted = self.absorbed.as_ref().is_some_and(|it| self.doubt(it).is_some());
+        // A step that lost time itself has a cause of its own.
+        let is_doubted = self.is_hidden_by_cut && !self.is_long()
+            || self.absorbed.as_ref().is_some_and(|it| self.doubt(it).is_some());
         Ok(self.absorbed.take_if(|it| is_doubted && it.excess_ns >= bounds.single_ns))
     }
 

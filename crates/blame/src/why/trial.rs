@@ -71,7 +71,11 @@ pub(super) fn gain_to_target_ns(run: &Run, target: &Target, finding: &Finding) -
     }
     let mut trial = Trial::new(run, finding);
     match target.wait {
-        None => step_gain_ns(run, target.phase, trial, finding.windows.end - 1),
+        None => {
+            let [start_ns, end_ns] =
+                step_gains_ns(run, target.phase, trial, finding.windows.end - 1)?;
+            Ok(end_ns - start_ns)
+        }
         Some(wait) if wait.window < trial.first => Ok(0),
         Some(wait) => {
             let view = trial.view(wait.window)?;
@@ -95,7 +99,17 @@ fn run_gain_ns(run: &Run, mut trial: Trial, last: u32) -> Result<i64> {
     Ok(summary.outline.total().0 - end_ns)
 }
 
-fn step_gain_ns(run: &Run, phase: Phase, mut trial: Trial, last: u32) -> Result<i64> {
+/// How much earlier the last step of the run's group ends.
+pub(super) fn gain_to_last_step_ns(run: &Run, finding: &Finding) -> Result<i64> {
+    if finding.removal.is_empty() {
+        return Ok(0);
+    }
+    let phase = Phase(run.summary.group().shut_down().0 - 1);
+    Ok(step_gains_ns(run, phase, Trial::new(run, finding), finding.windows.end - 1)?[1])
+}
+
+/// How much earlier a step begins, and ends.
+fn step_gains_ns(run: &Run, phase: Phase, mut trial: Trial, last: u32) -> Result<[i64; 2]> {
     let (summary, start_up) = (&*run.summary, run.summary.group().start_up);
     let span_ns = summary.span_ns(&(phase..=phase));
     let (first, windows) = (trial.first.0, summary.windows_of(&(start_up..=phase)));
@@ -136,5 +150,5 @@ fn step_gain_ns(run: &Run, phase: Phase, mut trial: Trial, last: u32) -> Result<
             *end_ns = own.fold(*end_ns, |end_ns, (_, part)| end_ns.max(part.end.0));
         }
     }
-    Ok(span_ns.end - span_ns.start - (ends_ns[1] - ends_ns[0]))
+    Ok([span_ns.start - ends_ns[0], span_ns.end - ends_ns[1]])
 }

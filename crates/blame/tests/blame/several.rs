@@ -278,3 +278,43 @@ fn a_host_that_gets_worse_is_excluded_unless_it_recovers_in_between() {
     assert!(excluded(&|step| [10., 13., 10., 25.][step as usize / 50]).is_empty());
     assert!(excluded(&|step| [10., 10., 13., 25., 10.][step as usize % 100 / 20]).is_empty());
 }
+
+/// Ranks 0..4 take 60 steps, and 4..6 one of 10 ms for each two. They meet after every sixth.
+fn coupled(air_ms: impl Fn(u32) -> i64, stall_ms: i64) -> MemoryTrace {
+    Job::with_servers([0, 6], 60, |job| {
+        let step = job.step;
+        for rank in 0..4 {
+            job.rank(rank).step(step).region("air").compute(air_ms(step) * MS).region("talk");
+        }
+        job.allreduce_of(1, &[0, 1, 2, 3]);
+        if step % 2 == 1 {
+            for rank in 4..6 {
+                let ms = 10 + if (rank, step) == (5, 19) { stall_ms } else { 0 };
+                job.rank(rank).step(step / 2).region("sea").compute(ms * MS).region("talk");
+            }
+            job.allreduce_of(2, &[4, 5]);
+        }
+        if step % 6 == 5 {
+            job.allreduce();
+        }
+    })
+}
+
+#[test]
+fn a_stall_that_a_coupling_absorbed_before_the_cut_is_no_origin() {
+    let trace = coupled(|step| if step == 19 { 14 } else { 10 }, 25);
+    let run = Run::alone(Built::new(&trace).local.replayer);
+    trace.begin(&TraceHeader { partial: true, ..trace.header() }).unwrap();
+    let run = run.of_trace(Arc::new(Recording(trace)));
+    for step in [18, 19, 20] {
+        let why = run.why(Step(step), None).unwrap();
+        assert!(why.origin.is_none(), "{}", why.answer);
+    }
+}
+
+#[test]
+fn waiting_for_another_models_ordinary_work_is_no_loss() {
+    let built = Built::new(&coupled(|step| if step % 4 == 0 { 20 } else { 10 }, 0));
+    assert!(built.stalls().notes.iter().all(|it| !it.contains("group")));
+    assert!(diagnosis(&built).answer.contains("No fault"));
+}

@@ -73,6 +73,18 @@ fn equally_slow_stages_that_are_most_ranks_are_named() {
 }
 
 #[test]
+fn sharing_work_evenly_does_not_multiply_a_light_ranks_hiccup() {
+    let trace = Job::run(8, 100, |job| {
+        let own_ns = 500 * US + 5 * MS * i64::from(job.step == 40);
+        job.rank(0).region("deal").compute(own_ns).region("talk");
+        (1..8).for_each(|rank| _ = job.rank(rank).region("work").compute(10 * MS).region("talk"));
+        job.allreduce();
+    });
+    let found = Built::new(&trace).run.diagnose().unwrap();
+    assert_near(found.findings[0].gain_ns.0, 100 * (10 * MS - 70_500 * US / 8), 6 * MS);
+}
+
+#[test]
 fn a_balanced_pipeline_has_no_bottleneck() {
     for (ranks, steps, meets) in iproduct!([2, 4, 8], [6, 12, 40], [false, true]) {
         let found = pipeline(&vec![10; ranks], steps, meets);

@@ -35,7 +35,7 @@ impl Checker<'_> {
         self.sentence(diagnosis, "answer");
         let findings = list(&diagnosis["findings"]);
         for finding in findings.iter().filter(|it| it["kind"] != "hang") {
-            self.finding(finding, findings)?;
+            self.finding(finding, findings, int(&diagnosis["lost_ns"]))?;
             self.alone(finding, diagnosis)?;
         }
         let mended_ns = self.answers.total_ns(&words(&diagnosis["scenario"]))?;
@@ -49,7 +49,7 @@ impl Checker<'_> {
         Ok(())
     }
 
-    fn finding(&mut self, finding: &Value, all: &[Value]) -> Result<()> {
+    fn finding(&mut self, finding: &Value, all: &[Value], lost_ns: i64) -> Result<()> {
         let (ranks, text) = (numbers(&finding["ranks"]), &finding["text"]);
         self.sentence(finding, "text");
         self.evidence(finding);
@@ -79,7 +79,15 @@ impl Checker<'_> {
         let mut changes = self.changes(before.as_ref(), &after);
         // Sharing work evenly gives some to the ranks that have less.
         if text.as_str().is_some_and(|text| text.contains("shared unevenly")) {
-            changes.retain(|it| it.taken_ns > 0 || ranks.contains(&it.rank));
+            let added = changes.extract_if(.., |it| it.taken_ns < 0 && !ranks.contains(&it.rank));
+            let added_ns = -added.map(|it| it.taken_ns).sum::<i64>();
+            // The share that it takes is of its ranks' faults too, which the whole answer has lost.
+            let taken_ns = changes.iter().map(|it| it.taken_ns).sum::<i64>();
+            let is_moved = 10 * added_ns <= 11 * taken_ns
+                && 10 * (added_ns + lost_ns * ranks.len() as i64) >= 9 * taken_ns;
+            self.hold(Claim::Mend, is_moved, || {
+                format!("it takes {taken_ns} and adds {added_ns}: {text}")
+            });
         }
         let is_named = |change: &Change| {
             let is_then = match change.phase {
