@@ -1,4 +1,4 @@
-# `diff` evened out only one period of output
+# `diff` evened out only one period of output (partly fixed)
 
 **Found by** a tester of the clients and connectors (a model) that had not written the code.
 
@@ -9,6 +9,9 @@ The answer also said that no cause makes 1% of a difference, above a table of ca
 
 **Fix.** Periods are sought in each region too, and taken off the long steps one after the other, shortest first. Two like beats count if they lie at once and twice the period from the run's start.
 The sentence is kept for an answer without findings.
+
+**Open.** With output in every second step and in every seventh, 23 and 153 steps of the same code are 3.7% apart, as before. Probably the median step then has output, so its beats are no peaks.
+A second tester (a model) also saw a false finding where two periods with other writers share a region. No fix was tried. The expected failure `diff/diff-evens-out-one-period-only.py` shows the first.
 
 **Test.** `like_work::outputs_at_several_periods_weigh_alike_in_runs_of_other_lengths` in `crates/cli`.
 

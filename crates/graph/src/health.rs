@@ -308,8 +308,8 @@ impl Findings {
             }
             Some(ns) => format!(
                 " No clocks were found that explain all calls: some still end up to {} before their \
-                 causes, as where a clock was set anew. A step, a stall or the whole run may seem so \
-                 much longer or shorter than it was.",
+                 causes, as where a clock was set anew. Each step, and each rank's compute in it, may seem \
+                 so much longer or shorter than it was, which adds up over the run.",
                 duration(ns as u128)
             ),
         };
