@@ -131,7 +131,7 @@ impl Case<'_> {
         Ok((sick, note))
     }
 
-    /// Whether a finding's ranks keep up for some steps between it and another of `theirs`. A few spells are a
+    /// Whether a finding's ranks keep up for some steps between it and another of `theirs`, or after all. A few spells are a
     /// finding each, but so is each level of a host that gets worse.
     fn recovers_beside<'f>(
         &self,
@@ -148,13 +148,19 @@ impl Case<'_> {
         };
         let Some(own) = places(finding) else { return false };
         let slow = theirs.clone().filter(|it| it.kind == FindingKind::Slow).filter_map(places);
+        let group = &self.plan.groups[finding.group as usize];
+        let end = theirs.clone().filter_map(places).fold(own.end, |end, it| end.max(it.end));
+        let after =
+            (end..group.steps.len()).filter(|&at| self.judges(group.phase_at(at).0)).count();
         theirs.filter_map(places).any(|other| {
             let gap = own.end.min(other.end)..own.start.max(other.start);
             // One that goes on beneath both says nothing of the steps between them.
             let between =
                 slow.clone().filter(|it| gap.contains(&it.start) || gap.contains(&(it.end - 1)));
             let between = between.collect_vec();
-            gap.filter(|at| !between.iter().any(|it| it.contains(at))).count() >= FEWEST
+            let is_apart = gap.start <= gap.end;
+            let sound = gap.filter(|at| !between.iter().any(|it| it.contains(at))).count();
+            is_apart && sound.max(after) >= FEWEST
         })
     }
 

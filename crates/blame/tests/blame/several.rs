@@ -275,6 +275,9 @@ fn a_host_that_gets_worse_is_excluded_unless_it_recovers_in_between() {
     for levels in [[10., 13., 25., 25.], [10., 13., 25., 70.], [10., 40., 13., 13.]] {
         assert_eq!(excluded(&|step| levels[step as usize / 50]), ["cn0"], "{levels:?}");
     }
+    assert!(
+        excluded(&|step| [25., 15., 10., 10., 10., 10., 10., 10.][step as usize / 25]).is_empty()
+    );
     assert!(excluded(&|step| [10., 13., 10., 25.][step as usize / 50]).is_empty());
     assert!(excluded(&|step| [10., 10., 13., 25., 10.][step as usize % 100 / 20]).is_empty());
 }
