@@ -7,8 +7,10 @@ With zones of 2, 2 and 1 machines, a stalled log on the single one left three vo
 
 **Cause.** A stalled server was taken off the candidates, and nothing looked at who remained.
 
-**Fix.** A drained voter keeps its seat while the server that should be the second cannot take the log, so the drain waits. Among zones, a stalled voter loses its seat only as a dead one does.
+**Fix.** A drained voter keeps its seat while the server that should be the second cannot take the log, so the drain waits. A stalled voter stays if a zone would otherwise have half of the votes.
 No change of voters begins that would need a stalled log to commit.
+
+**Tried.** Keeping it wherever there are zones. A second tester (a model) showed that four servers in four zones then bore no death beside a full disk.
 
 **Tests.** `full_disks::a_drained_voter_keeps_...` and `a_full_disk_in_a_zone_of_one_...` in `crates/control`.
 

@@ -6,8 +6,10 @@
 
 **Cause.** Any write that had lasted 5 s counted as a log that cannot be written, also on a slow disk or across a pause.
 
-**Fix.** The disk must also have refused a write. A server whose disk hangs is still treated as paused.
+**Fix.** A write that is only slow costs the seat at once if the rest bear as many deaths, as they do with a spare server. Otherwise the disk must have refused a write, or have hung for a minute.
 
-**Test.** `full_disks::a_voter_of_three_whose_write_is_only_slow_...` in `crates/control`.
+**Tried.** Unseating only for a refused write. A second tester (a model) showed that a hung disk then kept its seat for good beside a spare, and that a drain beside it began a change of voters which could never commit.
 
-**Cost.** Not measured.
+**Tests.** `full_disks::a_voter_of_three_whose_write_is_only_slow_...`, `a_hung_log_costs_...` and `a_drain_beside_a_hung_log_...` in `crates/control`.
+
+**Cost.** A disk of three that hangs for over a minute leaves two voters, as a server does that is down for 4 s.

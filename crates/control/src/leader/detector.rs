@@ -23,7 +23,7 @@ use super::{commit, confirm};
 use crate::discovery::{Lead, Purpose};
 use crate::identity::ClusterId;
 use crate::node::Node;
-use crate::raft::{Echo, Raft};
+use crate::raft::{Echo, Raft, Stall};
 use crate::{Command, Control, Member};
 
 /// Voters and leaders of jobs are probed this often, and in a small cluster everyone.
@@ -68,9 +68,10 @@ enum Unfit {
     InAnotherCluster,
     CannotCall,
     FailedDisk,
-    /// It is up, but its disk refuses to write its log, as a full one does.
+    /// It is up, but cannot write its log.
     StalledLog {
         boot: u64,
+        stall: Stall,
     },
 }
 
@@ -78,7 +79,7 @@ enum Unfit {
 const STALLING_PROTOCOL: u8 = 6;
 
 /// The servers that could not write their logs when they last answered.
-pub(super) type Stalled = Mutex<BTreeSet<ServerId>>;
+pub(super) type Stalled = Mutex<BTreeMap<ServerId, Stall>>;
 
 /// Which of a server's own calls have last failed. Until one works, it calls its prober back.
 #[derive(Default)]
@@ -125,8 +126,10 @@ pub(super) fn register(node: &Arc<Node>) {
             return Err(Unfit::FailedDisk);
         }
         let boot = node.settings.profile.boot;
-        if node.log.is_refused() && node.replica.get().protocol >= STALLING_PROTOCOL {
-            return Err(Unfit::StalledLog { boot });
+        if let Some(stall) = node.log.stall()
+            && node.replica.get().protocol >= STALLING_PROTOCOL
+        {
+            return Err(Unfit::StalledLog { boot, stall });
         }
         Ok(boot)
     });
@@ -229,8 +232,8 @@ impl Prober<'_> {
                 self.stalled.lock().remove(&member.id);
                 Reply::Answered
             }
-            Ok(Err(Unfit::StalledLog { boot })) if boot == member.boot => {
-                self.stalled.lock().insert(member.id);
+            Ok(Err(Unfit::StalledLog { boot, stall })) if boot == member.boot => {
+                self.stalled.lock().insert(member.id, stall);
                 Reply::Answered
             }
             Ok(Err(Unfit::InAnotherCluster)) | Err(NetError::Replaced(_)) => {

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::detector::Stalled;
 use crate::node::Node;
-use crate::raft::Raft;
+use crate::raft::{Raft, Stall};
 use crate::{Catalogue, spread_voters};
 
 /// A voter that only restarts is back within this time.
@@ -39,15 +39,24 @@ pub(super) async fn run(node: &Node, raft: &Raft, stalled: &Stalled) {
         }
         let stalled = stalled.lock().clone();
         let overdue = |id| {
-            stalled.contains(&id) || down_since.get(&id).is_some_and(|it| it.elapsed() > GRACE)
+            stalled.get(&id) == Some(&Stall::Lasting)
+                || down_since.get(&id).is_some_and(|it| it.elapsed() > GRACE)
         };
-        // A stalled log and a vacant seat store nothing, so any other server is better. Two must remain.
+        // A vacant seat agrees to everything and stores nothing, so any other server is better. Two must remain.
         let vacant = node.vacancy.lock().map(|it| it.lost);
-        let is_fit = |id| !stalled.contains(&id) && Some(id) != vacant;
+        let is_fit = |id| !stalled.contains_key(&id) && Some(id) != vacant;
         let are_needed = catalogue.keepers().filter(|it| is_fit(it.id)).count() < 2;
-        // Without a zone's last voter another zone could have most votes, so a stalled one goes as a dead one does.
-        let may_stay = |id| are_needed || Some(id) != vacant && catalogue.zones() > 0;
-        let may_vote = |id| is_fit(id) || current.contains(&id) && may_stay(id);
+        let may_stay = |id| current.contains(&id) && (are_needed || Some(id) != vacant);
+        // A stalled log stores nothing either, and goes if the others can do without it.
+        let mut unseated = BTreeSet::new();
+        for (&id, &stall) in stalled.iter().filter(|(id, _)| current.contains(id)) {
+            let may_vote = |it| is_fit(it) || may_stay(it) && it != id && !unseated.contains(&it);
+            let rest = choose(&catalogue, &current, node.contact.id, overdue, &failures, may_vote);
+            if are_enough(&catalogue, &rest, current.len(), stall) {
+                unseated.insert(id);
+            }
+        }
+        let may_vote = |id| is_fit(id) || may_stay(id) && !unseated.contains(&id);
         // A change that an earlier leader left half done is finished first.
         let wanted = match configs.len() {
             1 => choose(&catalogue, &current, node.contact.id, overdue, &failures, may_vote),
@@ -88,14 +97,34 @@ pub(super) async fn run(node: &Node, raft: &Raft, stalled: &Stalled) {
     }
 }
 
+/// Whether these may take over from so many `seats`, of which one has this stall.
+fn are_enough(
+    catalogue: &Catalogue,
+    rest: &BTreeSet<ServerId>,
+    seats: usize,
+    stall: Stall,
+) -> bool {
+    let domains =
+        Vec::from_iter(rest.iter().filter_map(|id| Some(&catalogue.members.get(id)?.domain)));
+    let votes = |domain| domains.iter().filter(|&it| it == domain).count();
+    let most_votes = domains.iter().map(votes).max().unwrap_or(0);
+    let is_lopsided = catalogue.zones() > 0 && most_votes > 1 && 2 * most_votes >= rest.len();
+    // A stall that may soon end is no reason to bear fewer deaths afterwards.
+    let bears_as_much = rest.len().div_ceil(2) >= seats.div_ceil(2);
+    rest.len() >= 2 && !is_lopsided && (stall == Stall::Lasting || bears_as_much)
+}
+
 /// The catalogue may count a wiped voter as up, and a change that relied on it could never commit.
 async fn majority_answers(
     node: &Node,
     catalogue: &Catalogue,
     wanted: &BTreeSet<ServerId>,
-    stalled: &BTreeSet<ServerId>,
+    stalled: &BTreeMap<ServerId, Stall>,
 ) -> bool {
-    let members = wanted.difference(stalled).filter_map(|id| catalogue.members.get(id));
+    let members = wanted
+        .iter()
+        .filter(|id| !stalled.contains_key(id))
+        .filter_map(|id| catalogue.members.get(id));
     node.majority_answers(members.map(|member| member.contact()), wanted.len()).await
 }
 

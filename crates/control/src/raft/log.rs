@@ -33,6 +33,8 @@ pub(crate) const FILE: &str = "raft";
 const NEXT_FILE: &str = "raft.next";
 /// A disk that takes longer than this over one write is taken to have failed.
 pub(crate) const STALL: Duration = Duration::from_secs(5);
+/// Until then it may only be slow.
+const LASTING_STALL: Duration = Duration::from_secs(60);
 /// How long word of a commit waits for another write to take it along.
 const COMMIT_NOTE_WAIT: Duration = Duration::from_secs(1);
 
@@ -45,6 +47,14 @@ pub(crate) enum Edit {
     Snapshot(SnapshotMeta, Bytes),
     Clear,
     Committed(Stretch),
+}
+
+/// Why a write has not ended after [`STALL`].
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Stall {
+    Slow,
+    /// The disk refuses it, as a full one does, or hangs.
+    Lasting,
 }
 
 /// What a server knows of the log, as it tells a peer that is recovering.
@@ -300,12 +310,14 @@ impl Log {
     }
 
     pub fn is_stalled(&self) -> bool {
-        self.state.lock().writing_since.is_some_and(|since| since.elapsed() > STALL)
+        self.stall().is_some()
     }
 
-    /// Whether it is stalled because the disk refuses writes, and not because they take long.
-    pub fn is_refused(&self) -> bool {
-        self.is_stalled() && self.state.lock().has_failed
+    pub fn stall(&self) -> Option<Stall> {
+        let state = self.state.lock();
+        let time = state.writing_since?.elapsed();
+        let is_lasting = state.has_failed || time > LASTING_STALL;
+        (time > STALL).then_some(if is_lasting { Stall::Lasting } else { Stall::Slow })
     }
 
     /// How long the last write took, or the present one if that is longer.

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::fence::above as fence_above;
 pub(crate) use self::lineage::History;
-pub(crate) use self::log::{Edit, FILE as LOG_FILE, Log, Room, STALL, Standing};
+pub(crate) use self::log::{Edit, FILE as LOG_FILE, Log, Room, STALL, Stall, Standing};
 pub(crate) use self::machine::logged_catalogue;
 pub(crate) use self::network::register;
 pub(crate) use self::ousting::Echo;

@@ -1,9 +1,9 @@
 //! The catalogue on disks that are full, fail or are lost.
 
 use ripplecast_common::ErrorKind;
-use ripplecast_control::{Caller, Command, Ended};
+use ripplecast_control::{Caller, Command, Control, Ended};
 use ripplecast_store::disk::{Outage, SimDisk};
-use ripplecast_trace::TraceHeader;
+use ripplecast_trace::{ServerId, TraceHeader};
 
 use crate::world::{World, create, ms, on_virtual_clock};
 
@@ -262,22 +262,25 @@ fn a_drained_voter_keeps_its_seat_until_a_full_disk_can_take_it() {
 }
 
 #[test]
-fn a_full_disk_in_a_zone_of_one_gives_no_other_zone_most_votes() {
-    on_virtual_clock(0, async {
-        let world = World::new(0, &[0, 1, 2, 3, 4]).await;
-        *world.zones.lock() = (0..5).map(|index| (index, index / 2)).collect();
-        for index in 0..5 {
-            world.kill(index, SimDisk::restart);
-            world.start(index);
-            world.settle().await;
-        }
-        let server = world.get(0).unwrap();
-        world.disk(4).set_capacity(0);
-        server.propose(create("t")).await.ok();
-        tokio::time::sleep(ms(30_000)).await;
-        let catalogue = server.read().await.unwrap();
-        assert_eq!((catalogue.zones(), catalogue.voters.len()), (3, 5));
-    });
+fn a_full_disk_in_a_zone_of_one_costs_its_seat_unless_another_zone_would_have_most_votes() {
+    for (zones, seats) in [(&[0, 0, 1, 1, 2][..], 5), (&[0, 1, 2, 3], 3)] {
+        on_virtual_clock(0, async {
+            let world = World::new(0, &Vec::from_iter(0..zones.len())).await;
+            *world.zones.lock() = zones.iter().copied().enumerate().collect();
+            for index in 0..zones.len() {
+                world.kill(index, SimDisk::restart);
+                world.start(index);
+                world.settle().await;
+            }
+            let server = world.get(0).unwrap();
+            world.disk(zones.len() - 1).set_capacity(0);
+            server.propose(create("t")).await.ok();
+            tokio::time::sleep(ms(30_000)).await;
+            let catalogue = server.read().await.unwrap();
+            assert!(catalogue.zones() > 0);
+            assert_eq!(catalogue.voters.len(), seats);
+        });
+    }
 }
 
 #[test]
@@ -301,4 +304,46 @@ fn a_voter_of_two_that_cannot_write_is_named_though_nothing_commits() {
             assert!(leader.stalled_voters().await.is_empty());
         });
     }
+}
+
+/// Has a follower's next write hang, and gives the leader, the voters that are left beside it, and that one.
+async fn hang_a_voter(world: &World) -> (Control, Vec<usize>, ServerId) {
+    let leader = world.get(world.leader().unwrap()).unwrap();
+    let mut followers = Vec::from_iter(leader.catalogue().voters.iter().copied());
+    followers.retain(|&id| id != leader.id());
+    let hung = followers.pop().unwrap();
+    world.slow_disks_ms.lock().insert(world.index_of(hung).unwrap(), 600_000);
+    leader.propose(create("t")).await.unwrap();
+    tokio::time::sleep(ms(15_000)).await;
+    (leader, followers.iter().map(|&id| world.index_of(id).unwrap()).collect(), hung)
+}
+
+#[test]
+fn a_hung_log_costs_its_seat_at_once_if_the_rest_bear_as_many_deaths_and_else_after_a_minute() {
+    for (servers, goes_at_once) in [(3, false), (4, true), (5, false), (6, true)] {
+        on_virtual_clock(0, async {
+            let world = World::new(0, &Vec::from_iter(0..servers)).await;
+            let (leader, _, hung) = hang_a_voter(&world).await;
+            assert_eq!(leader.catalogue().voters.contains(&hung), !goes_at_once, "of {servers}");
+            tokio::time::sleep(ms(60_000)).await;
+            assert!(!leader.catalogue().voters.contains(&hung), "of {servers}");
+        });
+    }
+}
+
+#[test]
+fn a_drain_beside_a_hung_log_stops_no_changes() {
+    on_virtual_clock(0, async {
+        let world = World::new(0, &[0, 1, 2]).await;
+        let (leader, others, _) = hang_a_voter(&world).await;
+        let server = world.get(others[0]).unwrap().id();
+        leader
+            .propose(Command::Drain { by: Caller::admin(), server, draining: true })
+            .await
+            .unwrap();
+        for name in ["u", "v"] {
+            tokio::time::sleep(ms(35_000)).await;
+            leader.propose(create(name)).await.unwrap();
+        }
+    });
 }
