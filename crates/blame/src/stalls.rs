@@ -247,12 +247,14 @@ impl Run {
         let slow = words::always_slow(&summary.plan, &found.slow_ranks)
             .map(|text| format!("{when} the run, {text}."));
         found.notes.splice(..0, slow);
-        found.notes.extend(self.quick_opening(&table, query.steps)?.map(|it| it.note));
+        let opening = self.quick_opening(&table, query.steps)?;
+        let heavier = listing.heavier_note(opening.is_some());
+        found.notes.extend(opening.map(|it| it.note));
         found.notes.extend(listing.few_steps_note());
         if found.found == 0 && query.steps.is_none() {
             found.notes.extend(self.other_groups_note(&table)?);
         }
-        found.notes.extend(listing.heavier_note());
+        found.notes.extend(heavier);
         found.notes.extend(listing.slight_note(steps));
         found.notes.extend(listing.outside_notes().filter(|_| query.steps.is_none()));
         Ok(found)
@@ -745,13 +747,19 @@ impl<'a> Listing<'a> {
         })
     }
 
-    fn heavier_note(&self) -> Option<String> {
+    /// `is_doubted` says that the work may have turned slow after its first times.
+    fn heavier_note(&self, is_doubted: bool) -> Option<String> {
         let summary = &self.run.summary;
         let worst = *self.heavier.iter().max_by_key(|&&step| summary.lengths.excess_ns(step))?;
         let more = summary.more_work_ns(self.table, worst).into_iter().max_by_key(|&(_, ns)| ns)?;
         let region = words::in_region(summary.region_name(more.0.column.region));
         let step = summary.group().steps[worst];
         Some(match self.heavier.len() {
+            steps if is_doubted => format!(
+                "Not listed: {} with work that the usual step has less of. The longest is step {step}, with such \
+                 work{region}.",
+                counted(steps as u64, "long step")
+            ),
             1 => format!(
                 "Step {step} is long because it has more work{region}, so it is not listed."
             ),

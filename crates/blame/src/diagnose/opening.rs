@@ -144,8 +144,31 @@ impl Case<'_> {
         })
     }
 
+    /// Where the trace is cut off, the quicker steps may be those of another step group.
+    fn quick_members(&self, summary: &Summary) -> Option<Opening> {
+        self.run.chunks.as_ref().filter(|trace| trace.has_two_paces())?;
+        let groups = (0..self.plan.groups.len()).map(|at| self.run.summary.of_group(at));
+        let usual_ns = groups.map(|it| it.lengths.usual_ns).filter(|&ns| ns > 0).min()?;
+        (usual_ns < summary.lengths.usual_ns).then(|| Opening {
+            readings: "Some ranks have longer steps than others with the same work: they are slow, or they \
+                       are another model."
+                .to_owned(),
+            note: format!(
+                "The usual step of group {} takes {}, and another group's {}. Either its ranks are slow, or \
+                 they are another model with fewer steps.",
+                summary.group_index,
+                time(Nanos(summary.lengths.usual_ns)),
+                time(Nanos(usual_ns))
+            ),
+        })
+    }
+
+    fn quicker_steps(&self, summary: &Summary) -> Option<Opening> {
+        self.quick_members(summary).or_else(|| self.quick_steps(summary))
+    }
+
     fn quick_opening_of(&self, summary: &Summary) -> Option<Opening> {
-        self.quick_steps(summary).or_else(|| self.quick_times(summary, |_| true))
+        self.quicker_steps(summary).or_else(|| self.quick_times(summary, |_| true))
     }
 
     pub fn quick_opening(&self) -> Option<Opening> {
@@ -175,7 +198,7 @@ impl Run {
         let case =
             || Case::new(self, table, Some(Interval { first: why.step.0, last: why.step.0 }));
         Ok(match (why.rank, why.verdict, why.causes.first()) {
-            (None, Verdict::Healthy, _) => case()?.quick_steps(&self.summary),
+            (None, Verdict::Healthy, _) => case()?.quicker_steps(&self.summary),
             (None, Verdict::NoSingleOrigin, Some(cause)) if cause.kind == CauseKind::MoreWork => {
                 let is_its = |it: Column| self.summary.region_path(it.region) == cause.region_path;
                 let readings = format!(

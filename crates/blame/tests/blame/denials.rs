@@ -176,6 +176,7 @@ fn a_rare_call_that_turns_slower_early_gets_one_answer_that_is_true_of_more_data
         for built in [&grown, &slower] {
             let why = built.why(20 * every + 1).answer;
             assert!(why.contains("more to do later, or something turned slow"), "{why}");
+            assert!(built.stalls().notes.iter().all(|it| !it.contains("have more work")));
         }
         assert!(!sound.why(20 * every + 1).answer.contains("turned slow"));
         for found in [diagnosis(&grown), slower.run.diagnose().unwrap()] {

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use ripplecast_blame::Run;
 use ripplecast_blame::answer::{CauseKind, Interval, Waits, WaitsQuery};
-use ripplecast_trace::{ChunkSink, MemoryTrace, Op, RankId, Step, TraceHeader, Unmodelled};
+use ripplecast_blame::{BlameError, Chunks, Run};
+use ripplecast_trace::{
+    ChunkBody, ChunkSink, MemoryTrace, Op, RankId, Step, TraceHeader, Unmodelled,
+};
 
 use crate::absences::Recording;
 use crate::books::scatter_ns;
@@ -320,4 +322,46 @@ fn waiting_for_another_models_ordinary_work_is_no_loss() {
     let built = Built::new(&coupled(|step| if step % 4 == 0 { 20 } else { 10 }, 0));
     assert!(built.stalls().notes.iter().all(|it| !it.contains("group")));
     assert!(diagnosis(&built).answer.contains("No fault"));
+}
+
+/// A cut trace whose label has both readings of its members' paces.
+struct TwoPaces(Recording);
+
+impl Chunks for TwoPaces {
+    fn holding(&self, rank: RankId, event: u64) -> Result<ChunkBody, BlameError> {
+        self.0.holding(rank, event)
+    }
+
+    fn has_cpu_times(&self) -> bool {
+        false
+    }
+
+    fn is_cut_off(&self) -> bool {
+        true
+    }
+
+    fn has_two_paces(&self) -> bool {
+        true
+    }
+}
+
+#[test]
+fn members_that_may_be_slow_are_not_called_healthy() {
+    let trace = Job::with_servers([0, 6], 96, |job| {
+        let step = job.step;
+        for (comm, ms) in [(0, 10), (1, 40), (2, 40)].into_iter().filter(|it| step * it.1 < 960) {
+            let ranks = [2 * comm, 2 * comm + 1];
+            for rank in ranks {
+                job.rank(rank).step(step).region("work").compute(i64::from(ms) * MS).region("talk");
+            }
+            job.allreduce_of(1 + u64::from(comm), &ranks);
+        }
+    });
+    let run = Run::alone(Built::new(&trace).local.replayer);
+    let run = run.of_trace(Arc::new(TwoPaces(Recording(trace))));
+    for answer in [run.diagnose().unwrap().answer, run.why(Step(10), None).unwrap().answer] {
+        assert!(answer.contains("they are slow, or they are another model"), "{answer}");
+        assert!(!answer.contains("No fault") && !answer.contains("healthy"), "{answer}");
+    }
+    assert!(run.of_group(1).why(Step(10), None).unwrap().answer.contains("is healthy"));
 }

@@ -18,6 +18,7 @@ mod unfinished;
 mod visits;
 
 pub(crate) use groups::{Pace, PaceMeter, StepLists, describe_groups, groups};
+pub use models::TWO_PACES;
 pub(crate) use models::{models, two_readings};
 pub(crate) use rule::{Clues, Labeller, Rule, Seeker};
 pub(crate) use running::{computed_at_ns, so_far};
