@@ -10,7 +10,7 @@
 
 The recorder [keeps such waits, and probes that find a message again, in the run of polls](bug-test-of-inactive-request-breaks-polls.md), so they hide no hang.
 
-**Open** in imports for a probe that finds, in each turn, a message that is left for later, and in any trace for a receive that is posted and cancelled in each turn.
+**Open** in imports, and beside other threads, for a probe that finds, in each turn, a message that is left for later, and in any trace for a receive that is posted and cancelled in each turn.
 Those calls open halves, which are numbered before loops are merged and stay in their own batch, while a held loop outlives batches. They would have to be dropped before that, and nothing was built.
 
 **Expected failure.** `tests/known_issues/explanations/idle-call-breaks-polling-loop.py`.

@@ -6,7 +6,7 @@ use crate::call::Call;
 use crate::ended::{self, Ended};
 use crate::file_requests;
 use crate::mpi::Handle;
-use crate::session::POLL_GAP_NS;
+use crate::session::{self, POLL_GAP_NS};
 use crate::table::Family;
 use crate::wire::{ANY, mode, part, verb};
 
@@ -139,7 +139,8 @@ fn emit_found(call: &mut Call) {
     const MOST_LEFT: usize = 64;
     let (mut left, message) =
         (std::mem::take(&mut call.scratch.left_messages), call.scratch.parts[0]);
-    if call.follows_poll && left.contains(&message) {
+    // Another thread may have received it, and this be the next of its shape.
+    if call.follows_poll && left.contains(&message) && !session::has_threads() {
         call.scratch.parts.clear();
         call.emit(verb::TEST, mode::BLOCKING, 0);
     } else {

@@ -256,3 +256,15 @@ fn giving_a_communicator_hints_ties_no_ranks_and_is_counted() {
         }
     }
 }
+
+#[test]
+fn a_probe_finds_a_new_message_of_one_shape_after_another_thread_has_received_the_last() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if build(&site, mpi, "dispatches") {
+            record(&site, "t", &format!("{} ./dispatches", launcher(mpi, 1)));
+            let found = Recorded::new(&site, "t", 0).listing("main");
+            assert_eq!(found, ["Probe 0 1 4"; 3].join(", "), "{mpi}");
+        }
+    }
+}
