@@ -33,6 +33,8 @@ Trace ids have had tags all along. Trace names are chosen by users, and may come
 
 A tester (a model) found that about nine such skips passed for a recovery, so that backups refused their own cluster after an unpin. They now look for a million under one tag, which `backups::keep::a_cluster_that_has_only_restarted_…` tests.
 
+A server that returns with a lost run among the skipped numbers tells it by its tag, and ends expiry as before (`ids::a_lost_run_is_told_…`).
+
 **Still open.** The lost changes, and the names in a home or while a server of 0.5.0 is listed.
 
 **Tests.** `founding::devices_that_are_all_rolled_back_…`, `restarts_in_turn_skip_…`, `old_disks::voters_that_were_rolled_back_together_…` and `one_voter_that_was_not_rolled_back_…` in `crates/control`. `restores::logs_that_were_all_rolled_back_…` in `crates/cli`.

@@ -52,7 +52,7 @@ pub struct Settings {
     pub has_packs: bool,
     /// Whether nothing says whose those are: they are from 0.5.0, and the identity is lost.
     pub has_unsigned_packs: bool,
-    /// The highest number of a run among them.
+    /// The highest id of a run among them.
     pub last_stored_run: u64,
     /// Random bits, for the id of a cluster that this start is told to found.
     pub entropy: u128,

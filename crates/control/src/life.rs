@@ -224,9 +224,12 @@ async fn take_part(node: &Arc<Node>) {
             skip_runs(node).await;
             node.update_identity(|it| it.is_copy = false).await.ok();
         }
-        let run = node.settings.last_stored_run;
-        if !node.settings.is_alone && node.replica.get().would_soon_name_run(run) {
-            tracing::warn!(run, "this server holds a run that the catalogue has lost");
+        let run = ripplecast_store::Owner::Run(node.settings.last_stored_run);
+        if !node.settings.is_alone && node.replica.get().has_lost_run(run) {
+            tracing::warn!(
+                run = run.number(),
+                "this server holds a run that the catalogue has lost"
+            );
             skip_runs(node).await;
         }
         let watch = || node.replica.catalogue.subscribe();

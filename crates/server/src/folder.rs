@@ -137,7 +137,7 @@ impl Folder {
         let packs = self.packs.list()?;
         let runs =
             packs.iter().filter_map(|it| owner_of(it)).filter(|it| matches!(it, Owner::Run(_)));
-        settings.last_stored_run = runs.map(Owner::number).max().unwrap_or(0);
+        settings.last_stored_run = runs.map(Owner::id).max().unwrap_or(0);
         settings.has_packs = !packs.is_empty();
         if settings.is_alone && !identity.has_cluster() {
             identity = Identity::of_only_voter(control, name)?.unwrap_or(identity);

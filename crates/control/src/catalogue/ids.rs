@@ -183,10 +183,19 @@ impl Catalogue {
         }
     }
 
-    /// Whether a run is yet to get this number, and one skip would pass it.
-    pub(crate) fn would_soon_name_run(&self, number: u64) -> bool {
+    /// Whether a stored run is not of this history, no skip has passed it, and one would.
+    pub(crate) fn has_lost_run(&self, run: Owner) -> bool {
+        let is_near = match run.number().checked_sub(self.last_run.0) {
+            Some(ahead @ 1..) => ahead <= SKIPPED,
+            // It may lie among the numbers that a cold start has skipped.
+            _ => {
+                run.is_tagged()
+                    && !self.has_issued(run)
+                    && !self.has_skipped_runs_since(run.number())
+            }
+        };
         // A restore saves the packs before the catalogue that lists them.
-        !self.is_restoring() && (1..=SKIPPED).contains(&number.saturating_sub(self.last_run.0))
+        !self.is_restoring() && is_near
     }
 
     pub(super) fn go_on_as_copy(&mut self, roll: u64) {
@@ -242,4 +251,17 @@ fn no_version_after_a_recovery_that_noted_no_skip_counts_as_this_historys() {
     assert!(
         catalogue.has_had_version(9) && !catalogue.has_had_version(recovered_at(1_800_000_030))
     );
+}
+
+#[test]
+fn a_lost_run_is_told_after_a_cold_start_has_skipped_it_and_not_after_the_skip_that_it_brings() {
+    let mut lost = Catalogue { protocol: 6, tag: 1, ..Catalogue::default() };
+    let kept = lost.next_run_id();
+    let mut now = Catalogue { tag: 2, ..lost.clone() };
+    let run = lost.next_run_id();
+    now.note_cold_start();
+    now.next_run_id();
+    assert!(now.has_lost_run(lost.run_owner(run)) && !now.has_lost_run(lost.run_owner(kept)));
+    now.go_on_as_copy(0);
+    assert!(!now.has_lost_run(lost.run_owner(run)));
 }

@@ -9,7 +9,7 @@ use ripplecast_store::{Arrival, SharedPast, Store, StoreError, Tenant};
 
 use super::adoption::IMPORTING_PROTOCOL;
 use crate::node::Node;
-use crate::{ClusterId, Command, Control, Ended};
+use crate::{ClusterId, Command, Control};
 
 const PREFIX: &str = "adopted-by-";
 const RETRY: Duration = Duration::from_secs(1);
@@ -165,12 +165,10 @@ impl Control {
             }
             let doubt = "this folder has chunks of an open trace, which without control/ may be another cluster's";
             if catalogue.protocol < IMPORTING_PROTOCOL {
-                let error = ApiError::conflict(format!("{doubt}, and a server of 0.5.0 is listed")).cure(
-                    "move the folder aside and start on an empty one; if its chunks are needed, \
-                     upgrade the others first, and `ripplecast cluster forget` the dead",
-                );
-                self.0.ended.send_replace(Some(Ended::Failed(error.clone())));
-                return Err(error);
+                let cause = format!("{doubt}, and a server of 0.5.0 is listed");
+                return Err(ApiError::unavailable(cause).cure(
+                    "upgrade the others, and `ripplecast cluster forget` the dead, as this folder's former server",
+                ));
             } else if !catalogue.can_cover(&[]) {
                 return Err(ApiError::unavailable(format!("{doubt}, and their holders are down"))
                     .cure("start those, or give them up with `ripplecast cluster forget`"));
