@@ -7,7 +7,7 @@ The other follower then never got ready after a restart, so `delete` could make 
 
 **Cause.** A full disk has not failed, so its server counts as up, and any voter that was up counted as a copy.
 
-**Fix.** A server whose log has been stalled for 5 s says so when it is probed. It stays up, since its chunks can be read, but has no vote until it writes again. Another server takes the seat if there is one.
+**Fix.** A server whose log has been stalled for 5 s says so when it is probed. It stays up, since its chunks can be read, but has no vote until it writes again. Another server takes the seat if there is one. [Slow disks](bug-slow-write-unseats-a-voter.md), [drains and zones](bug-drain-leaves-one-voter.md) make exceptions.
 Otherwise the status counts a missing copy, and names the disk. This begins once all servers run this release.
 
 **Rejected.** Counting it as down would hide its chunks, and beside one more fault make open traces wait.

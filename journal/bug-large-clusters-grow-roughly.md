@@ -30,3 +30,6 @@ The simulation had none because its control threads took no time. `ripplecast-se
 
 With voters at about a tenth of a core and 200 servers, the first two together took the slowest call from 1.7 to 0.6 s, and the growth from 6.0 to 4.7 s. They were not timed apart. At a fifteenth there was still one election, until greetings were paced too. The third alone did not prevent it, since no join had been committed yet.
 Whether that is all on a thousand real machines has not been measured.
+
+With voters at a forty-fifth of a core, 65 newcomers still bring an election in some schedules of `overload 2`, before its load begins. The leader's thread then goes mostly to their connections and greetings, which
+[its line](bug-many-jobs-unseat-the-leader.md#the-elections-traced) does not hold back. No fix was tried. The line left `rush` as it was: 7.6 to 7.7 s in three seeds, for 7.8 to 7.9.

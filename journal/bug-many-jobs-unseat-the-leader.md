@@ -1,4 +1,4 @@
-# Many jobs left a cluster without a leader (fixed in simulation, and untried on 300 machines)
+# Many jobs left a cluster without a leader (fixed in simulation, and unproved on real machines)
 
 **Found by** `benches/watching.py --jobs 200` on 300 one-core servers. A tester of overload (a model) that had not written the code then showed two ways to the same symptom on one machine.
 
@@ -76,10 +76,18 @@ Two things fed that. A reply brought all changes since its call was sent, so it 
 |---|---|---|---|
 | 70 | A fifteenth of a core | 400 jobs took 36 s | 33 s |
 | 70 | A forty-fifth | Four elections | None under the load, and 106 s |
+| 200 | A fifteenth, and a thirtieth | Elections at a fifteenth | None, and 32 and 71 s |
 | 300 | A fifteenth | Elections | None, and 37 s. The slowest heartbeat under the load took 0.32 s |
 
-On 66 real processes of a debug build, 900 clients opened traces and submitted runs for 40 s, while the voters were stopped for 40 of every 45 ms. There was no election, runs beyond the queue's limit got 429, and the next change worked at once.
-An earlier try had one election. There the clients' own process stopped the voters, for times that were not recorded. Neither try shows that the leader was at its limit.
+On 70 real processes, 900 clients opened traces and submitted runs for 40 s, while the voters were stopped for 60 of every 61 ms. The machine had two or three times more work than cores.
+Runs beyond the queue's limit got 429, and the first change after the load worked at once. These tries are too few to tell the builds apart.
+
+| Build | Tries | With elections | Said that a majority was gone |
+|---|---|---|---|
+| Before, release | 4 | One had two | In that one |
+| Now, debug | 6 | One had one, which was not traced | Never |
+
+Two lighter tries on 66 came first. One had an election, but its clients' own process stopped the voters, for times that were not recorded.
 
 **Tests.** `overload 0` and `overload 2` in `crates/seeded`, of which the second fails without the fix.
 
