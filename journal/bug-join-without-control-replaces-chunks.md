@@ -1,4 +1,4 @@
-# A restore's server joined without `control/`, and replaced chunks
+# A restore's server joined without `control/`, and replaced chunks (open in one case)
 
 **Found by** a tester of the operator's tools (a model) that had not written the code.
 
@@ -9,8 +9,11 @@
 **Fix.** The name of an empty file in `store/` says so too. If both the cluster and the server are others, the packs are [imported](bug-second-adoption-replaces-first.md) as after `adopt`.
 A folder that last ran 0.5.0 has no such file, so it may be the cluster's own or not. If it has chunks of an open trace or a snapshot, they are imported too, and so only fill gaps.
 That waits until the live servers must have all that was acknowledged, since the cluster's own votes would otherwise pass for foreign ones.
-Servers of 0.5.0 know no imports, so while one is listed such a server only votes, and logs the cure. At first it exited, which a tester (a model) showed to take a majority with it.
+Servers of 0.5.0 know no imports, so while one is listed such a server only votes, and logs the cure.
 
-**Tests.** `adoptions::a_restores_server_that_joins_without_…` and `a_folder_that_names_no_cluster_…` in `crates/cli`. That last wait was tried beside real servers of 0.5.0, and has no test.
+**Open.** While a server of 0.5.0 is listed, a folder of that release that joins under a member's name is taken for that member's. If a trial had run in that very folder, its chunks can still replace the cluster's.
+Two attempts failed, since the cluster's own folder looks the same. Exiting took the majority with it, as a tester (a model) showed. Waiting held up every upload, for a former self that stayed listed.
 
-**Cost.** Those waits. A cluster's own folder that loses `control/` in the upgrade from 0.5.0 needs `cluster forget` of its former server, if it has an open trace. One more file, and each start lists `store/`, which was not measured.
+**Tests.** `adoptions::a_restores_server_that_joins_without_…` and `a_folder_that_names_no_cluster_…` in `crates/cli`. What happens beside servers of 0.5.0 was tried on real ones. It needs that release's binary, so it has no test and no expected failure.
+
+**Cost.** Those waits, which hold up uploads too. One more file, and each start lists `store/`, which was not measured.

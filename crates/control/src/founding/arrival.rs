@@ -159,6 +159,13 @@ impl Control {
     /// Whether packs of an unknown cluster could replace a chunk. Fails while they cannot be told from its own.
     async fn must_import_unknown(&self, store: &Store) -> Result<bool, ApiError> {
         let catalogue = self.read().await?;
+        // Its own former self may be what keeps the protocol down, and uploads would wait with it.
+        let (me, name) = (self.id(), &self.0.settings.profile.home);
+        if catalogue.protocol < IMPORTING_PROTOCOL
+            && catalogue.members.values().any(|it| it.id != me && it.home == *name)
+        {
+            return Ok(false);
+        }
         for owner in catalogue.unfixed_uploads() {
             if !store.has_any_of(owner).await {
                 continue;
@@ -167,7 +174,7 @@ impl Control {
             if catalogue.protocol < IMPORTING_PROTOCOL {
                 let cause = format!("{doubt}, and a server of 0.5.0 is listed");
                 return Err(ApiError::unavailable(cause).cure(
-                    "upgrade the others, and `ripplecast cluster forget` the dead, as this folder's former server",
+                    "stop this server; start it again once the others are upgraded, and the dead forgotten",
                 ));
             } else if !catalogue.can_cover(&[]) {
                 return Err(ApiError::unavailable(format!("{doubt}, and their holders are down"))
