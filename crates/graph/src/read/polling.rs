@@ -355,8 +355,8 @@ impl Polling {
             // The message may have come during a long flush or task, and its transfer taken more polls.
             let aside_ns = pause.flush_ns + pause.passing_ns;
             let after_ns = latest.start_ns - self.held[pause.until].start_ns;
-            let may_have_delayed =
-                aside_ns > lasted_ns / GROWTH && after_ns < aside_ns.max(LONG_NS);
+            let is_long = aside_ns > lasted_ns / GROWTH || pause.passing_ns >= LONG_NS;
+            let may_have_delayed = is_long && after_ns < aside_ns.max(LONG_NS);
             let waits = !may_have_delayed
                 && (pause.length_ns == 0
                     || pause.stray.is_none()
