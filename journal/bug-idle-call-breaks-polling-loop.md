@@ -8,9 +8,11 @@
 
 **Fixed** for waits that end nothing, as on a null request: they may lie in a pause. `a_spin_survives_waits_for_nothing` in `crates/graph` shows it. The cost was not timed.
 
-The recorder [keeps such waits, and probes that find a message again, in the run of polls](bug-test-of-inactive-request-breaks-polls.md), so they hide no hang.
+The recorder [keeps such waits in the run of polls](bug-test-of-inactive-request-breaks-polls.md), so they hide no hang.
 
-**Open** in imports, and beside other threads, for a probe that finds, in each turn, a message that is left for later, and in any trace for a receive that is posted and cancelled in each turn.
+**Open** for a probe that finds, in each turn, a message that is left for later, and for a receive that is posted and cancelled in each turn.
 Those calls open halves, which are numbered before loops are merged and stay in their own batch, while a held loop outlives batches. They would have to be dropped before that, and nothing was built.
+
+Recording a repeated find as an empty poll [was tried and undone](bug-work-beside-found-probe-is-waiting.md). Such loops also hide a hang.
 
 **Expected failure.** `tests/known_issues/explanations/idle-call-breaks-polling-loop.py`.

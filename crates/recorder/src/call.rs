@@ -37,8 +37,6 @@ pub struct Scratch {
     pub parts: Vec<[u64; 3]>,
     pub requests: Vec<Handle>,
     statuses: Vec<[u64; 4]>,
-    /// The messages that its probes have found since it last did anything but poll.
-    pub left_messages: Vec<[u64; 3]>,
 }
 
 impl Scratch {
@@ -56,7 +54,6 @@ impl Scratch {
             parts: Vec::new(),
             requests: Vec::new(),
             statuses: Vec::new(),
-            left_messages: Vec::new(),
         }
     }
 
@@ -172,7 +169,7 @@ pub struct Call<'a> {
     stack: u16,
     pub start_ns: u64,
     end_ns: u64,
-    /// For a wait or a probe: whether its thread's last call was a poll that found nothing.
+    /// For a wait: whether its thread's last call was a poll that found nothing.
     pub follows_poll: bool,
     pub arguments: Arguments,
     pub scratch: &'a mut Scratch,
@@ -215,8 +212,7 @@ pub unsafe fn record(
     ) -> c_int {
         unsafe { record_as((entry, entry.family, true), arguments, caller, mpi, scratch) }
     }
-    let may_be_idle =
-        matches!(family, Family::Complete(_, false) | Family::Probe { flag: true, .. });
+    let may_be_idle = matches!(family, Family::Complete(_, false));
     match may_be_idle && scratch.slot.is_some_and(Slot::is_polling) {
         true => unsafe { after_poll(entry, arguments, caller, mpi, scratch) },
         false => unsafe { record_as((entry, family, false), arguments, caller, mpi, scratch) },
@@ -476,9 +472,6 @@ impl Call<'_> {
         let goes_on =
             idle || verb == verb::WAIT && matches!(self.family, Family::Complete(_, true));
         self.scratch.slot.inspect(|slot| slot.leave(goes_on));
-        if !goes_on {
-            self.scratch.left_messages.clear();
-        }
         if self.scratch.may_hand_over(self.end_ns) {
             let now_ns = self.scratch.clock.now_ns();
             self.scratch.hand_over((self.entry, self.site), Side::After, now_ns);

@@ -6,7 +6,7 @@ use crate::call::Call;
 use crate::ended::{self, Ended};
 use crate::file_requests;
 use crate::mpi::Handle;
-use crate::session::{self, POLL_GAP_NS};
+use crate::session::POLL_GAP_NS;
 use crate::table::Family;
 use crate::wire::{ANY, mode, part, verb};
 
@@ -124,31 +124,11 @@ pub unsafe fn probe(call: &mut Call, flag: bool, message: bool) {
             && (!flag || call.int_at(3, 0) != 0)
             && call.int(0) != call.mpi.proc_null
             && call.matched(part::PROBE, 2, status);
-        if found && flag && !message {
-            return emit_found(call);
-        }
         match found && message {
             true => call.emit(verb::PROBE, mode::MESSAGE, call.handle_at(status - 1, 0)),
             false => call.emit(verb::PROBE, mode::BLOCKING, 0),
         }
     }
-}
-
-/// A loop that polls for something else may find a message in each turn, and leave it for later.
-fn emit_found(call: &mut Call) {
-    const MOST_LEFT: usize = 64;
-    let (mut left, message) =
-        (std::mem::take(&mut call.scratch.left_messages), call.scratch.parts[0]);
-    // Another thread may have received it, and this be the next of its shape.
-    if call.follows_poll && left.contains(&message) && !session::has_threads() {
-        call.scratch.parts.clear();
-        call.emit(verb::TEST, mode::BLOCKING, 0);
-    } else {
-        left.truncate(MOST_LEFT - 1);
-        left.insert(0, message);
-        call.emit(verb::PROBE, mode::BLOCKING, 0);
-    }
-    call.scratch.left_messages = left;
 }
 
 pub unsafe fn probed_recv(call: &mut Call) {

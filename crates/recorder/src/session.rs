@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::ffi::{CStr, c_int};
 use std::hash::{BuildHasherDefault, Hasher};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, Once, OnceLock, PoisonError};
 
 use crate::clock::{self, Moment};
@@ -24,7 +24,6 @@ pub const MOST_STACKS: usize = 4096;
 
 static MPI: OnceLock<Mpi> = OnceLock::new();
 static RECORDING: AtomicBool = AtomicBool::new(false);
-static THREADS: AtomicU64 = AtomicU64::new(0);
 static SESSION: BiasedLock<Option<Session>> = BiasedLock::new(None);
 /// The way to the agent, or why there is none, while `MPI_Init` runs.
 static STARTING: Mutex<Option<Result<Link, String>>> = Mutex::new(None);
@@ -304,14 +303,8 @@ pub fn ahead(head: [u64; 3], parts: &[[u64; 3]], comm: &[u64]) {
     });
 }
 
-/// Whether more than one thread has made a call or a mark.
-pub fn has_threads() -> bool {
-    THREADS.load(Relaxed) > 1
-}
-
 /// Comes before a thread's first call or mark.
 pub fn note_thread(thread: u32) {
-    THREADS.fetch_add(1, Relaxed);
     let is_concurrent = recording().is_some_and(|mpi| mpi.is_concurrent);
     with(|session| {
         if !is_concurrent || thread == session.main_thread || session.has_races {

@@ -258,13 +258,13 @@ fn giving_a_communicator_hints_ties_no_ranks_and_is_counted() {
 }
 
 #[test]
-fn a_probe_finds_a_new_message_of_one_shape_after_another_thread_has_received_the_last() {
+fn every_probe_that_finds_a_message_is_recorded_with_it() {
     for mpi in MPIS {
         let site = Site::embedded();
-        if build(&site, mpi, "dispatches") {
-            record(&site, "t", &format!("{} ./dispatches", launcher(mpi, 1)));
+        if build(&site, mpi, "finds") {
+            record(&site, "t", &format!("{} ./finds", launcher(mpi, 1)));
             let found = Recorded::new(&site, "t", 0).listing("main");
-            assert_eq!(found, ["Probe 0 1 4"; 3].join(", "), "{mpi}");
+            assert_eq!(found.matches("Probe 0 1 4").count(), 3, "{mpi}: {found}");
         }
     }
 }

@@ -126,7 +126,7 @@ fn a_rank_outside_mpi_is_named_however_the_others_wait_and_however_the_job_is_ki
 #[test]
 fn calls_that_find_nothing_new_in_a_loop_of_polls_hide_no_hang() {
     let cases =
-        [("mpich", "inactive"), ("openmpi", "peeked"), ("openmpi", "waited"), ("mpich", "probed")];
+        [("mpich", "inactive"), ("openmpi", "peeked"), ("openmpi", "waited"), ("mpich", "waited")];
     for cases in cases.chunks(2) {
         side_by_side(cases, |&(mpi, how)| {
             let site = Site::embedded();

@@ -46,7 +46,6 @@ static void *halo(void *polls) {
 static void poll_beside(const char *how) {
     MPI_Request send, receive;
     int found;
-    MPI_Send(&out, 1, MPI_INT, right, 4, WORLD);
     MPI_Send_init(&out, 1, MPI_INT, right, 3, WORLD, &send);
     MPI_Recv_init(&in, 1, MPI_INT, left, 3, WORLD, &receive);
     for (int round = 0;; round++) {
@@ -56,7 +55,6 @@ static void poll_beside(const char *how) {
             if (IS("inactive")) MPI_Test(&send, &found, MPI_STATUS_IGNORE);
             if (IS("peeked")) MPI_Request_get_status(send, &found, MPI_STATUS_IGNORE);
             if (IS("waited")) MPI_Wait(&send, MPI_STATUS_IGNORE), MPI_Waitall(0, &send, MPI_STATUSES_IGNORE);
-            if (IS("probed")) MPI_Iprobe(left, 4, WORLD, &found, MPI_STATUS_IGNORE);
             MPI_Test(&receive, &heard, MPI_STATUS_IGNORE);
         }
         MPI_Wait(&send, MPI_STATUS_IGNORE);
@@ -122,7 +120,7 @@ int main(int argc, char **argv) {
     } else if (IS("requests") || IS("polls")) {
         if (rank == 2) stand();
         for (;;) halo(IS("polls") ? "" : 0);
-    } else if (IS("inactive") || IS("peeked") || IS("waited") || IS("probed")) {
+    } else if (IS("inactive") || IS("peeked") || IS("waited")) {
         poll_beside(how);
     } else if (IS("threads")) {
         if (rank == 2) stand();
