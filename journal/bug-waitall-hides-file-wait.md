@@ -11,7 +11,7 @@ that keeps their edges, so a late sender still holds it up. The fit's messages l
 The health report and each what-if give both readings. So they do for Paraver, and OTF2 without records of I/O, which do not show that a wait ended a file request.
 
 **Two truths.** No trace says which request ended last: a file of 10 ms beside a message of 8, and the other way round, give the same rows. The figure is that of one reading, and the range now holds both.
-The readers add up the time of all such waits. Each end of the range moves out by that time, times the distance between the factors of files and messages (`sim/src/unsure_waits.rs`).
+The readers add up the time of all such waits. The range reaches from the figure by that time either way, times the distance between the factors of files and messages (`sim/src/unsure_waits.rs`).
 It stops at what the scenario can do at all, so slower files never give a shorter run.
 
 **Cost.** The sum is over all ranks, since ranks may wait in turn, and at most the run's length. So for many ranks that wait side by side the range is far wider than it need be.

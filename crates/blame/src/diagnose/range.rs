@@ -38,17 +38,13 @@ impl Case<'_> {
         Mend::scenario(&[if are_steps { mend.steps(self.plan, phases) } else { mend }])
     }
 
-    /// The most time that waits for a file and messages can take from a finding's gain, or add to it.
+    /// The most time that waits for a file and messages can take from the gain of either, or add to it.
     fn unsure_waits_ns(&self, priced: &Priced) -> i64 {
         let summary = &self.run.summary;
         let room_ns = priced.candidate.line.as_ref().map_or(summary.outline.total().0, |line| {
             let span =
                 summary.span_ns(&(Phase(*line.extent().start())..=Phase(*line.extent().end())));
-            let is_in_calls = matches!(
-                priced.candidate.finding.kind,
-                FindingKind::Communication | FindingKind::Io
-            );
-            span.end - span.start - if is_in_calls { 0 } else { priced.candidate.finding.gain_ns.0 }
+            span.end - span.start
         });
         self.plan.unsure_waits_ns.min(room_ns.max(0) as u64) as i64
     }
@@ -130,14 +126,12 @@ impl Pricer<'_> {
         if is_network && SURE_PARTS * slack_ns > gain_ns.max(0) {
             ends_ns.extend([(gain_ns - slack_ns).max(0), gain_ns + slack_ns]);
         }
-        let unsure_ns =
-            if case.plan.unsure_waits_ns > 0 { case.unsure_waits_ns(&all[at]) } else { 0 };
+        let is_unsure =
+            case.plan.unsure_waits_ns > 0 && (is_network || finding.kind == FindingKind::Io);
+        let unsure_ns = if is_unsure { case.unsure_waits_ns(&all[at]) } else { 0 };
         if SURE_PARTS * unsure_ns > gain_ns.max(0) {
-            let most_ns = match is_network || finding.kind == FindingKind::Io {
-                true => case.run.summary.outline.total().0,
-                false => all[at].excess_ns(),
-            };
-            ends_ns.extend([(gain_ns - unsure_ns).max(0), most_ns.min(gain_ns + unsure_ns)]);
+            let most_ns = case.run.summary.outline.total().0.min(gain_ns + unsure_ns);
+            ends_ns.extend([(gain_ns - unsure_ns).max(0), most_ns]);
         }
         let elsewhere_ns =
             if is_network && line.is_some() { case.usual_elsewhere_ns(finding) } else { 0 };

@@ -253,7 +253,7 @@ fn the_range_holds_whether_a_wait_for_both_was_for_the_file_or_for_the_messages(
         ("--slow-io by=-50%", [50, 100], 16),
         ("--slow-comm by=200%", [100, 300], 61),
         ("--slow-comm by=-50%", [100, 50], 16),
-        ("--slow-io by=100% --slow-comm by=-50%", [200, 50], 76),
+        ("--slow-io by=100% --slow-comm by=-50%", [200, 50], 61),
         ("--network latency=200%,bandwidth=50%", [100, 200], 70),
     ];
     for bytes in [8, 50_000_000] {
@@ -393,4 +393,34 @@ fn a_write_hides_a_later_sender_only_until_it_ends() {
     site.text("import t.csv --name t");
     let range = &site.json("run t --delay rank=1,step=3,for=500ms")["range"]["total_ns"];
     assert_eq!([0, 1].map(|end| (int(&range[end]) + 500_000) / 1_000_000), [1592, 1600]);
+}
+
+/// One of 64 ranks loses 5 ms in 40 steps. After an allreduce, all wait 80 us for a write and an exchange.
+#[test]
+fn short_waits_for_a_file_and_messages_on_many_ranks_leave_a_slow_rank_its_price() {
+    let mut rows = "rank,step,op,start_ns,end_ns,peer,bytes,request\n".to_owned();
+    for rank in 0..64 {
+        let mut start = 0;
+        for step in 0..50 {
+            let most_ns = if step < 10 { 10_000_000 } else { 15_000_000 };
+            let end = start + if rank == 5 { most_ns } else { 10_000_000 };
+            let (met, peer) = (start + most_ns + 10_000, rank ^ 1);
+            for row in [
+                format!("compute,{start},{end},,,"),
+                format!("allreduce,{end},{met},,8,"),
+                format!("irecv,{met},{met},{peer},8,1"),
+                format!("isend,{met},{met},{peer},8,2"),
+                format!("MPI_File_iwrite_at,{met},{met},,,3"),
+                format!("MPI_Waitall,{met},{},,,1 2 3", met + 80_000),
+            ] {
+                rows += &format!("{rank},{step},{row}\n");
+            }
+            start = met + 80_000;
+        }
+    }
+    let site = Site::embedded();
+    std::fs::write(site.path("t.csv"), rows).unwrap();
+    site.text("import t.csv --name t");
+    let slow = &site.json("diagnose t")["findings"][0];
+    assert!(int(&slow["gain_ns"]) > 190_000_000 && slow["gain_range_ns"].is_null(), "{slow}");
 }

@@ -284,12 +284,19 @@ fn widen_ranges(run: &mut RunSummary, passes: &[Arc<Model>], recorded: &RunSumma
     for (own, (model, at)) in run.variants.iter_mut().zip(each) {
         let mut range =
             own.range.unwrap_or(PredictionRange::of([(own.step_times, own.total_ns); 3]));
-        for waits in UnsureWaits::of(model, at) {
+        let waits = Vec::from_iter(UnsureWaits::of(model, at));
+        // They widen the figure, since an end's replay may have the other reading already.
+        let with_waits = |[low, high]: [Nanos; 2], figure, recorded, parts| {
+            let around = waits.iter().fold([figure; 2], |ends, it| it.widen(ends, recorded, parts));
+            [low.min(around[0]), high.max(around[1])]
+        };
+        if !waits.is_empty() {
+            let times = own.step_times;
             range = PredictionRange {
-                mean_step_ns: waits.widen(range.mean_step_ns, mean_ns, steps),
-                median_step_ns: waits.widen(range.median_step_ns, median_ns, 1.),
-                p99_step_ns: waits.widen(range.p99_step_ns, p99_ns, 1.),
-                total_ns: waits.widen(range.total_ns, recorded.total_ns, 1.),
+                mean_step_ns: with_waits(range.mean_step_ns, times.mean_ns, mean_ns, steps),
+                median_step_ns: with_waits(range.median_step_ns, times.median_ns, median_ns, 1.),
+                p99_step_ns: with_waits(range.p99_step_ns, times.p99_ns, p99_ns, 1.),
+                total_ns: with_waits(range.total_ns, own.total_ns, recorded.total_ns, 1.),
             };
             own.range = Some(range);
         }
