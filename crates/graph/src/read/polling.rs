@@ -310,7 +310,8 @@ impl Polling {
 
     /// Notes for how long the loop that has just succeeded may have overslept.
     fn count_last_pause(&mut self) {
-        let own = self.pauses.rsplit(|pause| pause.stray.is_some()).next().unwrap_or_default();
+        let is_work = |pause: &Pause| pause.stray.is_some() || pause.passing_ns >= LONG_NS;
+        let own = self.pauses.rsplit(is_work).next().unwrap_or_default();
         let Some(&Pause { elapsed_ns, until, naps, .. }) = own.last() else { return };
         // A long piece of work with a test on each side is no loop.
         if elapsed_ns > LONGEST_HABIT_NS
