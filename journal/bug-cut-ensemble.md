@@ -18,3 +18,4 @@ Without a majority, as with two members, each keeps its own steps and they are n
 **A slow majority.** A second reader (a model) found that the readings were missing if most members are the slow ones, since the median member was compared with the slowest.
 The fastest is now, and the label names all members of both paces. The second test no longer exempts that case, and `a_slow_majority_and_another_model_...` builds both twins.
 Beside that label, `diagnose` still said "no fault" and `why` "healthy". They now give both readings in their place (`several::members_that_may_be_slow_are_not_called_healthy` in `crates/blame`).
+A tester (a model) showed that a third model with other regions got those readings too. Only groups with the same regions are now compared.

@@ -148,6 +148,12 @@ impl Case<'_> {
     fn quick_members(&self, summary: &Summary) -> Option<Opening> {
         self.run.chunks.as_ref().filter(|trace| trace.has_two_paces())?;
         let groups = (0..self.plan.groups.len()).map(|at| self.run.summary.of_group(at));
+        let regions = |of: &Summary| {
+            let first = self.plan.group_ranks(of.group_index).next();
+            let compute = first.into_iter().flat_map(|rank| self.table.compute_of(rank));
+            compute.filter(|it| it.2.amount.ns > 0).map(|it| it.0).collect_vec()
+        };
+        let groups = groups.filter(|it| regions(it) == regions(summary));
         let usual_ns = groups.map(|it| it.lengths.usual_ns).filter(|&ns| ns > 0).min()?;
         (usual_ns < summary.lengths.usual_ns).then(|| Opening {
             readings: "Some ranks have longer steps than others with the same work: they are slow, or they \

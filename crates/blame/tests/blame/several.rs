@@ -347,12 +347,18 @@ impl Chunks for TwoPaces {
 
 #[test]
 fn members_that_may_be_slow_are_not_called_healthy() {
-    let trace = Job::with_servers([0, 6], 96, |job| {
+    let trace = Job::with_servers([0, 8], 96, |job| {
         let step = job.step;
-        for (comm, ms) in [(0, 10), (1, 40), (2, 40)].into_iter().filter(|it| step * it.1 < 960) {
+        for (comm, ms) in
+            [(0, 10), (1, 40), (2, 40), (3, 50)].into_iter().filter(|it| step * it.1 < 960)
+        {
             let ranks = [2 * comm, 2 * comm + 1];
             for rank in ranks {
-                job.rank(rank).step(step).region("work").compute(i64::from(ms) * MS).region("talk");
+                job.rank(rank)
+                    .step(step)
+                    .region(if comm < 3 { "work" } else { "air" })
+                    .compute(i64::from(ms) * MS)
+                    .region("talk");
             }
             job.allreduce_of(1 + u64::from(comm), &ranks);
         }
@@ -363,5 +369,8 @@ fn members_that_may_be_slow_are_not_called_healthy() {
         assert!(answer.contains("they are slow, or they are another model"), "{answer}");
         assert!(!answer.contains("No fault") && !answer.contains("healthy"), "{answer}");
     }
-    assert!(run.of_group(1).why(Step(10), None).unwrap().answer.contains("is healthy"));
+    // The quickest member, and a model with other work.
+    for group in [1, 2] {
+        assert!(run.of_group(group).why(Step(10), None).unwrap().answer.contains("is healthy"));
+    }
 }

@@ -84,6 +84,23 @@ fn sharing_work_evenly_does_not_multiply_a_light_ranks_hiccup() {
     assert_near(found.findings[0].gain_ns.0, 100 * (10 * MS - 70_500 * US / 8), 6 * MS);
 }
 
+/// The expected failure of evening-out-ignores-a-periodic-duty.
+#[test]
+#[should_panic(expected = "the gain is too low")]
+fn sharing_work_evenly_allows_for_a_light_ranks_duty() {
+    let trace = Job::run(8, 100, |job| {
+        if job.step % 4 == 0 {
+            job.rank(0).region("deal").compute(2 * MS).region("talk");
+        }
+        (1..8).for_each(|rank| _ = job.rank(rank).region("work").compute(10 * MS).region("talk"));
+        job.allreduce();
+    });
+    let found = &Built::new(&trace).run.diagnose().unwrap().findings[0];
+    assert!(found.text.contains("shared unevenly"));
+    let most_ns = found.gain_range_ns.map_or(found.gain_ns, |ends| ends[1]).0;
+    assert!(10 * most_ns >= 9 * 100 * (10 * MS - 70_500 * US / 8), "the gain is too low");
+}
+
 #[test]
 fn a_balanced_pipeline_has_no_bottleneck() {
     for (ranks, steps, meets) in iproduct!([2, 4, 8], [6, 12, 40], [false, true]) {

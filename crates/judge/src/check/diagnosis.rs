@@ -83,8 +83,14 @@ impl Checker<'_> {
             let added_ns = -added.map(|it| it.taken_ns).sum::<i64>();
             // The share that it takes is of its ranks' faults too, which the whole answer has lost.
             let taken_ns = changes.iter().map(|it| it.taken_ns).sum::<i64>();
+            let flags = words(&finding["scenario"]);
+            let percents = flags
+                .iter()
+                .filter_map(|it| it.strip_prefix("by=-")?.split('%').next()?.parse().ok());
+            let of_faults_ns =
+                percents.fold(0., f64::max) / 100. * (lost_ns * ranks.len() as i64) as f64;
             let is_moved = 10 * added_ns <= 11 * taken_ns
-                && 10 * (added_ns + lost_ns * ranks.len() as i64) >= 9 * taken_ns;
+                && 10 * (added_ns + of_faults_ns as i64) >= 9 * taken_ns;
             self.hold(Claim::Mend, is_moved, || {
                 format!("it takes {taken_ns} and adds {added_ns}: {text}")
             });
