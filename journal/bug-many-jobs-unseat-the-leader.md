@@ -1,4 +1,4 @@
-# Many jobs left a cluster without a leader (fixed in simulation, and unproved on real machines)
+# Many jobs left a cluster without a leader (partly open: fixed in simulation)
 
 **Found by** `benches/watching.py --jobs 200` on 300 one-core servers. A tester of overload (a model) that had not written the code then showed two ways to the same symptom on one machine.
 
@@ -84,11 +84,12 @@ Runs beyond the queue's limit got 429, and the first change after the load worke
 
 | Build | Tries | With elections | Said that a majority was gone |
 |---|---|---|---|
-| Before, release | 4 | One had two | In that one |
-| Now, debug | 6 | One had one, which was not traced | Never |
+| Before, release | 8 | Two | In those two |
+| Now, release | 4 | One, which was not traced | Never |
+| Now, debug | 6 | One, likewise | Never |
 
 Two lighter tries on 66 came first. One had an election, but its clients' own process stopped the voters, for times that were not recorded.
 
 **Tests.** `overload 0` and `overload 2` in `crates/seeded`, of which the second fails without the fix.
 
-**Cost.** Two yields for each call, not timed on real processes. While calls wait for the leader, a dead server that no peer has complained of is found up to five times later.
+**Cost.** Two yields for each call. On three real servers and a busy machine, four alternate tries gave 9,100 to 11,300 reads a second before, and 6,800 to 10,800 now. One change took 3.9 to 4.7 ms, and now 3.8 to 5.0. While calls wait for the leader, a dead server that no peer has complained of is found up to five times later.

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::detector::Stalled;
 use crate::node::Node;
-use crate::raft::{Raft, Stall};
+use crate::raft::{LogId, Raft, Stall};
 use crate::{Catalogue, spread_voters};
 
 /// A voter that only restarts is back within this time.
@@ -80,7 +80,9 @@ pub(super) async fn run(node: &Node, raft: &Raft, stalled: &Stalled) {
                 false => choose(&catalogue, &current, node.contact.id, overdue, &failures, has_log),
             };
             (configs.len() > 1
-                || wanted != current && majority_answers(node, &catalogue, &wanted, &stalled).await)
+                || wanted != current
+                    && majority_writes(node, raft, &wanted).await
+                    && majority_answers(node, &catalogue, &wanted, &stalled).await)
                 && raft.change_membership(wanted, false).await.is_ok()
         } else if !idle.is_empty() {
             raft.change_membership(ChangeMembers::RemoveNodes(idle), false).await.is_ok()
@@ -138,13 +140,30 @@ async fn teach(raft: &Raft, catalogue: &Catalogue, newcomers: &[ServerId]) -> Ve
     let Ok(added) = raft.change_membership(ChangeMembers::AddNodes(nodes), true).await else {
         return newcomers.to_vec();
     };
+    until_held(raft, newcomers, Some(added.log_id), 0).await
+}
+
+/// A voter whose disk hangs still answers, and no probe may have shown that yet.
+async fn majority_writes(node: &Node, raft: &Raft, wanted: &BTreeSet<ServerId>) -> bool {
+    let others = Vec::from_iter(wanted.iter().copied().filter(|&id| id != node.contact.id));
+    let (last, spare) = (node.log.standing().await.last, wanted.len().saturating_sub(1) / 2);
+    until_held(raft, &others, last, spare).await.len() <= spare
+}
+
+/// Waits until all but `spare` of these servers hold an entry, and returns those that are late.
+async fn until_held(
+    raft: &Raft,
+    servers: &[ServerId],
+    entry: Option<LogId>,
+    spare: usize,
+) -> Vec<ServerId> {
     let mut metrics = raft.metrics();
     let late = || -> Vec<ServerId> {
         let matched = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
-        let is_late = |id: &&ServerId| matched.get(id).copied().flatten() < Some(added.log_id);
-        newcomers.iter().filter(is_late).copied().collect()
+        let is_late = |id: &&ServerId| matched.get(id).copied().flatten() < entry;
+        servers.iter().filter(is_late).copied().collect()
     };
-    let caught_up = async { while !late().is_empty() && metrics.changed().await.is_ok() {} };
+    let caught_up = async { while late().len() > spare && metrics.changed().await.is_ok() {} };
     timeout(CATCH_UP_TIMEOUT, caught_up).await.ok();
     late()
 }

@@ -347,3 +347,17 @@ fn a_drain_beside_a_hung_log_stops_no_changes() {
         }
     });
 }
+
+#[test]
+fn a_drain_whose_own_entry_is_the_first_to_hang_stops_no_changes() {
+    on_virtual_clock(0, async {
+        let world = World::new(0, &[0, 1, 2]).await;
+        let first = world.leader().unwrap();
+        let [leader, other] = [0, 1].map(|it| world.get((first + it) % 3).unwrap());
+        world.slow_disks_ms.lock().insert((first + 2) % 3, 600_000);
+        let drain = Command::Drain { by: Caller::admin(), server: other.id(), draining: true };
+        leader.propose(drain).await.unwrap();
+        tokio::time::sleep(ms(20_000)).await;
+        leader.propose(create("t")).await.unwrap();
+    });
+}
