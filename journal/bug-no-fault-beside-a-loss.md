@@ -1,4 +1,4 @@
-# "No fault was found" beside a large loss
+# "No fault was found" beside a large loss (partly fixed)
 
 **Found by** testers of the answers (models) that had not written the code, and by the judge. `diagnose` said that under 1% was lost where 32 to 85% was.
 
@@ -31,6 +31,9 @@ Going by that group's lengths alone made a loss of its waiting for a slower mode
 
 In seed 122000386 a coupling is slower from its seventh time, which costs 340 ms. A tester (a model) found that `why` said only "more work", and it now gives both readings too.
 The slower network is a finding on one of the two models alone, since the other's table takes it for usual. Its gain stays 9 ns, but its range now holds what the other model's calls have lost since their quick times.
+
+**Open.** The judge found two more networks that turn slow early. In 132001037 the steps between the rare calls lose 2% and are healthy, and `diagnose` says that under 1% was lost beyond those calls.
+In 132002335 without regions, `stalls` says that 178 steps have more work. Nothing was tried. The expected failure is `judged::a_network_that_turns_slow_early_is_not_denied`.
 
 **Tests.** `denials::` in `crates/blame`, and the judge's marks `Denied` and `Counted`. `judged::` has the seeds.
 

@@ -5,6 +5,7 @@
 **Cause.** A long step's path was compared with the usual step's, which has no output. Calls count as more work only where compute grows too.
 
 **Fix.** Calls that the usual step lacks are more work, unless the step is long among those that have them. `diagnose` does not count such steps as lost time either.
+At first a rare collective was then put down to the rank on which the path met it (132002740 and 132003939).
 
 **Test.** Seeds 130000893, 130004714 and 130002145 of `judged::costly_faults_...`.
 

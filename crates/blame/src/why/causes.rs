@@ -246,6 +246,14 @@ impl<'a> Search<'a> {
                 None => {
                     let sharing =
                         heavier.filter(|_| kind == CauseKind::MoreWork).map(|it| it.0.ranks);
+                    // The path meets a collective on one rank, which is not to blame for it.
+                    let are_calls = kind == CauseKind::MoreWork && column.kind == TimeKind::Calls;
+                    let callers = || {
+                        let all = self.table.references_in(&summary.plan, target.phase);
+                        all.filter(|it| it.column == column).map(|it| it.ranks).max()
+                    };
+                    let sharing =
+                        sharing.or_else(|| callers().filter(|_| are_calls && usual.events == 0));
                     Cause {
                         ranks: sharing.unwrap_or(spent.ranks_ns.len() as u32),
                         ..on_path.clone()

@@ -226,6 +226,20 @@ fn stalls_does_not_deny_what_turned_slow_early() {
     });
 }
 
+#[test]
+fn a_rare_collective_that_turned_slow_early_is_no_ranks_doing() {
+    assert_outcomes("132002740,132003939", |all| all.iter().all(|it| it.1 == Outcome::Right));
+}
+
+/// The open part of no-fault-beside-a-loss: a slower network from step 13 is more work, in a trace without regions.
+#[test]
+#[should_panic(expected = "the loss is denied")]
+fn a_network_that_turns_slow_early_is_not_denied() {
+    for seed in [132002335, 132001037] {
+        assert_ne!(score(seed).0, Outcome::FalseHealthy, "the loss is denied");
+    }
+}
+
 /// All ranks turn 60% slower, which is just where a tier of rhythms begins.
 #[test]
 fn a_lasting_slowdown_is_no_rhythm() {
