@@ -14,6 +14,7 @@ Servers of 0.5.0 know no imports, so while one is listed such a server only vote
 **Open.** While a server of 0.5.0 is listed, a folder of that release that joins under a member's name is taken for that member's. If a trial had run in that very folder, its chunks can still replace the cluster's.
 Two attempts failed, since the cluster's own folder looks the same. Exiting took the majority with it, as a tester (a model) showed. Waiting held up every upload, for a former self that stayed listed.
 
-**Tests.** `adoptions::a_restores_server_that_joins_without_…` and `a_folder_that_names_no_cluster_…` in `crates/cli`. What happens beside servers of 0.5.0 was tried on real ones. It needs that release's binary, so it has no test and no expected failure.
+**Tests.** `adoptions::a_restores_server_that_joins_without_…` and `a_folder_that_names_no_cluster_…` in `crates/cli`. What happens beside servers of 0.5.0 was tried on real ones.
+**Expected failure.** `tests/known_issues/cluster/join-without-control-replaces-chunks.py`.
 
 **Cost.** Those waits, which hold up uploads too. One more file, and each start lists `store/`, which was not measured.
