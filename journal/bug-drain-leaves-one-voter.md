@@ -7,7 +7,7 @@ With zones of 2, 2 and 1 machines, a stalled log on the single one left three vo
 
 **Cause.** A stalled server was taken off the candidates, and nothing looked at who remained.
 
-**Fix.** A drained voter keeps its seat while the server that should be the second cannot take the log, so the drain waits. A stalled voter stays if a zone would otherwise have half of the votes.
+**Fix.** A drained voter keeps its seat while the server that should be the second cannot take the log, so the drain waits. A stalled voter stays if two voters in one zone would otherwise have half of the votes or more.
 No change of voters begins that would need a stalled log to commit.
 
 **Tried.** Keeping it wherever there are zones. A second tester (a model) showed that four servers in four zones then bore no death beside a full disk.

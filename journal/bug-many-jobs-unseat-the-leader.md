@@ -1,4 +1,4 @@
-# Many jobs left a cluster without a leader (partly open: fixed in simulation)
+# Many jobs left a cluster without a leader (partly open)
 
 **Found by** `benches/watching.py --jobs 200` on 300 one-core servers. A tester of overload (a model) that had not written the code then showed two ways to the same symptom on one machine.
 
@@ -93,3 +93,8 @@ Two lighter tries on 66 came first. One had an election, but its clients' own pr
 **Tests.** `overload 0` and `overload 2` in `crates/seeded`, of which the second fails without the fix.
 
 **Cost.** Two yields for each call. On three real servers and a busy machine, four alternate tries gave 9,100 to 11,300 reads a second before, and 6,800 to 10,800 now. One change took 3.9 to 4.7 ms, and now 3.8 to 5.0. While calls wait for the leader, a dead server that no peer has complained of is found up to five times later.
+
+**Open.** With voters at about 1% of a core, simulated clusters of 20 to 50 still elect under this load. In the three seeds of 20 that were looked at, the followers oust the leader for being slow, as they may below 64 servers, and then its successors.
+That was found too late to try a fix. A leader could say in its echo that its line is long, and be spared. With a forty-fifth of a core, 40 servers had no election. The elections of real processes above have another cause, since 70 servers oust nobody for slowness.
+
+**Expected failure.** `tests/known_issues/cluster/many-jobs-unseat-the-leader.py`.
