@@ -309,6 +309,13 @@ fn cut_coupling_loses_its_sends() {
     assert_ne!(score(130003201).0, Outcome::WrongRank, "a wrong rank leads");
 }
 
+/// One of the misses in fresh-programs-are-misread.
+#[test]
+#[should_panic(expected = "the loss is denied")]
+fn a_stall_early_in_a_coupled_job_is_not_denied() {
+    assert_ne!(score(132002930).0, Outcome::FalseHealthy, "the loss is denied");
+}
+
 /// This and the next are open parts of estimated-clocks-told-as-fact. The repair finds jumps in clocks that have none.
 #[test]
 #[should_panic(expected = "a wrong rank leads")]
