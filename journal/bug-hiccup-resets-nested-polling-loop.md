@@ -10,7 +10,8 @@
 
 **A first attempt** stopped there, and a second tester (a model) showed that it swallowed a task of 30 ms in an event loop that enters its tasks' region in every turn.
 A second attempt kept only tasks of over a quarter of the loop, and a third tester (a model) showed shorter ones.
-Now a block of 100 us or more in such a region stays work if the success follows within its length, as in 0.5.0, and one elsewhere in the loop widens the range.
+A third kept those of 100 us or more, and a fourth tester (a model) showed one of 90 us.
+Now any such block stays work if the success follows within its length or 100 us, as in 0.5.0, and a long one elsewhere in the loop widens the range.
 
 **Tests.** `a_spin_from_nested_regions_…` and `a_long_task_that_ends_a_spin_…` in `crates/graph`, and `a_long_block_amid_a_spin_may_be_work` in `crates/sim`.
 

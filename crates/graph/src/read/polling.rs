@@ -310,7 +310,7 @@ impl Polling {
 
     /// Notes for how long the loop that has just succeeded may have overslept.
     fn count_last_pause(&mut self) {
-        let is_work = |pause: &Pause| pause.stray.is_some() || pause.passing_ns >= LONG_NS;
+        let is_work = |pause: &Pause| pause.stray.is_some() || pause.passing_ns > 0;
         let own = self.pauses.rsplit(is_work).next().unwrap_or_default();
         let Some(&Pause { elapsed_ns, until, naps, .. }) = own.last() else { return };
         // A long piece of work with a test on each side is no loop.
@@ -350,14 +350,15 @@ impl Polling {
                     >= FEWEST_PAUSES.max(suspect_ns.pow(2) / HABIT_NS.pow(2))
         };
         let latest = &self.held[self.last_poll()];
+        let has_succeeded = latest.kind.opens + latest.kind.closes > 0;
         let (mut first, mut last) = (0, 0);
         for pause in &self.pauses {
             let lasted_ns = self.held[last].end_ns - self.held[first].start_ns;
             // The message may have come during a long flush or task, and its transfer taken more polls.
             let aside_ns = pause.flush_ns + pause.passing_ns;
             let after_ns = latest.start_ns - self.held[pause.until].start_ns;
-            let is_long = aside_ns > lasted_ns / GROWTH || pause.passing_ns >= LONG_NS;
-            let may_have_delayed = is_long && after_ns < aside_ns.max(LONG_NS);
+            let matters = aside_ns > lasted_ns / GROWTH || pause.passing_ns > 0 && has_succeeded;
+            let may_have_delayed = matters && after_ns < aside_ns.max(LONG_NS);
             let waits = !may_have_delayed
                 && (pause.length_ns == 0
                     || pause.stray.is_none()

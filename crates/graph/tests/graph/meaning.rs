@@ -280,12 +280,23 @@ fn a_spin_from_nested_regions_survives_an_interrupt_in_any_of_them() {
 
 #[test]
 fn a_long_task_that_ends_a_spin_is_work_though_the_loop_always_enters_its_region() {
-    for task_us in [200, 2000, 30_000] {
+    for task_us in [20, 90, 200, 2000, 30_000] {
         let kept_us = spin_kept_us("halo/poll", |rank, turn| {
             let task_ns = if turn == 19_999 { task_us * US } else { 100 };
             rank.region("halo/tasks").compute(task_ns).region("halo").compute(100);
         });
         assert!(kept_us >= task_us, "{kept_us}");
+    }
+}
+
+#[test]
+fn an_interrupt_that_the_spin_outlasts_is_waiting_wherever_it_falls() {
+    for at in [13_000, 13_500, 14_000] {
+        let kept_us = spin_kept_us("halo/poll", |rank, turn| {
+            let length_ns = if turn == at { MS } else { 100 };
+            rank.region("halo/tasks").compute(length_ns).region("halo").compute(100);
+        });
+        assert_eq!(kept_us, 0, "in turn {at}");
     }
 }
 
