@@ -19,3 +19,6 @@ Without a majority, as with two members, each keeps its own steps and they are n
 The fastest is now, and the label names all members of both paces. The second test no longer exempts that case, and `a_slow_majority_and_another_model_...` builds both twins.
 Beside that label, `diagnose` still said "no fault" and `why` "healthy". They now give both readings in their place (`several::members_that_may_be_slow_are_not_called_healthy` in `crates/blame`).
 A tester (a model) showed that a third model with other regions got those readings too. Only groups with the same regions are now compared.
+
+**Open.** Those are the regions of a group's first rank (`quick_members` in `blame/src/diagnose/opening.rs`). Another tester (a model) showed that `diagnose` says "No fault" again if a model with other regions has the slow member's pace, and so shares its group.
+No fix was tried for that. Its expected failure is `tests/known_issues/explanations/cut-ensemble.py`.

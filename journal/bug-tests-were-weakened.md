@@ -68,5 +68,6 @@ The model that found these last three entries wrote their patches.
 - `upgrade` cannot compare run-3's `waits` with what releases since 0.3.0 said, because that question is now refused. It holds `caused_ns` only to the same timeline's new run, and its total to the old one's.
   A model that had not made that change found it fair: no release stored the figure, its definition changed on purpose, and all other figures are still the old release's.
 - `upgrade` opens a copy of 0.5.0's cluster, which rightly refuses the old tokens. That they work after an upgrade in place was tried twice, outside the tests. A stored folder is always a copy, so a test would need that release's program or a forged identity.
+- The judge's check that "shared unevenly" adds the work that it takes demands nothing if the flags take 90% or more, or other losses are large. And a note that a job may have turned slow is not held against the fault's first step.
 - The judge lets a chain end at any rank that stalled with the origin, though [that is meant](bug-why-says-nobody-waited.md) only if the origin held nobody up. It still checks each hop.
 - No test runs the mixed load of [small-servers-pass-memory](bug-small-servers-pass-memory.md), whose expected failure was removed. In two trials it peaked at 434 and 438 MiB of 512.
