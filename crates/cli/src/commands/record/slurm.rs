@@ -24,7 +24,7 @@ const SWITCH: &str = "RIPPLECAST_RECORD";
 /// Record every job under Slurm
 #[derive(Debug, Args)]
 #[command(after_help = "Examples:
-  ripplecast slurm prolog --spools /scratch/ripplecast     # the line in Slurm's TaskProlog
+  /usr/local/bin/ripplecast slurm prolog --spools /scratch/ripplecast || true    # the line in Slurm's TaskProlog
   ripplecast slurm collect --spools /scratch/ripplecast    # after jobs that were killed")]
 pub struct Slurm {
     /// A folder that all hosts share, and in which each user may make one [default: in RIPPLECAST_HOME]
@@ -39,8 +39,11 @@ enum Command {
     /// Print the lines with which a TaskProlog has each MPI launch of a job record itself
     ///
     /// The traces are named slurm-JOB.STEP, and go to RIPPLECAST_URL. It always exits with 0, and
-    /// leaves out a job that has RIPPLECAST_RECORD=off or is recorded already.
-    #[command(after_help = "Example:\n  ripplecast slurm prolog --spools /scratch/ripplecast")]
+    /// leaves out a job that has RIPPLECAST_RECORD=off or is recorded already. Slurm runs the script
+    /// with the job's PATH, and ends the task if it fails. So give the full path, and `|| true` for a
+    /// host that lacks the program.
+    #[command(after_help = "Example:
+  /usr/local/bin/ripplecast slurm prolog --spools /scratch/ripplecast || true")]
     Prolog {
         /// The most that one launch keeps on disk, but at least 256 KiB a rank
         #[arg(long, value_name = "SIZE", default_value = "16GiB")]

@@ -9,6 +9,26 @@ use super::{build, launcher, script};
 use crate::installed::installed;
 use crate::support::{Site, eventually, free_address, free_port, int, succeeded};
 
+const PRINTED_PROGRAM: &str = "/usr/local/bin/ripplecast";
+
+/// The lines for the prolog's script in a manual or a help, with this test's places for the example's.
+fn printed_lines(text: &str, program: &str, spools: &str, url: &str) -> Vec<String> {
+    let is_example = |line: &&str| line.starts_with("  ") && line.contains("slurm prolog --");
+    let adapt = |line: &str| {
+        line.replace("RIPPLECAST_CA=/etc/ripplecast/ca.pem ", "")
+            .replace("https://ripple:7420", url)
+            .replace("/scratch/ripplecast", spools)
+            .replace(PRINTED_PROGRAM, program)
+    };
+    let lines = Vec::from_iter(text.lines().filter(is_example).map(adapt));
+    assert!(!lines.is_empty(), "{text}");
+    lines
+}
+
+fn manual() -> String {
+    fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/recorder.md")).unwrap()
+}
+
 struct Centre {
     site: Site,
     daemons: Vec<Child>,
@@ -23,12 +43,9 @@ impl Centre {
         let (cluster, folder) = (site.cluster.clone()?, site.path("").display().to_string());
         let (url, token, program) =
             (&cluster["url"], &cluster["token"], env!("CARGO_BIN_EXE_ripplecast"));
-        let line = format!("{program} slurm prolog --spools {folder}spools --spool-limit 512KiB");
-        script(
-            &site,
-            "prolog",
-            &format!("RIPPLECAST_URL=${{URL:-{url}}} RIPPLECAST_TOKEN={token} {line}"),
-        );
+        let spools = format!("{folder}spools --spool-limit 512KiB");
+        let line = &printed_lines(&manual(), program, &spools, &format!("${{URL:-{url}}}"))[0];
+        script(&site, "prolog", &format!("RIPPLECAST_TOKEN={token} {line}"));
         let mut centre = Self { site, daemons: Vec::new() };
         let [user, host] = ["id -un", "hostname -s"].map(|line| centre.shell(line));
         let [control, node] = [(); 2].map(|()| free_port());
@@ -176,4 +193,22 @@ fn a_prolog_that_cannot_record_lets_the_task_run() {
     fs::write(site.path("file"), "").unwrap();
     let printed = site.text("slurm prolog --spools file");
     assert!(printed.starts_with("print ripplecast: ") && printed.lines().count() == 1, "{printed}");
+}
+
+#[test]
+fn the_printed_lines_need_no_path_and_never_fail_the_task() {
+    let site = Site::embedded();
+    let (spools, url) = (site.path("spools"), format!("http://{}", free_address()));
+    for text in [manual(), site.text("slurm --help"), site.text("slurm prolog --help")] {
+        for (program, is_installed) in [(env!("CARGO_BIN_EXE_ripplecast"), true), ("./gone", false)]
+        {
+            for line in printed_lines(&text, program, spools.to_str().unwrap(), &url) {
+                let mut shell = Command::new("/bin/sh");
+                shell.args(["-ec", &line]).current_dir(site.path("")).env_clear();
+                shell.env("PATH", site.path("")).env("RIPPLECAST_RECORD", "shared");
+                let exports = succeeded(&line, shell.output().unwrap());
+                assert_eq!(exports.contains("export LD_PRELOAD="), is_installed, "{line}");
+            }
+        }
+    }
 }
