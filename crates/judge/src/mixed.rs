@@ -187,6 +187,15 @@ impl Mixed {
         match fault {
             Fault::Network { .. } => finding["kind"] == "communication" && is_fault(finding),
             Fault::FileSystem { .. } => finding["kind"] == "io",
+            // The rows cannot show that such writes are a fault, but they show who holds the others up.
+            _ if finding["kind"] == "bottleneck" => {
+                let calls_it_ordinary =
+                    finding["text"].as_str().is_some_and(|text| text.contains("ordinary"));
+                names_one
+                    && slowed == ranks.len()
+                    && (self.slows_every_write(fault)
+                        || self.slows_one_of_two_writes(fault) && !calls_it_ordinary)
+            }
             _ if is_of_majority(finding) => names_one && slowed == ranks.len(),
             // More work is rightly called uneven, if that does not name many ranks besides.
             _ if finding["kind"] == "imbalance" => {
@@ -227,7 +236,7 @@ impl Mixed {
             match self.faults.iter().any(|fault| self.is_about(finding, fault)) {
                 true => {}
                 false if self.faults.is_empty() => mark(Mark::FalseAlarm, &finding["text"]),
-                false if place == 0 && has_costly && !self.has_ordinary_cost() => {
+                false if place == 0 && has_costly && !self.has_slow_file_system() => {
                     mark(Mark::NotFirst, &finding["text"])
                 }
                 false if is_of_ranks(finding) && checker.is_own_excess(finding) => {
@@ -306,7 +315,10 @@ impl Mixed {
             |mark| self.marked(mark, is_of_calls, format!("{fault}, which costs {cost_ns} ns"));
         let mut marks = vec![marked(if is_found { Mark::Found } else { Mark::Missed })];
         let is_ordinary = matches!(fault, Fault::FileSystem { steps, .. } if steps.start == 0);
-        if is_found && !is_ordinary && (is_of_calls || self.case.program.shape == Shape::Farm) {
+        let is_undecided =
+            self.slows_one_of_two_writes(fault) && !found.iter().any(|it| is_fault(it));
+        let is_priced_here = is_of_calls || is_undecided || self.case.program.shape == Shape::Farm;
+        if is_found && !is_ordinary && is_priced_here {
             // Faults that hide each other may be one finding, which is then priced as all of them.
             let prices = found.iter().flat_map(|finding| {
                 let its = (0..).zip(&self.faults).filter(|(_, own)| self.is_about(finding, own));
@@ -346,7 +358,32 @@ impl Mixed {
 
     /// Writes that are always slow are the job's ordinary output, and no lost time.
     fn has_ordinary_cost(&self) -> bool {
+        self.has_slow_file_system()
+            || self.faults.first().is_some_and(|it| self.slows_every_write(it))
+    }
+
+    fn has_slow_file_system(&self) -> bool {
         matches!(self.faults.first(), Some(Fault::FileSystem { steps, .. }) if steps.start == 0)
+    }
+
+    /// If it is a fault of all output servers: how many of their writes it lengthens, and how many they make.
+    fn slowed_writes(&self, fault: &Fault) -> Option<(u32, u32)> {
+        match (self.case.family, fault) {
+            (Some(Family::Servers), Fault::Stall { ranks, region: "write", visits, .. }) => {
+                Some((visits.len() as u32, self.case.program.visits(ranks[0], "write")))
+            }
+            _ => None,
+        }
+    }
+
+    /// That gives the rows of a sound job with more to write.
+    fn slows_every_write(&self, fault: &Fault) -> bool {
+        self.slowed_writes(fault).is_some_and(|(slowed, all)| slowed == all)
+    }
+
+    /// That gives the rows of a sound job whose other write is lighter.
+    fn slows_one_of_two_writes(&self, fault: &Fault) -> bool {
+        self.slowed_writes(fault) == Some((1, 2))
     }
 
     fn unusual_cost_ns(&self) -> i64 {

@@ -4,6 +4,7 @@
 //! so ranks that really are slower than their stated peers may be called so, planted or not. But no
 //! innocent rank may be put before a culprit that lost more, or be given as the first cause of a loss.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use anyhow::Result;
@@ -52,7 +53,8 @@ pub enum Trouble {
 #[serde(rename_all = "snake_case")]
 pub enum Ask {
     Steps(Vec<u32>),
-    /// For each of these times, the step that covers most of it.
+    /// For each of these times, the step that covers most of it. If that step is shorter than the median, and
+    /// another has grown by all that it covers of the time, it is the other.
     During(Vec<Range<i64>>),
     /// Those that are a quarter, a half and three quarters through the list.
     Middle,
@@ -115,7 +117,9 @@ fn ask(trace: &impl Answers, truth: &Truth, report: &mut Report) -> Result<()> {
     };
     let steps = trace.steps(0)?;
     let asked = truth.ask.steps(list(&steps["steps"]));
-    let beside = Ask::During(truth.beside.clone()).steps(list(&steps["steps"]));
+    let times = truth.beside.iter().chain(truth.ask.times());
+    let beside = times.filter_map(|time| covering(list(&steps["steps"]), time));
+    let beside = BTreeSet::from_iter(beside.map(|step| int(&step["step"]) as u32));
     for step in beside.into_iter().filter(|step| !asked.contains(step)) {
         let why = checked_why(step, None)?;
         let named = if why["origin"].is_object() { &why["origin"] } else { &why["causes"][0] };
@@ -181,18 +185,41 @@ fn shown_excess_ns(slow: &Value) -> i64 {
     list(&slow["evidence"]).iter().map(in_a_step).sum()
 }
 
+fn covered_ns(step: &Value, time: &Range<i64>) -> i64 {
+    let start_ns = int(&step["start_ns"]);
+    time.end.min(start_ns + int(&step["duration_ns"])) - time.start.max(start_ns)
+}
+
+fn covering<'a>(steps: &'a [Value], time: &Range<i64>) -> Option<&'a Value> {
+    steps.iter().max_by_key(|step| covered_ns(step, time)).filter(|step| covered_ns(step, time) > 0)
+}
+
+/// The step that holds what was lost in this time. One model's wait can span the end of another model's long
+/// step and the short one in which that catches up.
+fn losing<'a>(steps: &'a [Value], time: &Range<i64>) -> Option<&'a Value> {
+    let most = covering(steps, time)?;
+    let mut lengths_ns = Vec::from_iter(steps.iter().map(|step| int(&step["duration_ns"])));
+    lengths_ns.sort_unstable();
+    let excess_ns = |step: &Value| int(&step["duration_ns"]) - lengths_ns[(steps.len() - 1) / 2];
+    let holds_loss = |step: &&Value| {
+        let covered_ns = covered_ns(step, time);
+        4 * covered_ns > time.end - time.start && excess_ns(step) >= covered_ns
+    };
+    steps.iter().find(holds_loss).filter(|_| excess_ns(most) < 0).or(Some(most))
+}
+
 impl Ask {
+    fn times(&self) -> &[Range<i64>] {
+        match self {
+            Self::During(times) => times,
+            Self::Steps(_) | Self::Middle => &[],
+        }
+    }
+
     fn steps(&self, steps: &[Value]) -> Vec<u32> {
-        let covering = |time: &Range<i64>| {
-            let covered = |step: &&Value| {
-                let start_ns = int(&step["start_ns"]);
-                time.end.min(start_ns + int(&step["duration_ns"])) - time.start.max(start_ns)
-            };
-            steps.iter().max_by_key(covered).filter(|step| covered(step) > 0)
-        };
         let found: Vec<_> = match self {
             Self::Steps(numbers) => return numbers.clone(),
-            Self::During(times) => times.iter().filter_map(covering).collect(),
+            Self::During(times) => times.iter().filter_map(|time| losing(steps, time)).collect(),
             Self::Middle => {
                 (1..4).filter_map(|quarter| steps.get(steps.len() * quarter / 4)).collect()
             }
@@ -257,7 +284,11 @@ impl Truth {
         let at = slow.iter().position(|it| self.is_culprit(it))?;
         let leads = slow[..at].iter().all(|it| shown_excess_ns(it) > shown_excess_ns(&slow[at]));
         let outcome = if leads { Outcome::Right } else { Outcome::WrongRank };
-        (self.trouble != Trouble::AllRanks).then_some(outcome)
+        // A whole model can be slower than the other model's ranks. Then all of it must be named, and no other.
+        let named = slow.iter().filter(|it| it["kind"].is_null() || it["kind"] == "always_slow");
+        let is_whole = BTreeSet::from_iter(named.filter_map(rank))
+            == BTreeSet::from_iter(self.culprits.iter().copied());
+        (self.trouble != Trouble::AllRanks || is_whole).then_some(outcome)
     }
 
     /// Whether the sentence about a fault gives an innocent rank as its first cause.
@@ -389,6 +420,30 @@ mod tests {
             (json!({"verdict": "healthy"}), FalseHealthy),
         ] {
             assert_eq!(all.of_why(&why), outcome, "{why}");
+        }
+    }
+
+    #[test]
+    fn a_slow_model_is_named_whole_and_alone() {
+        let model = truth(Trouble::AllRanks, &[5, 6]);
+        for (named, outcome) in
+            [(&[6, 5][..], Right), (&[6], FalseHealthy), (&[6, 5, 4], FalseHealthy)]
+        {
+            let causes = Vec::from_iter(
+                named.iter().map(|rank| json!({"kind": "always_slow", "rank": rank})),
+            );
+            assert_eq!(model.of_why(&json!({"verdict": "always_slow", "causes": causes})), outcome);
+        }
+    }
+
+    #[test]
+    fn a_short_step_is_asked_about_unless_its_neighbour_holds_the_loss() {
+        for (lengths_ns, asked) in
+            [([20, 60, 19, 20, 20], 1), ([20, 60, 20, 20, 20], 2), ([50, 30, 19, 20, 20], 2)]
+        {
+            let step = |at: usize| json!({"step": at, "start_ns": lengths_ns[..at].iter().sum::<i64>(), "duration_ns": lengths_ns[at]});
+            let wait = 62..99;
+            assert_eq!(Ask::During(vec![wait]).steps(&Vec::from_iter((0..5).map(step))), [asked]);
         }
     }
 

@@ -309,11 +309,28 @@ fn cut_coupling_loses_its_sends() {
     assert_ne!(score(130003201).0, Outcome::WrongRank, "a wrong rank leads");
 }
 
-/// One of the misses in fresh-programs-are-misread.
+/// One model's wait spans two of the other's steps in the first. In the second, a model of two ranks turns slow.
 #[test]
-#[should_panic(expected = "the loss is denied")]
-fn a_stall_early_in_a_coupled_job_is_not_denied() {
-    assert_ne!(score(132002930).0, Outcome::FalseHealthy, "the loss is denied");
+fn a_stall_early_in_a_coupled_job_and_a_slow_small_model_are_named() {
+    assert_outcomes("132002930,132004050", |all| all.iter().all(|it| it.1 == Outcome::Right));
+}
+
+/// One of two writes is slow in the first, and all three are in the others.
+#[test]
+fn servers_whose_writes_cannot_be_compared_must_still_be_named() {
+    for seed in [132000453, 132002650, 132002939, 132003623] {
+        let job = Mixed::draw(seed);
+        let answers = InMemory::new(&job.execution.table);
+        let (mut diagnosis, checker) =
+            (answers.diagnose().unwrap(), Checker::new(&answers).unwrap());
+        let misses = |diagnosis: &Value| {
+            let marks = job.score(&answers, &checker, diagnosis).unwrap();
+            Vec::from_iter(marks.iter().map(|it| it.mark).filter(|mark| mark.is_miss()))
+        };
+        assert_eq!(misses(&diagnosis), [], "seed {seed}");
+        diagnosis["findings"][0]["ranks"] = json!([2]);
+        assert!(misses(&diagnosis).contains(&Mark::Missed), "seed {seed}");
+    }
 }
 
 /// This and the next are open parts of estimated-clocks-told-as-fact. The repair finds jumps in clocks that have none.
