@@ -66,5 +66,5 @@ pub use vector::InstructionSet;
 pub use work::{ReadTiles, WorkSource};
 
 /// Goes up whenever the same trace and scenario would give another timeline.
-pub const MODEL_VERSION: u32 = 6;
+pub const MODEL_VERSION: u32 = 7;
 pub use what_if::{SegmentGain, Trials};

@@ -17,7 +17,7 @@ use crate::ends::Contents;
 use crate::packed::{push_all, take_all};
 use crate::{Detail, Inlet, Inputs, Outlet, Program, ShardId, Tile, Wiring};
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 pub(crate) const ENDS_AT: usize = 9;
 pub(crate) const HEAD_BYTES: usize = ENDS_AT + 4;
 pub(crate) const CUT_SHORT: TileError = TileError::Damaged("it is cut short");

@@ -1,4 +1,4 @@
-//! The command against the replies of the last release's server, since users get it first.
+//! The command against the replies of earlier releases' servers, since users get it first.
 //!
 //! `data/replies/write.py` records them. Run it again once a command makes other calls.
 
@@ -12,16 +12,16 @@ use serde_json::{Value, json};
 use crate::support::{Site, succeeded};
 
 /// Each command line, with its calls and their replies.
-fn recorded() -> Vec<(String, Vec<Value>)> {
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/replies/0.5.0.tar.xz");
-    let json = Command::new("tar").args(["-xJOf", archive]).output().unwrap().stdout;
+fn recorded(release: &str) -> Vec<(String, Vec<Value>)> {
+    let archive = format!("{}/tests/data/replies/{release}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    let json = Command::new("tar").args(["-xJOf", &archive]).output().unwrap().stdout;
     let all: Vec<Value> = serde_json::from_slice(&json).unwrap();
     let calls = |it: &Value| it["calls"].as_array().unwrap().clone();
     all.iter().map(|it| (text(&it["line"]).to_owned(), calls(it))).collect()
 }
 
 fn calls_of(line: &str) -> Vec<Value> {
-    recorded().into_iter().find(|it| it.0 == line).unwrap().1
+    recorded("0.5.0").into_iter().find(|it| it.0 == line).unwrap().1
 }
 
 fn text(value: &Value) -> &str {
@@ -79,7 +79,7 @@ fn run(line: &str, mut answer: impl FnMut(&Value) -> (u64, String) + Send + 'sta
 
 #[test]
 fn every_command_makes_calls_that_it_takes_and_reads_its_replies() {
-    for (line, calls) in recorded() {
+    for (line, calls) in ["0.5.0", "0.6.0"].into_iter().flat_map(recorded) {
         // How an upload is cut into batches varies, so only its replies are read.
         if line.starts_with("generate") {
             let reply = |end: &str| {

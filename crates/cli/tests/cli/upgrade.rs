@@ -10,10 +10,14 @@ use serde_json::{Value, json};
 use crate::support::{Site, eventually, free_address, int};
 use crate::waits::Running;
 
-const RELEASES: [&str; 5] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"];
+const RELEASES: [&str; 6] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"];
 
-/// Its random noise restarts elsewhere now, so it has only what its release stored.
+/// Before 0.6.0 its random noise restarted elsewhere, so it then has only what its release stored.
 const NOISY: &str = "run-3";
+
+fn had_other_noise(said: &Value) -> bool {
+    text(&said["release"]) < "0.6.0"
+}
 
 fn stores_totals(said: &Value) -> bool {
     text(&said["release"]) < "0.3.0"
@@ -120,7 +124,9 @@ fn assert_old_steps_and_waits_are_kept(site: &Site, said: &Value, is_asked: fn(&
     let waits = |run: &str| site.json(&format!("waits {run}"))["ranks"].take();
     for (run, ranks) in said["ranks"].as_object().into_iter().flatten() {
         let then = find(said, "run", &json!(run));
-        if !is_asked(text(&then["trace"])) || run == NOISY && !stores_totals(said) {
+        if !is_asked(text(&then["trace"]))
+            || run == NOISY && had_other_noise(said) && !stores_totals(said)
+        {
             continue;
         }
         let (now, mut ranks) = (waits(run), ranks.clone());
@@ -157,7 +163,7 @@ fn assert_old_runs_are_kept(site: &Site, said: &Value) {
         let ranks = site.json(&format!("waits {NOISY}"))["ranks"].take();
         let waits = ranks.as_array().unwrap().iter().map(|it| it["waiting_ns"].clone());
         assert_eq!(Value::from_iter(waits), said["waits"]);
-    } else {
+    } else if had_other_noise(said) {
         assert_noisy_is_refused(site, &format!("waits {NOISY}"));
     }
     assert_old_steps_and_waits_are_kept(site, said, |trace| trace != "cg");
@@ -189,7 +195,11 @@ fn assert_whole_but_cg(site: &Site, said: &Value) {
         let why = site.json("why run-7 --step 8");
         assert_eq!((&why["run"], &why["origin"]["rank"]), (&json!("run-7"), &json!(7)));
     }
-    assert_noisy_is_refused(site, &format!("why {NOISY} --step 8"));
+    let why = format!("why {NOISY} --step 8");
+    match had_other_noise(said) {
+        true => assert_noisy_is_refused(site, &why),
+        false => assert_eq!(site.json(&why)["origin"]["rank"], 7),
+    }
     if keeps_tokens(site, said) {
         assert_eq!(site.json("access revoke ana")["tokens"], 1);
     }
@@ -216,8 +226,10 @@ fn a_released_home_opens_whole_and_rebuilds_only_what_is_asked_for() {
 /// Nothing here depends on whether the graphs are built again.
 #[test]
 fn a_home_and_a_cluster_of_the_last_release_keep_all_that_they_said() {
-    for kind in ["home", "cluster"] {
-        let (mut site, said) = stored("0.5.0", kind);
+    for (release, kind) in
+        ["0.5.0", "0.6.0"].into_iter().flat_map(|it| [(it, "home"), (it, "cluster")])
+    {
+        let (mut site, said) = stored(release, kind);
         if kind == "cluster" {
             site.up(3);
         }

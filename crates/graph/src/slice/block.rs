@@ -11,7 +11,7 @@ use super::times::{Lingering, Times};
 use crate::BuildError;
 
 pub const BLOCK_WINDOWS: u32 = 8;
-const VERSION: u8 = 7;
+const VERSION: u8 = 8;
 const ENTRY_BYTES: usize = 24;
 
 /// One window of a block.

@@ -159,9 +159,14 @@ fn a_command_without_mpi_is_named_as_the_cause() {
 
 #[test]
 fn a_spool_of_each_release_opens_whole() {
-    for (release, events) in
-        [("0.1.0", 126), ("0.2.0", 126), ("0.3.0", 134), ("0.4.0", 134), ("0.5.0", 126)]
-    {
+    for (release, events) in [
+        ("0.1.0", 126),
+        ("0.2.0", 126),
+        ("0.3.0", 134),
+        ("0.4.0", 134),
+        ("0.5.0", 126),
+        ("0.6.0", 126),
+    ] {
         let site = Site::embedded();
         // `steps 12 stall` on two ranks.
         let spools = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/record/spools");

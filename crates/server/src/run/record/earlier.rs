@@ -9,6 +9,7 @@ impl Released for Publication {
     type V3 = v3::Publication;
     type V4 = v3::Publication;
     type V5 = v5::Publication;
+    type V6 = v5::Publication;
 }
 
 impl Released for Manifest {
@@ -17,6 +18,7 @@ impl Released for Manifest {
     type V3 = v3::Manifest;
     type V4 = v3::Manifest;
     type V5 = v5::Manifest;
+    type V6 = v5::Manifest;
 }
 
 impl From<v1::Publication> for Publication {

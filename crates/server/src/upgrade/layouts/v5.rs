@@ -47,7 +47,7 @@ struct GraphPlan {
 }
 
 #[derive(Deserialize)]
-struct Window {
+pub(super) struct Window {
     end: Nanos,
     cut: bool,
     fixed: bool,
