@@ -10,6 +10,7 @@ mod bounds;
 mod call_paths;
 mod diagnose;
 mod evidence;
+pub mod flights;
 mod for_diff;
 mod groups;
 mod heat;

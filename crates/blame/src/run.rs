@@ -19,6 +19,7 @@ use ripplecast_tile::{GraphPlan, Phase, ShardId, Tile, WindowId};
 use rustc_hash::FxHashMap;
 
 use crate::bounds::Bounds;
+use crate::flights::Flights;
 use crate::mend_tables::MendTables;
 use crate::view::View;
 use crate::{BlameError, Chunks, Cluster, Mend, Removal, Result, Summary};
@@ -34,6 +35,7 @@ const PATH_SHARDS: usize = 16;
 const LOG_BYTES_PER_EVENT: u64 = 6;
 
 const PLACES_BYTES: usize = 64 << 20;
+const FLIGHTS_BYTES: usize = 32 << 20;
 /// Keeps the parts few, since all are weighed again for each view.
 const LEAST_PART_BYTES: usize = 64 << 10;
 
@@ -87,6 +89,7 @@ pub struct Cache {
     parts: Memo<(u64, WindowId, Part), Kept>,
 
     pub(crate) losses: Memo<TableOf, Arc<LossTable>>,
+    flights: Memo<TableOf, Arc<Flights>>,
     /// Of the tables that are being made.
     pub cells: CellCache,
 }
@@ -97,6 +100,7 @@ impl Cache {
         Self {
             parts: Memo::new(limit_bytes / 4 * 3),
             losses: Memo::new(limit_bytes / 4),
+            flights: Memo::new(FLIGHTS_BYTES),
             cells: CellCache::new(cell_bytes),
         }
     }
@@ -119,12 +123,14 @@ impl Cache {
     pub fn retain(&self, keys: &[u64]) {
         self.parts.retain(|(key, ..)| keys.contains(key));
         self.cells.retain(|key| keys.contains(&key));
-        self.losses.retain(|of| match of {
+        let is_kept = |of: &TableOf| match of {
             TableOf::Trace(_) | TableOf::Mends(_) | TableOf::Unmended(_) => !keys.is_empty(),
             TableOf::Run(key) | TableOf::Summed(key) | TableOf::RecordingOf(key) => {
                 keys.contains(key)
             }
-        });
+        };
+        self.losses.retain(is_kept);
+        self.flights.retain(is_kept);
     }
 }
 
@@ -135,6 +141,9 @@ pub trait Tables: Send + Sync {
     fn growing_job(&self) -> Option<GrowingJob>;
     fn load(&self, of_recording: bool) -> Option<LossTable>;
     fn save(&self, of_recording: bool, table: Arc<LossTable>);
+    /// A run's flights are kept beside its table.
+    fn load_flights(&self, of_recording: bool) -> Option<Flights>;
+    fn save_flights(&self, of_recording: bool, flights: Arc<Flights>);
     /// Tells where the table of some work is kept, unless that is the recording.
     fn key_of(&self, work: &Unmended) -> u64;
     /// At least what [mends need](LossTable::for_mends).
@@ -383,6 +392,35 @@ impl Run {
         })
     }
 
+    fn table_key(&self, of_recording: bool) -> TableOf {
+        match (of_recording, &self.tables) {
+            (true, Some(tables)) => TableOf::Trace(tables.trace_key()),
+            (true, None) => TableOf::RecordingOf(self.key),
+            (false, _) => TableOf::Run(self.key),
+        }
+    }
+
+    /// Its own flights or the recording's, which are measured only if nobody has them.
+    pub(crate) fn kept_flights(
+        &self,
+        of_recording: bool,
+        measure: impl FnOnce() -> Result<Flights>,
+    ) -> Result<Arc<Flights>> {
+        let key = self.table_key(of_recording);
+        if let Some(known) = self.cache.flights.peek(&key) {
+            return Ok(known);
+        }
+        // No entry is locked meanwhile, since a question may first ask for them on several of rayon's threads.
+        let stored = self.tables.as_ref().and_then(|tables| tables.load_flights(of_recording));
+        let is_new = stored.is_none();
+        let flights = Arc::new(stored.map_or_else(measure, Ok)?);
+        self.cache.flights.insert(&key, flights.clone(), flights.bytes());
+        if let Some(tables) = self.tables.as_ref().filter(|_| is_new) {
+            tables.save_flights(of_recording, flights.clone());
+        }
+        Ok(flights)
+    }
+
     /// Its own table or the recording's, which is made only if nobody has it.
     pub(crate) fn table(
         &self,
@@ -390,12 +428,7 @@ impl Run {
         make: impl FnOnce() -> Result<LossTable>,
     ) -> Result<Arc<LossTable>> {
         let (tables, mut is_new) = (self.tables.as_ref(), false);
-        let key = match (of_recording, tables) {
-            (true, Some(tables)) => TableOf::Trace(tables.trace_key()),
-            (true, None) => TableOf::RecordingOf(self.key),
-            (false, _) => TableOf::Run(self.key),
-        };
-        let table = self.cache.losses.get(&key, || {
+        let table = self.cache.losses.get(&self.table_key(of_recording), || {
             let stored = tables.and_then(|tables| tables.load(of_recording));
             is_new = stored.is_none();
             let table = stored.map_or_else(make, Ok)?;

@@ -20,6 +20,7 @@ use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::account::{Account, Accountant, Delays, Overrun};
+use crate::flights::{Held, Limits, LinkBounds};
 use crate::heat::{HeatSums, Map};
 use crate::waits::{FreeReplay, PathSums};
 use crate::{BlameError, Result, Run, Stored};
@@ -83,6 +84,9 @@ enum Job {
     FreeReplay(Phases),
     /// When some ranks leave some phases.
     Leavings(Phases, Range<u32>),
+    /// The two passes that measure [flights](crate::flights).
+    FlightBounds,
+    Held(Arc<Limits>),
 }
 
 type Phases = RangeInclusive<Phase>;
@@ -110,6 +114,8 @@ pub struct Outcome {
     path: PathSums,
     free: FreeReplay,
     leavings_ns: Vec<(Phase, i64)>,
+    flight_bounds: LinkBounds,
+    held: Held,
 }
 
 impl Outcome {
@@ -126,6 +132,8 @@ impl Outcome {
         self.path = std::mem::take(&mut self.path).merged(later.path);
         self.leavings_ns.extend(later.leavings_ns);
         self.free = self.free.merged(later.free);
+        self.flight_bounds.merge(later.flight_bounds);
+        self.held.merge(later.held);
     }
 }
 
@@ -159,6 +167,8 @@ impl Task {
             Job::Path(_) => "Path",
             Job::FreeReplay(_) => "FreeReplay",
             Job::Leavings(..) => "Leavings",
+            Job::FlightBounds => "FlightBounds",
+            Job::Held(_) => "Held",
         };
         name.into()
     }
@@ -200,6 +210,8 @@ impl Task {
             | Job::Heat(_)
             | Job::Path(_)
             | Job::FreeReplay(_)
+            | Job::FlightBounds
+            | Job::Held(_)
             | Job::Leavings(..)) => job.clone(),
             Job::Replay { cuts, phases, overruns, duties } => {
                 let held = plan.phases_in(parts.iter().cloned().flatten());
@@ -292,6 +304,8 @@ impl Run {
             Job::Leavings(phases, ranks) => {
                 outcome.leavings_ns = self.leavings_here(parts, &phases, &ranks)?
             }
+            Job::FlightBounds => outcome.flight_bounds = self.flight_bounds_here(&parts)?,
+            Job::Held(limits) => outcome.held = self.held_here(&parts, &limits)?,
             Job::Totals(sums) => outcome.totals = self.totals_here(sums)?,
             Job::Heat(map) => outcome.heat = self.heat_part(map, &parts, stored)?,
         }
@@ -379,6 +393,20 @@ impl Run {
     pub(crate) fn leavings(&self, phases: Phases, ranks: Range<u32>) -> Result<Vec<(Phase, i64)>> {
         let parts = self.replayer.pieces(self.summary.windows_of(&phases), PART_EVENTS.start);
         Ok(self.gather(Job::Leavings(phases, ranks), parts)?.leavings_ns)
+    }
+
+    /// The bounds of every path's flights. This reads all single events, and nothing keeps it.
+    pub fn flight_bounds(&self) -> Result<LinkBounds> {
+        Ok(self.gather(Job::FlightBounds, self.all_parts())?.flight_bounds)
+    }
+
+    pub(crate) fn gather_held(&self, limits: Limits) -> Result<Held> {
+        Ok(self.gather(Job::Held(Arc::new(limits)), self.all_parts())?.held)
+    }
+
+    fn all_parts(&self) -> Vec<Range<u32>> {
+        let windows = 0..self.summary.plan.windows.len() as u32;
+        self.joined(self.replayer.pieces(windows, PART_EVENTS.start))
     }
 
     /// Joins consecutive ranges of windows into parts.

@@ -36,6 +36,8 @@ pub struct Action {
     /// It is 0 for the opening piece of a divided event. That piece is the last of its track, has
     /// the gap, the post and the sends, and has neither edges nor residual.
     pub events: u32,
+    /// In a polling loop, the pause before the poll that succeeded, rounded up. Its message may have come at any time in that.
+    pub last_pause_us: u32,
     /// The closing piece of a divided event. It comes first in its track, in the window where the
     /// event ends, and has neither gap nor post. Between the two the rank's tracks are empty.
     pub resumes: bool,

@@ -7,6 +7,7 @@ mod decoys;
 mod denials;
 mod diagnosed;
 mod doctored;
+mod flights;
 mod frequent;
 mod growing;
 mod in_memory;

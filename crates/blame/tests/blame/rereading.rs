@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use ripplecast_blame::flights::Flights;
 use ripplecast_blame::{Cache, Cluster, IfLacking, Outcome, Pending, Run, Summary, Tables, Task};
 use ripplecast_sim::loss::{Band, CellsKey, Cohort, GrowingJob, Homes, LossTable, PackedCells};
 use ripplecast_sim::{
@@ -93,6 +94,12 @@ impl Tables for Servers {
     fn save(&self, of_recording: bool, table: Arc<LossTable>) {
         self.tables.lock().unwrap().insert((of_recording, 0), Arc::unwrap_or_clone(table));
     }
+
+    fn load_flights(&self, _: bool) -> Option<Flights> {
+        None
+    }
+
+    fn save_flights(&self, _: bool, _: Arc<Flights>) {}
 
     fn key_of(&self, work: &Unmended) -> u64 {
         work.key(0)

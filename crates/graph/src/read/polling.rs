@@ -53,6 +53,8 @@ pub(crate) struct Doubt {
     /// It is a pause or a poll that counts as work, in a run that may have been one wait for the test
     /// that ends it. That test has the run's length before its own start, and the others have 0.
     pub idle_ns: Option<i64>,
+    /// As in an [`Action`](ripplecast_tile::Action).
+    pub last_pause_us: u32,
 }
 
 /// What a rank did between two polls.
@@ -73,6 +75,15 @@ struct Pause {
     naps: bool,
     /// The region of that compute, if the loop has not been in it.
     stray: Option<RegionKey>,
+}
+
+impl Pause {
+    /// All of it, rounded up to five bits so that loops share their kinds.
+    fn rounded_us(&self) -> u32 {
+        let us = ((self.elapsed_ns + self.flush_ns).max(0) as u64).div_ceil(1_000);
+        let unit = 1 << us.checked_ilog2().unwrap_or(0).saturating_sub(4);
+        us.next_multiple_of(unit).try_into().unwrap_or(u32::MAX)
+    }
 }
 
 /// Pieces of one region's compute, each followed by a poll.
@@ -400,12 +411,15 @@ impl Polling {
             || self.pauses.iter().filter(computed).any(|pause| pause.passing_ns >= LONG_NS)
             || pieces >= FEWEST_PAUSES && 2 * computed_ns >= length_ns;
         let idle_ns = self.mark_idle(first).or(self.held[first].kind.doubt.idle_ns);
+        let last_pause = self.pauses.last().filter(|pause| pause.until > first);
+        let last_pause_us = last_pause.map_or(0, Pause::rounded_us);
         self.long_pauses +=
             self.pauses.drain(..).filter(|it| it.length_ns >= LONG_NS).count() as u64;
         out.extend(self.held.drain(..first));
         let (start_ns, last) = (self.held[0].start_ns, self.held[self.held.len() - 1]);
         let events = self.held.drain(..).map(|call| call.kind.events).sum();
-        let kind = Kind { events, doubt: Doubt { may_be_work, idle_ns }, ..last.kind };
+        let kind =
+            Kind { events, doubt: Doubt { may_be_work, idle_ns, last_pause_us }, ..last.kind };
         self.held.push(Call { start_ns, kind, ..last });
     }
 }

@@ -52,7 +52,8 @@ impl Words {
             pair(action.region.0, action.events),
             pair(u32::from(op_code) | flags, action.edges),
             pair(action.sends, action.off_node_sends),
-            action.off_node_bytes,
+            // A polling loop sends nothing.
+            action.off_node_bytes | u64::from(action.last_pause_us),
         ])
     }
 }
@@ -81,6 +82,7 @@ pub(super) fn whole(kind: &Kind, linked: Linked, sent: Sends) -> Action {
         op,
         region,
         events,
+        last_pause_us: kind.last_pause_us,
         resumes,
         posts,
         unlinked,

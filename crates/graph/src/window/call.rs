@@ -20,6 +20,7 @@ pub(super) struct Kind {
     waits_after_ns: i64,
     pub region: RegionId,
     pub events: u32,
+    pub last_pause_us: u32,
     pub opens: u32,
     pub closes: u32,
     /// For an [`Op::OffCpu`], how much of the call before it stands for.
@@ -54,6 +55,7 @@ impl Kind {
             waits_after_ns,
             region,
             events,
+            last_pause_us: doubt.last_pause_us,
             opens,
             closes,
             off_cpu_us,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use ripplecast_api::{ApiError, RunId, RunState};
+use ripplecast_blame::flights::Flights;
 use ripplecast_blame::{PART_EVENTS, Summary, Tables};
 use ripplecast_control::Catalogue;
 use ripplecast_sim::loss::{GrowingJob, LossTable};
@@ -75,6 +76,15 @@ impl Tables for Opened {
         self.server.spawn(async move { keepers.save(table).await });
     }
 
+    fn load_flights(&self, of_recording: bool) -> Option<Flights> {
+        stopping::wait(&self.runtime, self.keepers(of_recording).load_flights())
+    }
+
+    fn save_flights(&self, of_recording: bool, flights: Arc<Flights>) {
+        let keepers = self.keepers(of_recording);
+        self.server.spawn(async move { keepers.save_flights(flights).await });
+    }
+
     fn key_of(&self, work: &Unmended) -> u64 {
         work.key(self.mender.id())
     }
@@ -125,7 +135,7 @@ pub(crate) async fn make_tables_for_mends(
     }
 }
 
-/// Asks for nothing but that the run's table be there.
+/// Asks for nothing but that the run's table and flights be there.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct MakeTable;
 
@@ -141,7 +151,12 @@ impl Question for MakeTable {
 
     async fn answer(self, opened: Opened) -> Result<Made, ApiError> {
         let work = Work::Sweep { events: opened.summary.plan.events() };
-        opened.ask(&self, work, |_, run| run?.losses().map(|_| Made {})).await
+        opened
+            .ask(&self, work, |_, run| {
+                let run = run?;
+                run.losses().and_then(|_| run.flights()).map(|_| Made {})
+            })
+            .await
     }
 }
 

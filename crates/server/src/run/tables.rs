@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use ripplecast_blame::flights::{FLIGHTS_VERSION, Flights};
 use ripplecast_net::{Lane, Payload, Request, hedge};
 use ripplecast_sim::loss::{LossTable, TABLE_VERSION};
 use ripplecast_sim::{MODEL_VERSION, Unmended};
 use ripplecast_store::{CacheKey, Owner};
 use ripplecast_trace::ServerId;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -21,6 +23,8 @@ use crate::Server;
 use crate::build::Graph;
 
 const KIND: u32 = u32::from_be_bytes(*b"loss");
+/// Tells the version of some flights from any table's.
+const OF_FLIGHTS: u32 = 1 << 31;
 /// The next keeper is asked after so long, and one whose disk hangs is given up after so long.
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
 const KEEPER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -121,6 +125,14 @@ impl Keepers {
 
     /// The table from the first keeper that has it. Those that turn out to lack it get it again.
     pub async fn load(&self) -> Option<LossTable> {
+        self.fetch().await
+    }
+
+    pub async fn load_flights(&self) -> Option<Flights> {
+        self.of_flights().fetch().await
+    }
+
+    async fn fetch<T: DeserializeOwned + Send + 'static>(&self) -> Option<T> {
         // This server's own answer may come after another's.
         let own = self.servers.iter().copied().filter(|&id| id == self.server.id);
         let (request, mut lacking) = (Get(self.place), Vec::from_iter(own));
@@ -140,6 +152,16 @@ impl Keepers {
         let request = Get(self.place);
         let ask = |&id| self.server.net.call(id, &request, KEEPER_TIMEOUT);
         join_all(self.servers.iter().map(ask)).await.iter().all(|it| matches!(it, Ok(Some(_))))
+    }
+
+    /// Those of the flights that go with the table.
+    fn of_flights(&self) -> Self {
+        let versions = [OF_FLIGHTS | FLIGHTS_VERSION, MODEL_VERSION];
+        Self { place: Place { versions, ..self.place }, ..self.clone() }
+    }
+
+    pub async fn save_flights(&self, flights: Arc<Flights>) {
+        self.of_flights().keep(|| flights, HEDGE_DELAY).await;
     }
 
     fn for_mends(&self) -> Self {
@@ -168,7 +190,11 @@ impl Keepers {
         self.for_mends().keep(|| table, if is_keeper { HEDGE_DELAY } else { KEEPER_TIMEOUT }).await;
     }
 
-    async fn keep(&self, table: impl FnOnce() -> Arc<LossTable> + Send + 'static, wait: Duration) {
+    async fn keep<T: Serialize>(
+        &self,
+        table: impl FnOnce() -> Arc<T> + Send + 'static,
+        wait: Duration,
+    ) {
         let encode = || postcard::to_stdvec(&*table()).expect("a table is plain data");
         if let Ok(encoded) = spawn_blocking(encode).await {
             self.send(&self.servers, encoded.into(), wait).await;
