@@ -174,9 +174,10 @@ impl Run {
     pub(crate) fn absence_in(
         &self,
         table: &LossTable,
-        place @ (rank, _): (RankId, Phase),
+        (rank, phase): (RankId, Phase),
         entries: &[Entry],
     ) -> Result<Option<OffCpuCause>> {
+        let place = (rank, self.summary.plan.phase_on(rank, phase));
         let Some(chunks) = self.chunks.as_deref() else { return Ok(None) };
         let (reader, mut all) = (Reader { run: self, table, chunks }, Vec::new());
         for &entry in entries.iter().filter(|it| it.column().kind == TimeKind::Compute) {

@@ -16,6 +16,7 @@ mod groups;
 mod heat;
 mod incident;
 mod losses;
+mod members;
 mod mend_tables;
 mod mended;
 mod path;

@@ -511,6 +511,7 @@ impl<'a> Listing<'a> {
             let stall = Incident::all_in(table, phase).into_iter().find(|it| !it.may_be_waiting());
             let stall = stall.filter(|it| {
                 it.needs_no_gain(summary, table)
+                    && !it.entries[0].is_marginal(table, it.size_ns())
                     && it.rank.is_some_and(|rank| is_doubted(rank, it.size_ns()))
             });
             self.items
@@ -659,15 +660,21 @@ impl<'a> Listing<'a> {
         };
         // Without steps, nothing shows whether other ranks' messages held up a call at that time.
         let may_have_queued = !peers.has_steps && 2 * size_ns < self.run.summary.lengths.usual_ns;
+        let lengths = &self.run.summary.of_group(plan.group_at(phase)).lengths;
+        let is_late_poll = incident.may_be_late_poll(self.table)
+            && group.step_index(phase).is_some_and(|step| !lengths.is_long(step));
         // Start-up and shut-down have no like, so only a record tells a stall there from reading input.
         size_ns >= least_ns
             && (is_away
                 || (is_in_step || group.steps.is_empty() || peers.master.is_some())
                     && !incident.is_network(self.run, self.table)
+                    && !is_late_poll
                     && !(incident.is_in_calls() && (plan.clocks_are_estimated || may_have_queued))
                     && (has_cost
                         || peers.master.is_some()
-                        || group.steps == self.run.summary.group().steps && peers.has_steps))
+                        || group.steps == self.run.summary.group().steps
+                            && peers.has_steps
+                            && plan.are_linked(plan.group_at(phase), self.run.summary.group_index)))
     }
 
     /// The error is an incident that lies in no step of the group.

@@ -442,13 +442,18 @@ async fn settle_steps(
             false => steps::Rule::choose(choice, clues, paths, input.header.first_step, ragged),
         }
     };
-    let guess = choose(&mut clues, seems_ragged);
+    // Only steps show which messages lie in the loop, and so tell a task farm from an ensemble.
+    let mut guess = choose(&mut clues, seems_ragged);
+    let may_be_farm = guess.as_ref().is_ok_and(steps::Rule::is_one_step);
+    if may_be_farm {
+        steps::Clues::part(&mut clues);
+        guess = choose(&mut clues, seems_ragged);
+    }
     spec.reading.rule = Some(guess.as_ref().cloned().unwrap_or_default());
     let survey = workers.look(spec).await?;
     let ragged = defects::may_be_cut_off(&survey, input);
     steps::Clues::link(&mut clues, &survey);
-    // Without those links, an ensemble looks like a task farm.
-    let stands = ragged == seems_ragged && guess.as_ref().is_ok_and(|rule| !rule.is_one_step());
+    let stands = ragged == seems_ragged && guess.is_ok() && !may_be_farm;
     let rule = Some(if stands { guess } else { choose(&mut clues, ragged) }?);
     let is_stale = spec.reading.rule != rule;
     spec.reading.rule = rule;

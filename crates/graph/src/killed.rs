@@ -60,9 +60,7 @@ async fn by_clocks(
     let by_number = workers.look(spec).await?;
     let lacks_partners = by_number.balance != 0
         || collective_counts(&by_number).values().any(|(fewest, most)| fewest < most);
-    // Only a recording is known to be sound beyond its last whole step.
-    let needs_remnants = lacks_partners && input.header.is_recording();
-    if trim::ends_together(&by_number, &all) && !needs_remnants || clocks_differ(&all) {
+    if trim::ends_together(&by_number, &all) && !lacks_partners || clocks_differ(&all) {
         return Ok(by_number);
     }
     for rank in all.ranks.iter_mut() {

@@ -44,8 +44,9 @@ pub(crate) fn recipe(
     let warm_up_windows = windows::warm_up_windows(&sampled.samples, &boundaries);
     boundaries.iter_mut().for_each(|boundary| boundary.time_ns -= origin_ns);
     let communicators = communicators(survey, &rank_node);
-    let paces: Vec<_> = survey.ranks.iter().map(|rank| (&rank.pace, rank.events)).collect();
-    let (mut groups, rank_group) = steps::groups(&paces, &survey.step_lists);
+    let (mut groups, rank_group) = steps::groups(survey);
+    let stepping = groups.partition_point(|group| !group.steps.is_empty());
+    let group_component = steps::group_components(survey, &rank_group, stepping);
     if layout.is_some() {
         StepGroup::leave_room(&mut groups);
     }
@@ -75,6 +76,7 @@ pub(crate) fn recipe(
         rank_blocks,
         groups,
         rank_group,
+        group_component,
         shards,
         windows: Vec::new(),
         network: Network::default(),

@@ -116,9 +116,9 @@ pub(crate) async fn to_one_time(
     spec.reading.trims.fill(Trim::Time(end_ns));
     let begun = workers.look(spec).await?;
 
-    // Each group goes on to the end of the step that all its ranks had begun by then.
-    let paces = Vec::from_iter(begun.ranks.iter().map(|rank| (&rank.pace, rank.events)));
-    let (groups, rank_group) = steps::groups(&paces, &begun.step_lists);
+    // Ranks that keep time go on to the end of the step that all had begun by then. They may be peers
+    // even if they never meet, and peers need the same steps.
+    let (groups, rank_group) = steps::groups_by_pace(&begun);
     let mut last_steps = vec![Step::NONE; groups.len()];
     for ((rank, begun), &group) in all.ranks.iter().zip(&begun.ranks).zip(&rank_group) {
         let is_done = has_ended(rank, input) && rank.end_ns <= end_ns;

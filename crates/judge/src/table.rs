@@ -95,6 +95,27 @@ impl Table {
         text
     }
 
+    /// With the ranks of an unrelated job after its own, on nodes and communicators of their own.
+    #[must_use]
+    pub fn beside(&self, other: &Self) -> Self {
+        const FIRST_COMM: usize = 1 << 16;
+        let nodes = self.ranks.iter().map(|rank| rank.node + 1).max().unwrap_or(0);
+        let mut both = Self { ranks: [&self.ranks[..], &other.ranks].concat(), ..self.clone() };
+        for rank in &mut both.ranks[self.ranks.len()..] {
+            rank.node += nodes;
+            for Row { message, items, .. } in &mut rank.rows {
+                let of_items = items.iter_mut().filter_map(|item| item.message.as_mut());
+                for message in of_items.chain(message) {
+                    message.comm += FIRST_COMM;
+                    if (message.peer as usize) < other.ranks.len() {
+                        message.peer += self.ranks.len() as u32;
+                    }
+                }
+            }
+        }
+        both
+    }
+
     pub fn times(&self, rank: u32, row: u64) -> Range<i64> {
         let row = &self.ranks[rank as usize].rows[row as usize];
         row.start_ns..row.end_ns

@@ -194,6 +194,9 @@ pub struct GraphPlan {
     pub groups: Vec<StepGroup>,
     /// For each rank, an index into `groups`.
     pub rank_group: Vec<u8>,
+    /// For each group that has steps, a number that it shares with those that traffic in the steps links it to.
+    /// Empty if that is not known.
+    pub group_component: Vec<u8>,
     /// Ordered so that any run of consecutive shards makes a partition with a short boundary.
     pub shards: Vec<Shard>,
     pub windows: Vec<Window>,
@@ -281,6 +284,18 @@ impl GraphPlan {
     pub fn group_ranks(&self, index: usize) -> impl Iterator<Item = RankId> {
         let ranks = (0..).map(RankId).zip(&self.rank_group);
         ranks.filter(move |(_, own)| usize::from(**own) == index).map(|(rank, _)| rank)
+    }
+
+    /// Whether the groups at two indices may wait for each other in their steps.
+    pub fn are_linked(&self, group: usize, other: usize) -> bool {
+        let [own, others] = [group, other].map(|index| self.group_component.get(index));
+        own.zip(others).is_none_or(|(own, others)| own == others)
+    }
+
+    /// A rank's own phase for one of a group that has the same steps as the rank's.
+    pub fn phase_on(&self, rank: RankId, phase: Phase) -> Phase {
+        let row = phase.0 - self.groups[self.group_at(phase)].start_up.0;
+        Phase(self.group_of(rank).start_up.0 + row)
     }
 
     /// Such as "ranks 0..7".

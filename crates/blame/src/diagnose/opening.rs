@@ -146,22 +146,13 @@ impl Case<'_> {
 
     /// Where the trace is cut off, the quicker steps may be those of another step group.
     fn quick_members(&self, summary: &Summary) -> Option<Opening> {
-        self.run.chunks.as_ref().filter(|trace| trace.has_two_paces())?;
-        let groups = (0..self.plan.groups.len()).map(|at| self.run.summary.of_group(at));
-        let regions = |of: &Summary| {
-            let first = self.plan.group_ranks(of.group_index).next();
-            let compute = first.into_iter().flat_map(|rank| self.table.compute_of(rank));
-            compute.filter(|it| it.2.amount.ns > 0).map(|it| it.0).collect_vec()
-        };
-        let groups = groups.filter(|it| regions(it) == regions(summary));
-        let usual_ns = groups.map(|it| it.lengths.usual_ns).filter(|&ns| ns > 0).min()?;
-        (usual_ns < summary.lengths.usual_ns).then(|| Opening {
+        self.run.quicker_member_ns(self.table, summary).map(|usual_ns| Opening {
             readings: "Some ranks have longer steps than others with the same work: they are slow, or they \
                        are another model."
                 .to_owned(),
             note: format!(
                 "The usual step of group {} takes {}, and another group's {}. Either its ranks are slow, or \
-                 they are another model with fewer steps.",
+                 they are another model.",
                 summary.group_index,
                 time(Nanos(summary.lengths.usual_ns)),
                 time(Nanos(usual_ns))

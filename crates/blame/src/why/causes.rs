@@ -335,8 +335,10 @@ impl<'a> Search<'a> {
 
     /// The peers of the rank that waited, or else most of the step group.
     fn peers(&self) -> Option<&'a PeerGroup> {
-        let in_group =
-            self.table.peers.iter().filter(|peers| peers.group == self.run.summary.group_index);
+        let summary = &self.run.summary;
+        let in_group = (0..).zip(&self.table.peers).filter_map(|(index, peers)| {
+            self.table.has_ranks_in(&summary.plan, index, summary.group_index).then_some(peers)
+        });
         let largest = || in_group.max_by_key(|peers| (peers.ranks.len(), Reverse(peers.ranks[0])));
         self.target.wait.map(|wait| self.table.peers_of(wait.rank)).or_else(largest)
     }

@@ -53,13 +53,21 @@ pub(super) fn on_path(column: Column) -> Column {
 }
 
 impl<'a> Page<'a> {
-    fn new(table: &'a LossTable, phase: Phase) -> Self {
+    fn new(run: &Run, table: &'a LossTable, phase: Phase) -> Self {
         let (incidents, mut entries) =
             (Incident::all_in(table, phase), FxHashMap::<_, Vec<_>>::default());
         let charged = incidents.iter().flat_map(|incident| {
             incident.all_entries().map(|entry| (entry, Heading::Incident(phase, incident.rank)))
         });
-        let shared = Entry::all_in(table, phase).filter(|entry| entry.is_shared());
+        // The median of an ensemble's ranks may rise while one member keeps its pace.
+        let is_felt = |entry: &Entry| match entry {
+            Entry::Slowdown(slowdown, _) if table.spans_groups(slowdown.peers) => {
+                let own = run.summary.of_group(run.summary.plan.group_at(phase));
+                4 * own.lengths.excess_ns(own.step_index(phase)) >= slowdown.excess_ns
+            }
+            _ => true,
+        };
+        let shared = Entry::all_in(table, phase).filter(|entry| entry.is_shared()).filter(is_felt);
         for (entry, heading) in charged.chain(shared.map(|entry| (entry, Heading::Slowdown(phase))))
         {
             // Each of its ranks has a slowdown's excess, and a path may pass through several.
@@ -96,7 +104,7 @@ impl<'a> Ledger<'a> {
 
     /// Largest first.
     pub fn incidents(&mut self, phase: Phase) -> &[Incident<'a>] {
-        &self.pages.entry(phase).or_insert_with(|| Page::new(self.table, phase)).incidents
+        &self.pages.entry(phase).or_insert_with(|| Page::new(self.run, self.table, phase)).incidents
     }
 
     /// Books the events of one piece of the table.
@@ -124,7 +132,10 @@ impl<'a> Ledger<'a> {
         };
         let mut left_ns = spent_ns - add(Heading::Noise(rank), None, noise_ns);
         let transfer_ns = piece.length_ns() - piece.work_ns();
-        let page = self.pages.entry(piece.phase).or_insert_with(|| Page::new(table, piece.phase));
+        let page = self
+            .pages
+            .entry(piece.phase)
+            .or_insert_with(|| Page::new(self.run, table, piece.phase));
         for whose in [Some(rank), None] {
             for (entry, heading, unmet_ns) in
                 page.entries.get_mut(&(whose, column)).into_iter().flatten()

@@ -187,6 +187,7 @@ impl Run {
         (rank, phase): (RankId, Phase),
         entry: Entry,
     ) -> Result<Option<Located>> {
+        let phase = self.summary.plan.phase_on(rank, phase);
         let (cell, has_steps) =
             ((rank, on_path(entry.column()), phase), table.peers_of(rank).has_steps);
         let (windows, ordinary) = match entry {

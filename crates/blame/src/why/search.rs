@@ -184,7 +184,7 @@ impl<'a> Search<'a> {
         let Self { run, table, target, bounds, .. } = *self;
         let (summary, span_ns) = (&*run.summary, &target.span_ns);
         let is_large = |ns: i64| bounds.is_beyond(bounds.routine_ns, ns);
-        // Groups that mark the same steps are one model, even if they fell out of time with each other.
+        // Groups that mark the same steps are an ensemble's members, or one model whose ranks fell out of time.
         let twins = summary.plan.groups.iter().filter(|group| group.steps == summary.group().steps);
         let own = BTreeSet::from_iter(twins.map(|group| group.phase_at(target.step)));
         let is_meanwhile = |phase: &Phase| {
@@ -223,7 +223,11 @@ impl<'a> Search<'a> {
                 || 2 * within_ns > incident.size_ns().min(target.duration_ns())
             {
                 left -= 1;
-                let is_twins = own.contains(&incident.phase) && incident.phase != target.phase;
+                let is_twins = own.contains(&incident.phase)
+                    && incident.phase != target.phase
+                    && summary
+                        .plan
+                        .are_linked(summary.plan.group_at(incident.phase), summary.group_index);
                 // In a pipeline, a step's own work may lie long before its span.
                 if incident.phase == target.phase
                     && within_ns == 0
@@ -387,6 +391,7 @@ impl<'a> Search<'a> {
         let is_others = |other: &Phase| {
             let (group, span_ns) = (plan.group_at(*other), summary.span_ns(&(*other..=*other)));
             group != plan.group_at(phase)
+                && plan.are_linked(group, plan.group_at(phase))
                 && plan.step_of(*other).is_some()
                 && span_ns.end > since_ns
                 && span_ns.start < end_ns

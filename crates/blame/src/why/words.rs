@@ -132,6 +132,12 @@ fn verdict(plan: &GraphPlan, why: &Why, healthy: &str) -> String {
         None => format!("Step {step} took {duration} against the usual {usual}"),
     };
     match (why.verdict, origin, &why.causes[..]) {
+        // Another role's work is no fault, so it never comes before one, however long it is.
+        (_, Some(origin), [first, ..])
+            if first.kind == CauseKind::Bottleneck && first.excess_ns > origin.gain_ns =>
+        {
+            format!("{subject}: {}.{again} Besides, {}.", blame(plan, origin, step), cause(first))
+        }
         (_, Some(origin), [first, ..])
             if first.excess_ns
                 > if origin.gain_to == GainTo::Run {

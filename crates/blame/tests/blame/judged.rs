@@ -209,13 +209,12 @@ fn no_innocent_rank_leads() {
     assert_outcomes(LED_WITH_INNOCENT, |all| all.iter().all(|it| it.1 == Outcome::Right));
 }
 
-/// The open part of innocent-rank-leads.
+/// In the last, one cell of a model of two ranks passes its own scatter by chance.
 #[test]
-#[should_panic(expected = "a wrong rank leads")]
 fn another_models_ordinary_work_does_not_lead() {
-    for seed in [120000111, 122000429] {
-        assert_ne!(score(seed).0, Outcome::WrongRank, "a wrong rank leads");
-    }
+    assert_outcomes("120000111,122000429,130002626", |all| {
+        all.iter().all(|it| it.1 <= Outcome::CannotTell)
+    });
 }
 
 /// A coupling is slower from its seventh time, all found steps are from the fourth, and a whole other model is.
@@ -269,12 +268,16 @@ fn work_that_runs_twice_is_not_called_ordinary() {
     assert!(answer.contains("work or a stall of rank 0 in write"), "{answer}");
 }
 
-/// This and the next five are the expected failures of the bugs that they are named for.
 #[test]
-#[should_panic(expected = "the loss is denied")]
-fn models_apart_share_steps() {
-    let marks = diagnosed(&Mixed::draw(130001541)).1;
-    assert!(marks.iter().all(|it| it.mark != Mark::Denied), "the loss is denied");
+fn a_model_loses_time_in_its_own_steps_beside_a_slower_one_that_it_never_meets() {
+    for_each_seed("130001541,130001720,130004948,132001285,132002150", |seed| {
+        let (_, marks, false_claims) = diagnosed(&Mixed::draw(seed));
+        let is_right = marks.iter().all(|it| !it.mark.is_miss()) && false_claims.is_empty();
+        assert!(is_right, "seed {seed}");
+    });
+    assert_outcomes("130001297,130002467,130001452,130002136,130004105,132000270", |all| {
+        all.iter().all(|it| it.1 == Outcome::Right)
+    });
 }
 
 #[test]
@@ -304,9 +307,8 @@ fn slow_ranks_flags_mend_a_lull() {
 }
 
 #[test]
-#[should_panic(expected = "a wrong rank leads")]
-fn cut_coupling_loses_its_sends() {
-    assert_ne!(score(130003201).0, Outcome::WrongRank, "a wrong rank leads");
+fn a_job_that_is_killed_in_a_coupling_is_not_blamed_on_its_receives() {
+    assert_outcomes("130003201", |all| all[0].1 == Outcome::Right);
 }
 
 /// One model's wait spans two of the other's steps in the first. In the second, a model of two ranks turns slow.

@@ -1,6 +1,7 @@
 //! Answers on hand-built, generated and real traces.
 
 mod absences;
+mod apart;
 mod books;
 mod carriers;
 mod decoys;
@@ -25,6 +26,7 @@ mod several;
 mod shapes;
 mod sizes;
 mod stages;
+mod start_up;
 mod statements;
 mod sums;
 mod support;

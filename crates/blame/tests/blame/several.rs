@@ -365,12 +365,32 @@ fn members_that_may_be_slow_are_not_called_healthy() {
     });
     let run = Run::alone(Built::new(&trace).local.replayer);
     let run = run.of_trace(Arc::new(TwoPaces(Recording(trace))));
-    for answer in [run.diagnose().unwrap().answer, run.why(Step(10), None).unwrap().answer] {
+    let slow = [2, 4].map(|rank| run.of_group(run.summary.plan.rank_group[rank].into()));
+    let answers = slow.map(|run| run.why(Step(10), None).unwrap().answer);
+    for answer in answers.into_iter().chain([run.diagnose().unwrap().answer]) {
         assert!(answer.contains("they are slow, or they are another model"), "{answer}");
         assert!(!answer.contains("No fault") && !answer.contains("healthy"), "{answer}");
     }
     // The quickest member, and a model with other work.
-    for group in [1, 2] {
+    for group in [0, 6].map(|rank| run.summary.plan.rank_group[rank].into()) {
         assert!(run.of_group(group).why(Step(10), None).unwrap().answer.contains("is healthy"));
     }
+}
+
+#[test]
+fn nor_is_a_member_that_has_the_pace_of_another_model() {
+    let trace = Job::with_servers([0, 6], 100, |job| {
+        let (step, models) = (job.step, [(0, 40, "air"), (1, 10, "sea"), (2, 40, "sea")]);
+        for (model, ms, region) in models.into_iter().filter(|it| step * it.1 < 1000) {
+            let ranks = [2 * model, 2 * model + 1];
+            for rank in ranks {
+                job.rank(rank).step(step).region(region).compute(i64::from(ms) * MS).region("talk");
+            }
+            job.allreduce_of(1 + u64::from(model), &ranks);
+        }
+    });
+    let run = Run::alone(Built::new(&trace).local.replayer);
+    let answer = run.of_trace(Arc::new(TwoPaces(Recording(trace)))).diagnose().unwrap().answer;
+    assert!(answer.contains("they are slow, or they are another model"), "{answer}");
+    assert!(!answer.contains("No fault"), "{answer}");
 }

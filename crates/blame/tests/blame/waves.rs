@@ -64,6 +64,10 @@ fn a_step_can_be_long_because_of_a_stall_in_an_earlier_one() {
             job.rank(1).region("consume").compute(190 * MS);
         }
         job.rank(0).region("produce").compute(10 * MS + extra);
+        // Only a rank that deals with the others shares their steps.
+        if job.step == 15 {
+            job.message(0, 2);
+        }
     });
     for built in Built::variants(&trace) {
         assert_eq!(built.why(2).origin, None);

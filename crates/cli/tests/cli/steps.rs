@@ -140,3 +140,13 @@ fn steps_that_a_late_start_up_shortens_are_pointed_out() {
         assert_eq!(text.contains("less time, but the run does not"), is_noted, "{text}");
     }
 }
+
+#[test]
+fn a_gain_that_another_group_outlasts_is_not_blamed_on_a_late_start_up() {
+    let site = Site::embedded();
+    std::fs::write(site.path("t.csv"), coupled()).unwrap();
+    site.json("import t.csv --name t");
+    let text = site.text("run t --shorten rank=0..2,by=50%");
+    assert!(text.contains("group 0 take less time, but the run does not"), "{text}");
+    assert!(!text.contains("leaves start-up"), "{text}");
+}

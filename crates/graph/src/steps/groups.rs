@@ -1,9 +1,10 @@
 //! Sorts ranks into the groups that step together.
 //!
 //! A step ends when the last rank of its group leaves it, so one rank that passes its marks out of
-//! time with the rest would crush their steps to nothing. The ranks that share the commonest list
-//! of steps set the pace, and every rank that keeps time with them joins them. The rest are sorted
-//! again in the same way. Ranks are compared in a few steps, which all of them pick alike.
+//! time with the rest would crush their steps to nothing, and a slower model that they never meet
+//! would hide what they lose. So each of the job's [`components`] is sorted by itself. Its ranks that
+//! share the commonest list of steps set the pace, and every rank that keeps time with them joins them.
+//! The rest are sorted again in the same way. Ranks are compared in a few steps, which all pick alike.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,8 @@ use ripplecast_trace::Step;
 use ripplecast_trace::words::counted;
 use serde::{Deserialize, Serialize};
 
+use super::components;
+use crate::Survey;
 use crate::table::mix;
 
 /// The last group takes all the ranks that are left, whether they keep time or not.
@@ -177,40 +180,68 @@ impl Beat {
     }
 }
 
-/// The groups and each rank's index among them, from each rank's pace and number of events.
+/// The groups and each rank's index among them. Larger groups come first, and the ranks that have no steps last.
 ///
-/// Larger groups come first, and the ranks that have no steps last.
-pub(crate) fn groups(ranks: &[(&Pace, u64)], lists: &StepLists) -> (Vec<StepGroup>, Vec<u8>) {
-    let weight = |members: &Vec<usize>| {
-        let events: u64 = members.iter().map(|&rank| ranks[rank].1).sum();
-        (members.len(), events)
+/// A group spans components only if there is no room for all, and then those with the same regions share one.
+pub(crate) fn groups(survey: &Survey) -> (Vec<StepGroup>, Vec<u8>) {
+    let sorted = |parts: &[Vec<usize>]| {
+        let each = parts.iter().flat_map(|ranks| keeping_time(survey, ranks.clone()));
+        Vec::from_iter(each)
     };
-    let (mut left, stepless): (Vec<_>, Vec<_>) =
-        (0..ranks.len()).partition(|&rank| ranks[rank].0.list != 0);
-    let mut members = Vec::new();
+    let parts = components::stepping_parts(survey);
+    let apart = (parts.len() <= MAX_GROUPS).then(|| sorted(&parts));
+    let members = apart.filter(|members| members.len() <= MAX_GROUPS);
+    numbered(survey, members.unwrap_or_else(|| sorted(&components::by_program(survey, parts))))
+}
+
+/// The same by the ranks' paces alone, whoever deals with whom.
+pub(crate) fn groups_by_pace(survey: &Survey) -> (Vec<StepGroup>, Vec<u8>) {
+    let stepping = (0..survey.ranks.len()).filter(|&rank| survey.ranks[rank].last_step.is_some());
+    numbered(survey, keeping_time(survey, stepping.collect()))
+}
+
+fn weight(survey: &Survey, ranks: &[usize]) -> (usize, u64) {
+    (ranks.len(), ranks.iter().map(|&rank| survey.ranks[rank].events).sum())
+}
+
+/// Sorts some ranks that have steps into those that keep time with each other.
+fn keeping_time(survey: &Survey, mut left: Vec<usize>) -> Vec<Vec<usize>> {
+    let (pace, mut members) = (|rank: usize| &survey.ranks[rank].pace, Vec::new());
     while !left.is_empty() {
         let mut by_list = BTreeMap::<u64, Vec<usize>>::new();
-        left.iter().for_each(|&rank| by_list.entry(ranks[rank].0.list).or_default().push(rank));
-        let leaders = by_list.into_values().max_by_key(weight).expect("a rank is left");
-        let beat = Beat::of(&leaders.iter().map(|&rank| ranks[rank].0).collect::<Vec<_>>());
+        left.iter().for_each(|&rank| by_list.entry(pace(rank).list).or_default().push(rank));
+        let leaders = by_list.into_values().max_by_key(|ranks| weight(survey, ranks));
+        let beat = Beat::of(&Vec::from_iter(leaders.into_iter().flatten().map(pace)));
         let (mut joined, mut rest): (Vec<_>, Vec<_>) =
-            left.iter().partition(|&&rank| beat.is_kept_by(ranks[rank].0));
+            left.iter().partition(|&&rank| beat.is_kept_by(pace(rank)));
         if joined.is_empty() || members.len() + 1 == MAX_GROUPS {
             (joined, rest) = (left, Vec::new());
         }
         members.push(joined);
         left = rest;
     }
-    members.sort_by_cached_key(|members| Reverse(weight(members)));
-    members.extend((!stepless.is_empty()).then_some(stepless));
+    members
+}
 
-    let mut rank_group = vec![0; ranks.len()];
-    for (group, members) in (0..).zip(&members) {
-        members.iter().for_each(|&rank| rank_group[rank] = group);
+/// Makes groups of these `members`, and one of all other ranks.
+fn numbered(survey: &Survey, mut members: Vec<Vec<usize>>) -> (Vec<StepGroup>, Vec<u8>) {
+    let by_weight = |ranks: &Vec<usize>| Reverse(weight(survey, ranks));
+    members.sort_by_cached_key(by_weight);
+    if members.len() > MAX_GROUPS {
+        let rest = members.split_off(MAX_GROUPS - 1).concat();
+        members.push(rest);
+        members.sort_by_cached_key(by_weight);
     }
-    let steps = |members: &Vec<usize>| {
-        let own: BTreeSet<u64> = members.iter().map(|&rank| ranks[rank].0.list).collect();
-        let runs = own.iter().filter_map(|list| lists.get(list)).flatten();
+    let mut rank_group = vec![members.len() as u8; survey.ranks.len()];
+    for (group, ranks) in (0..).zip(&members) {
+        ranks.iter().for_each(|&rank| rank_group[rank] = group);
+    }
+    if rank_group.contains(&(members.len() as u8)) {
+        members.push(Vec::new());
+    }
+    let steps = |ranks: &Vec<usize>| {
+        let lists = BTreeSet::from_iter(ranks.iter().map(|&rank| survey.ranks[rank].pace.list));
+        let runs = lists.iter().filter_map(|list| survey.step_lists.get(list)).flatten();
         runs.cloned().flatten().map(Step).collect::<BTreeSet<_>>().into_iter().collect()
     };
     (StepGroup::in_a_row(members.iter().map(steps)), rank_group)

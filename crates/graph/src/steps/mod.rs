@@ -5,6 +5,7 @@
 //! and each ends a step at its own mark with that number ([`rule`]). Or the user names a region
 //! ([`visits`]). The result depends on the events and the user's choice alone.
 
+mod components;
 mod finder;
 mod groups;
 mod level;
@@ -17,7 +18,8 @@ mod running;
 mod unfinished;
 mod visits;
 
-pub(crate) use groups::{Pace, PaceMeter, StepLists, describe_groups, groups};
+pub(crate) use components::of_groups as group_components;
+pub(crate) use groups::{Pace, PaceMeter, StepLists, describe_groups, groups, groups_by_pace};
 pub use models::TWO_PACES;
 pub(crate) use models::{models, two_readings};
 pub(crate) use rule::{Clues, Labeller, Rule, Seeker};

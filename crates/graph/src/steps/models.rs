@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use petgraph::unionfind::UnionFind;
 use ripplecast_trace::{Nanos, words};
 
+use super::components;
 use crate::Survey;
 use crate::survey::{Contact, Traffic};
 
@@ -121,7 +122,7 @@ fn alike_members(survey: &Survey, models: &UnionFind<u32>) -> Vec<Vec<Member>> {
     let mut by_regions = BTreeMap::<_, Vec<Member>>::new();
     for ranks in by_model.into_values() {
         let own = || ranks.iter().map(|&rank| &survey.ranks[rank as usize]);
-        let regions = BTreeSet::from_iter(own().flat_map(|it| &survey.blocks[&it.blocks].regions));
+        let regions = components::regions(survey, ranks.iter().map(|&rank| rank as usize));
         let step_ns = own().filter_map(|it| it.pace.median_ns()).max().unwrap_or(0);
         let first_step = own().filter_map(|it| it.first_step).min();
         by_regions.entry((regions, first_step)).or_default().push(Member { step_ns, ranks });

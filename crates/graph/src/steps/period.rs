@@ -116,9 +116,9 @@ pub(super) struct RankPattern {
     pub program: u64,
     /// If most of its calls are one round with a collective, and then just the same again.
     pub twice: Option<Period>,
-    /// The same for all ranks that messages may link. Only a survey can tell them apart.
+    /// The same for all ranks that may be of one component. Only a survey with steps tells them apart.
     #[serde(skip)]
-    pub circle: u32,
+    pub component: u32,
 }
 
 impl RankPattern {
@@ -224,7 +224,7 @@ pub(super) fn pattern(
     }
     let regions: BTreeSet<_> = calls.iter().copied().filter(is_main).map(|it| it.region).collect();
     let program = regions.into_iter().fold(0, |hash, region| mix(hash, region.0));
-    RankPattern { periods, program, twice: twice(&calls, end), circle: 0 }
+    RankPattern { periods, program, twice: twice(&calls, end), component: 0 }
 }
 
 /// The last event up to which a rank goes on after its last step as it did after earlier ones.

@@ -6,11 +6,11 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use petgraph::unionfind::UnionFind;
 use ripplecast_trace::words::{count, near_names, time};
 use ripplecast_trace::{ChunkBody, Op, RankId, Step, StepChoice, with_newer_instructions};
 use serde::{Deserialize, Serialize};
 
+use super::components::components;
 use super::finder::Finder;
 use super::groups::MAX_GROUPS;
 use super::level::{self, Level};
@@ -40,13 +40,16 @@ pub(crate) struct Clues {
 }
 
 impl Clues {
-    /// Tells the ranks' clues which of them are linked by messages.
+    /// Takes each rank for a component of its own, so that no job seems to be a task farm.
+    pub fn part(all: &mut [Self]) {
+        (0..).zip(all).for_each(|(rank, clues)| clues.pattern.component = rank);
+    }
+
+    /// Tells the ranks' clues their components, by a survey in which they have steps.
     pub fn link(all: &mut [Self], survey: &Survey) {
-        let mut circles = UnionFind::new(all.len());
-        for rank in &survey.ranks {
-            rank.peers.iter().for_each(|&(peer, _)| _ = circles.try_union(rank.rank, peer));
+        for (clues, component) in all.iter_mut().zip(components(survey)) {
+            clues.pattern.component = component;
         }
-        (0..).zip(all).for_each(|(rank, own)| own.pattern.circle = circles.find_mut(rank));
     }
 }
 
@@ -303,7 +306,7 @@ fn programs(patterns: &[&RankPattern]) -> Vec<Vec<usize>> {
 }
 
 /// Whether nothing holds the level's ranks together, and one goes round its loop more or less often.
-/// If all that messages link agree among themselves, nobody deals out tasks, and they are an ensemble's members.
+/// If the ranks of each component agree among themselves, nobody deals out tasks, and they are an ensemble's members.
 fn is_farm(patterns: &[&RankPattern], level: &Level) -> bool {
     let (mut common, mut differs) = (BTreeMap::<u32, BTreeSet<u32>>::new(), false);
     for pattern in patterns {
@@ -314,7 +317,7 @@ fn is_farm(patterns: &[&RankPattern], level: &Level) -> bool {
         let counts = BTreeSet::from_iter(shapes.map(|shape| shape.count));
         if !counts.is_empty() {
             differs |= !counts.contains(&level.shape.count);
-            let shared = common.entry(pattern.circle).or_insert_with(|| counts.clone());
+            let shared = common.entry(pattern.component).or_insert_with(|| counts.clone());
             shared.retain(|count| counts.contains(count));
         }
     }

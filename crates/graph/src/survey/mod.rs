@@ -8,6 +8,7 @@ mod contacts;
 mod debts;
 mod forward;
 mod holding;
+mod links;
 mod lulls;
 mod partners;
 mod rank;
@@ -26,6 +27,7 @@ pub(crate) use self::debts::{Debt, Debts};
 pub use self::forward::CheckpointId;
 pub(crate) use self::forward::Forward;
 pub(crate) use self::holding::{Holding, Series};
+use self::links::Links;
 pub(crate) use self::lulls::Lull;
 use self::lulls::Turns;
 pub use self::partners::Partners;
@@ -105,6 +107,7 @@ pub(crate) struct RankSurvey {
     pub settled_ns: i64,
     /// Ranks that it sends to, and how often.
     pub peers: Vec<(u32, u32)>,
+    pub links: Links,
     /// Only if the trace may lack the job's end.
     pub contacts: Vec<(Traffic, Contact)>,
     /// Its communicators, and its collectives on each.

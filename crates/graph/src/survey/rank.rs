@@ -12,6 +12,7 @@ use super::contacts::Contacts;
 use super::debts::Debtor;
 use super::forward::size_bit;
 use super::holding::{Follower, Holding};
+use super::links::LinkFinder;
 use super::samples::{Ends, Samples, posting_call};
 use super::{Meeting, RankSurvey, RegionUse, Survey, SurveySpec, binds, synchronises};
 use crate::census::{Channel, Counts};
@@ -95,6 +96,7 @@ pub(super) struct Surveyor<'a> {
     follower: Follower,
     blocks: BlockFinder,
     contacts: Contacts,
+    links: LinkFinder,
     /// By communicator, in a forward survey.
     meetings: FxHashMap<u64, u32>,
     is_sampled: bool,
@@ -125,6 +127,7 @@ impl<'a> Surveyor<'a> {
             follower: Follower::default(),
             blocks: BlockFinder::default(),
             contacts: Contacts::default(),
+            links: LinkFinder::default(),
             meetings: FxHashMap::default(),
             is_sampled: spec.forward.as_ref().is_none_or(|own| own.sampled_ns.is_some()),
             rank,
@@ -140,7 +143,7 @@ impl<'a> Surveyor<'a> {
             (&found.steps, &found.counters, &found.orders, found.polling_loops, found.balance),
             (found.unsized_shares, &found.sizes),
             (&self.rank, self.step, &self.meter, self.end_ns, self.next_mark, self.open_requests),
-            (self.ends.most_closes, &self.blocks, &self.contacts, &self.meetings),
+            (self.ends.most_closes, &self.blocks, &self.contacts, &self.links, &self.meetings),
         );
         postcard::to_extend(&state, bytes).expect("a surveyor is plain data")
     }
@@ -153,7 +156,7 @@ impl<'a> Surveyor<'a> {
             (found.steps, found.counters, found.orders, found.polling_loops, found.balance),
             (found.unsized_shares, found.sizes),
             (self.rank, self.step, self.meter, self.end_ns, self.next_mark, self.open_requests),
-            (self.ends.most_closes, self.blocks, self.contacts, self.meetings),
+            (self.ends.most_closes, self.blocks, self.contacts, self.links, self.meetings),
         ) = postcard::from_bytes(saved).ok()?;
         for &Counter { role, channel, posted, probed, unended, .. } in &reader.counters {
             if self.spec.census.lists(channel) {
@@ -286,6 +289,7 @@ impl<'a> Surveyor<'a> {
     fn read_calls(&mut self, batch: &Batch) {
         let (kinds, sums) = (batch.kinds.items.as_slice(), self.ends.count(batch));
         self.rank.events += batch.kind.len() as u64;
+        self.links.read(self.rank.first_step, batch, &self.ends.all);
         if self.spec.reading.is_running || self.spec.reading.partial {
             self.contacts.read(self.rank.rank, batch, &self.ends.all);
         }
@@ -419,6 +423,7 @@ impl<'a> Surveyor<'a> {
         self.rank.most_closes = self.ends.most_closes;
         self.rank.most_let_go = reader.most_let_go;
         self.rank.contacts = self.contacts.finish();
+        self.rank.links = self.links.finish(self.rank.last_step);
         let blocks = self.blocks.finish();
         self.rank.blocks = FxBuildHasher.hash_one(&blocks);
         self.found.blocks.insert(self.rank.blocks, blocks);

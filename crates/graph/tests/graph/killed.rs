@@ -346,3 +346,31 @@ fn a_slow_majority_and_another_model_are_cut_alike_and_get_both_readings() {
         assert!(label.contains("Either the first are slow, or they are another model"), "{label}");
     }
 }
+
+/// Ranks 0 and 1 make three steps of 10 ms for each one of ranks 2 and 3, and then send to those. The job is
+/// killed when only rank 0 has left the sum of step 29, so the table does not show that ranks 2 and 3 are cut off.
+#[test]
+fn a_table_that_ends_in_a_coupling_keeps_the_send_of_each_receive() {
+    let mut job = TraceBuilder::new(4);
+    for (step, rank) in (0..30).flat_map(|step| [(step, 0), (step, 1)]) {
+        let (end_ns, is_cut) = (i64::from(step + 1) * 10 * MS, (step, rank) == (29, 1));
+        let own = job.rank(rank).step(step).bytes(8).compute_until(end_ns - HOP_NS);
+        if !is_cut {
+            own.comm(1).allreduce(end_ns);
+        }
+        if step % 3 == 2 {
+            let other = job.rank(rank + 2).step(step / 3).bytes(8).compute_until(end_ns - 10 * MS);
+            other.comm(2).allreduce(end_ns - 10 * MS + HOP_NS);
+            if !is_cut {
+                other.comm(0).recv(rank, end_ns + HOP_NS);
+                job.rank(rank).comm(0).send(rank + 2, end_ns + 500);
+            }
+        }
+    }
+    let job = job.finish();
+    job.begin(&TraceHeader { partial: true, ..job.header() }).unwrap();
+    let graph = build(&job, None);
+    let unexplained = as_recorded(&graph).into_iter().flatten().find(|it| it.residual > MS);
+    assert!(unexplained.is_none(), "{unexplained:?}");
+    assert_eq!(last_steps(graph), [26, 26, 8, 8]);
+}

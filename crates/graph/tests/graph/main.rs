@@ -1,6 +1,7 @@
 //! Tests of the build, through a plain replay of its tiles.
 
 mod clocks;
+mod components;
 mod costs;
 mod ends;
 mod forward;

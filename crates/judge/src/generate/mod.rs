@@ -60,6 +60,9 @@ impl Scale {
 /// there are more families of faults. Earlier seeds keep their programs.
 pub const FIRST_WIDER_SEED: u64 = 100_000_000;
 
+/// From this seed on, some coupled jobs are ensembles.
+const FIRST_ENSEMBLE_SEED: u64 = 139_000_000;
+
 impl Shape {
     fn draw(rng: &mut Rng) -> Self {
         use Shape::*;
@@ -92,7 +95,7 @@ pub fn generate(seed: u64, scale: Scale) -> Program {
     let speeds = (0..ranks).map(|_| 1.0 + 0.01 * rng.f64()).collect();
     let (steps, work_ns) = (rng.u32(scale.steps), rng.i64(scale.work_ns));
     let mut writer = Writer { rng, program, speeds, steps, work_ns, next_number: 0, is_wider };
-    writer.write(shape);
+    writer.write(shape, seed >= FIRST_ENSEMBLE_SEED);
     writer.program.features.sort_unstable();
     writer.program.features.dedup();
     writer.program

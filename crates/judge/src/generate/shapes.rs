@@ -9,7 +9,7 @@ use crate::program::{ANY_PEER, ANY_TAG, Call, Group, LAST_PEER, Message, Mode};
 const WORLD: usize = 0;
 
 impl Writer {
-    pub(super) fn write(&mut self, shape: Shape) {
+    pub(super) fn write(&mut self, shape: Shape, may_be_ensemble: bool) {
         if self.chance(0.5) {
             self.program.features.push("start-up");
             let length_ns = self.work_ns * self.rng.i64(1..8);
@@ -22,6 +22,9 @@ impl Writer {
             Shape::Tree => self.tree(),
             Shape::Farm => self.farm(),
             Shape::OutputServers => self.output_servers(),
+            Shape::Coupled if may_be_ensemble && self.program.ranks() >= 7 && self.chance(0.3) => {
+                self.ensemble()
+            }
             Shape::Coupled => self.coupled(),
             Shape::Subcommunicators => self.subcommunicators(),
         }
@@ -207,6 +210,25 @@ impl Writer {
         // Answers go by the steps of the larger group, and so must the truth if the two lose apart.
         if are_apart {
             self.program.groups.sort_by_key(|group| Reverse(group.ranks.len()));
+        }
+    }
+
+    /// Three to six members run one program, and meet only in a message from rank 0 at start-up. The first is the largest.
+    fn ensemble(&mut self) {
+        self.program.features.extend([APART, "ensemble"]);
+        let mut first = self.members(WORLD);
+        let count = self.rng.usize(3..=((first.len() - 1) / 2).min(6));
+        let size = (first.len() - 1) / count;
+        let others = first.split_off(first.len() - (count - 1) * size);
+        let pairs = Vec::from_iter(others.iter().step_by(size).map(|&leader| (0, leader)));
+        let settings = self.along(&pairs, "settings").concat();
+        self.emit(&settings);
+        let draws = self.rng.fork();
+        for ranks in [&first[..]].into_iter().chain(others.chunks(size)) {
+            self.rng = draws.clone();
+            let comm = self.communicator(ranks.to_vec(), None);
+            let step = self.stencil(comm, self.work_ns);
+            self.time_loop(comm, |writer, _| writer.emit(&step));
         }
     }
 

@@ -21,6 +21,11 @@ const STEPS_SHORTER_ALONE: &str = "The steps take less time, but the run does no
     from when the last rank leaves start-up, so what the others do while one is late there is in no \
     step. Go by the total, or select the steps alone, as with `step=1..`.";
 
+/// With several step groups, a run's summary does not show whether start-up or another group held the total.
+const GROUP_SHORTER_ALONE: &str = "The steps of group 0 take less time, but the run does not. It \
+    ends with its last step group, and no step holds start-up or shut-down. Go by the total, and \
+    see each group's steps with `compare --group N`.";
+
 /// The run with this id, or the as-recorded run of the trace with this name.
 pub(crate) fn find_run(catalogue: &Catalogue, by: &Caller, name: &str) -> Result<RunId, ApiError> {
     if let Ok(id) = name.parse() {
@@ -126,7 +131,9 @@ pub(super) async fn runs(
         if let (Some((_, before)), Some(after)) = (&recorded, &mut summary)
             && after.variants.iter().any(|variant| shortens_steps_alone(before, variant))
         {
-            after.notes.push(STEPS_SHORTER_ALONE.to_owned());
+            let has_groups = after.has_other_groups();
+            let note = if has_groups { GROUP_SHORTER_ALONE } else { STEPS_SHORTER_ALONE };
+            after.notes.push(note.to_owned());
         }
         RunInfo {
             run: run.id,

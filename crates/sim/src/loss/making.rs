@@ -178,7 +178,7 @@ impl<E> Maker<'_, E> {
         let (plan, layout) = (self.plan, Layout::new(self.plan));
         let outline = self.seek(pass, Sought::Outline, layout.for_outline(&self.homes))?.outline;
         let ((kinds, hub), Outline { polling, has_polls, .. }) = (outline.sort(plan), outline);
-        let has_fixed_peers = kinds.are_peers() && !hub.has_all_messages();
+        let has_fixed_peers = kinds.are_peers(plan) && !hub.has_all_messages();
         let telling = kinds.firsts().chain([hub.rank]).filter(|_| !has_fixed_peers);
         let mut first =
             self.seek(pass, Sought::Census, layout.for_profiles(&self.homes, telling))?.census;
@@ -302,6 +302,10 @@ impl<E> Maker<'_, E> {
             self.seek(&pass, Sought::Scatters, cohorts.clone())?;
         pass.scatters = scatters.medians();
         found.merge(self.seek(&pass, Sought::Delays, cohorts)?.found);
+        if let Some(table) = kept {
+            totals = totals.with(table.sums.totals(), is_kept);
+        }
+        super::outside::net_delays(plan, (&groups, &pass.rank_peers), &totals, &mut found);
         self.find_trims((&pass, &layout), &mut found)?;
 
         pass.bars = Arc::new(Bars::new(plan, &groups, &whole));
@@ -309,9 +313,6 @@ impl<E> Maker<'_, E> {
         let pieces = self.seek(&pass, Sought::LongPieces, parts)?.found;
         found.merge(unstepped::finish(&groups, (&whole, &pass.bars), pieces));
 
-        if let Some(table) = kept {
-            totals = totals.with(table.sums.totals(), is_kept);
-        }
         most_over_ns.extend(kept_over_ns);
         medians.extend(Arc::unwrap_or_clone(pass.medians));
         let (peers, references) = ((groups, pass.rank_peers), (medians, &pass.scatters));

@@ -20,7 +20,7 @@ use ripplecast_trace::RankId;
 use super::cells;
 use super::column::{Amount, Column, TimeKind};
 use super::cuts::{Cut, Cuts, Layer, Shortening};
-use super::entries::{Delay, Level, Trim};
+use super::entries::{Delay, Level, Slowdown, Trim};
 use super::layout::Layout;
 use super::levels::Paired;
 use super::select::{Mend, Mended, Phases, Selected, with_mends};
@@ -54,13 +54,14 @@ impl Selected<'_> {
     }
 
     /// The share that a selected slowdown keeps of a stall's cell.
-    fn kept_by_slowdown(&self, delay: &Delay) -> Option<f64> {
+    fn kept_by_slowdown(&self, plan: &GraphPlan, delay: &Delay) -> Option<f64> {
         if delay.steps() > 1 || delay.excess_ns <= 0 {
             return None;
         }
         let (_, all) =
             self.slowdowns.iter().find(|set| set.0.binary_search(&delay.rank).is_ok())?;
-        let at = all.binary_search_by_key(&(delay.phase, delay.column), |it| (it.phase, it.column));
+        let place = |it: &&Slowdown| (plan.phase_on(delay.rank, it.phase), it.column);
+        let at = all.binary_search_by_key(&(delay.phase, delay.column), place);
         at.ok().map(|at| kept(all[at].median.ns, all[at].excess_ns))
     }
 }
@@ -227,7 +228,7 @@ impl LossTable {
         }
         let add_cuts = |whole: &Delay, all: &mut Vec<Cut>| {
             let has_steps = self.peers_of(whole.rank).has_steps;
-            let slowdown = selected.kept_by_slowdown(whole);
+            let slowdown = selected.kept_by_slowdown(plan, whole);
             let mut parts = self.mended_parts(plan, &selected, whole);
             if parts.is_empty() && slowdown.is_some() {
                 let delay = Delay { excess_ns: 0, trim: None, ..whole.clone() };
@@ -267,12 +268,19 @@ impl LossTable {
         for lull in selected.levels.iter().flat_map(|it| &it.0.lulls) {
             add_cuts(lull, ranks.entry(lull.rank).or_default());
         }
-        let slowdowns = selected.slowdowns.iter().map(|(ranks, slowdowns)| {
+        let by_group = selected.slowdowns.iter().flat_map(|(ranks, slowdowns)| {
+            let sets =
+                ranks.iter().copied().into_group_map_by(|rank| plan.rank_group[rank.index()]);
+            sets.into_values().sorted().map(move |ranks| (ranks, slowdowns))
+        });
+        let slowdowns = by_group.map(|(ranks, slowdowns)| {
             let cuts = slowdowns.iter().map(|it| {
                 let by = Shortening::scale(kept(it.median.ns, it.excess_ns));
-                cut(Layer::Slowdown, it.column, it.phase..=it.phase, by)
+                let phase = plan.phase_on(ranks[0], it.phase);
+                cut(Layer::Slowdown, it.column, phase..=phase, by)
             });
-            (ranks.clone(), cuts.collect_vec())
+            let cuts = cuts.collect_vec();
+            (ranks, cuts)
         });
         let shared = slowdowns.chain(mends.iter().filter_map(|mend| mend.of_share(&polled)));
         Cuts::new(plan, ranks.into_iter().collect(), shared.collect(), &self.paused)

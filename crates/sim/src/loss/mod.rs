@@ -31,6 +31,7 @@ mod making;
 mod mend;
 mod outliers;
 mod outline;
+mod outside;
 mod packing;
 mod passes;
 mod peers;

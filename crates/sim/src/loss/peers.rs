@@ -1,11 +1,12 @@
-//! Who is compared with whom: ranks that step together, compute in the same regions and make about as
+//! Who is compared with whom: ranks that have the same steps, compute in the same regions and make about as
 //! many collective calls. How long they take has no say, so no fault can part a rank from its peers.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use itertools::Itertools;
-use ripplecast_tile::{GraphPlan, RegionId};
+use ripplecast_tile::{GraphPlan, Phase, RegionId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +18,7 @@ use super::thresholds::{FEWEST, LEAST_NS, SAME_WORK};
 pub struct PeerGroup {
     /// Ascending.
     pub ranks: Vec<RankId>,
-    /// The step group of most of them. Any others are in groups that have the same steps.
+    /// The step group in whose phases their slowdowns are booked. Any others are in groups that have the same steps.
     pub group: usize,
     /// Whether they are compared step by step. If not, it is piece by piece over the whole run.
     pub has_steps: bool,
@@ -37,6 +38,36 @@ impl PeerGroup {
     /// The share by which their median may move if each of them scatters by so much.
     pub(super) fn scatter_of_median(&self, scatter: f64) -> f64 {
         if self.ranks.len() < FEWEST { 0. } else { 2. * scatter / (self.ranks.len() as f64).sqrt() }
+    }
+}
+
+/// Some peers that are in another step group than the one in which their slowdowns are booked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct OtherGroup {
+    pub peers: u32,
+    phases: RangeInclusive<Phase>,
+    /// The first phase of that one.
+    booked_from: Phase,
+}
+
+impl OtherGroup {
+    pub fn all(plan: &GraphPlan, groups: &[PeerGroup]) -> Vec<Self> {
+        let mut all = Vec::new();
+        for (index, peers) in (0..).zip(groups).filter(|(_, peers)| peers.has_steps) {
+            let own = peers.ranks.iter().map(|rank| usize::from(plan.rank_group[rank.index()]));
+            all.extend(own.filter(|&group| group != peers.group).unique().map(|group| Self {
+                peers: index,
+                phases: plan.groups[group].phases(),
+                booked_from: plan.groups[peers.group].start_up,
+            }));
+        }
+        all
+    }
+
+    /// Where a phase is booked, if it is one of theirs.
+    pub fn booked(&self, phase: Phase) -> Option<Phase> {
+        let row = || phase.0 - self.phases.start().0;
+        self.phases.contains(&phase).then(|| Phase(self.booked_from.0 + row()))
     }
 }
 
@@ -66,6 +97,12 @@ fn has_names(plan: &GraphPlan, profile: &Profile) -> bool {
 
 fn makes_collectives_of(profile: &Profile, other: &Profile) -> bool {
     (profile.collectives + 1) as f64 >= SAME_WORK * other.collectives as f64
+}
+
+fn do_same_work(profile: &Profile, other: &Profile) -> bool {
+    shared(profile, other).min(shared(other, profile)) >= SAME_WORK
+        && makes_collectives_of(profile, other)
+        && makes_collectives_of(other, profile)
 }
 
 /// The last rank that has the most messages, with the sums over all ranks.
@@ -136,8 +173,10 @@ impl Kinds {
     }
 
     /// Whether each is a group of peers, whatever its profile.
-    pub fn are_peers(&self) -> bool {
+    pub fn are_peers(&self, plan: &GraphPlan) -> bool {
+        let mut by_steps = self.0.keys().counts_by(|kind| &plan.groups[kind.0].steps).into_values();
         self.0.keys().map(|kind| kind.0).all_unique()
+            && by_steps.all(|kinds| kinds < FEWEST)
             && self.0.values().all(|ranks| ranks.len() >= FEWEST)
     }
 }
@@ -186,24 +225,47 @@ pub(super) fn sort(
     let (mut roles, unknown) = (Vec::<Role>::new(), Profile::default());
     for ranks in kinds.0.into_values().sorted_by_key(|ranks| (Reverse(ranks.len()), ranks[0])) {
         let (group, profile) = (group_of(ranks[0]), first.0.get(&ranks[0]).unwrap_or(&unknown));
-        let is_alike = |role: &&mut Role| {
-            role.peers.group == group
-                && shared(profile, role.profile).min(shared(role.profile, profile)) >= SAME_WORK
-                && makes_collectives_of(profile, role.profile)
-                && makes_collectives_of(role.profile, profile)
-        };
+        let is_alike =
+            |role: &&mut Role| role.peers.group == group && do_same_work(profile, role.profile);
         match roles.iter_mut().find(is_alike) {
             Some(role) => role.peers.ranks.extend(ranks),
             None => roles.push(Role { peers: new(group, ranks), profile }),
         }
     }
-    let mut all = join_small(plan, roles);
+    let mut all = join_small(plan, join_members(plan, roles));
     if let Some((master, ranks)) = &farm {
         all.push(PeerGroup { master: Some(*master), ..new(group_of(ranks[0]), ranks.clone()) });
     }
     all.iter_mut().for_each(|peers| peers.ranks.sort_unstable());
     all.sort_by_key(|peers| peers.ranks[0]);
     all
+}
+
+/// An ensemble's members have the same steps and work, in step groups of their own. They are each other's
+/// peers unless one has half of the ranks, since that one's pace would be the median for all.
+fn join_members<'a>(plan: &GraphPlan, roles: Vec<Role<'a>>) -> Vec<Role<'a>> {
+    let mut ensembles = Vec::<Vec<Role>>::new();
+    for role in roles {
+        let is_alike = |members: &&mut Vec<Role>| {
+            let [first, own] = [members[0].peers.group, role.peers.group];
+            first != own
+                && plan.groups[first].steps == plan.groups[own].steps
+                && do_same_work(role.profile, members[0].profile)
+        };
+        match ensembles.iter_mut().find(is_alike) {
+            Some(members) => members.push(role),
+            None => ensembles.push(vec![role]),
+        }
+    }
+    let join = |mut members: Vec<Role<'a>>| {
+        let ranks = members.iter().map(|role| role.peers.ranks.len()).sum::<usize>();
+        if members.iter().all(|role| 2 * role.peers.ranks.len() < ranks) {
+            let others = members.split_off(1);
+            members[0].peers.ranks.extend(others.into_iter().flat_map(|role| role.peers.ranks));
+        }
+        members
+    };
+    ensembles.into_iter().flat_map(join).collect()
 }
 
 /// Ranks that are too few to have a median join those whose work they do, whatever else they do. They

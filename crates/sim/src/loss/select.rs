@@ -213,9 +213,7 @@ impl LossTable {
                 |at: &usize| matches!(mends[*at].scope.of, Mended::All | Mended::Slowdowns);
             let places = places.iter().copied().filter(has_slowdowns).collect_vec();
             let peers = self.peers_index(rank);
-            if !places.is_empty()
-                && usize::from(plan.rank_group[rank.index()]) == self.peers[peers as usize].group
-            {
+            if !places.is_empty() {
                 sets.entry((peers, places)).or_default().push(rank);
             }
         }

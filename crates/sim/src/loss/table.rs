@@ -22,7 +22,7 @@ use super::levels::{BundleLevels, Scatters};
 use super::mend::kept;
 use super::outliers::slow_ranks;
 use super::packing::numbers;
-use super::peers::PeerGroup;
+use super::peers::{OtherGroup, PeerGroup};
 use super::rank_sums::RankSums;
 use super::references::{Median, Medians, SeriesKey, in_steps, is_rare, median_in, packed_medians};
 use super::thresholds::{DEVIATIONS, LEAST_SHARE, RARE_STEPS, SPIKE, USUAL_PARTS};
@@ -36,6 +36,7 @@ pub struct LossTable {
     pub peers: Vec<PeerGroup>,
     #[serde(with = "numbers")]
     pub(super) rank_peers: Arc<[u32]>,
+    other_groups: Vec<OtherGroup>,
     /// By rank and column.
     pub levels: Vec<Level>,
     /// By rank, first phase and column.
@@ -131,6 +132,7 @@ impl LossTable {
         let over_ns = FxHashMap::from_iter(over_ns);
         let mut table = Self {
             scatters: scatters.wide(&peers),
+            other_groups: OtherGroup::all(plan, &peers),
             peers,
             paces: vec![Pace::default(); rank_peers.len()],
             rank_peers,
@@ -230,6 +232,7 @@ impl LossTable {
         let mut table = Self {
             peers,
             rank_peers: self.rank_peers.clone(),
+            other_groups: self.other_groups.clone(),
             levels: self.levels.clone(),
             delays: self.delays.clone(),
             slowdowns: Vec::new(),
@@ -438,6 +441,7 @@ impl LossTable {
         Self {
             peers: self.peers.iter().map(PeerGroup::without_ranks).collect(),
             rank_peers: self.rank_peers.clone(),
+            other_groups: self.other_groups.clone(),
             levels: self.levels.clone(),
             delays: self.delays.clone(),
             slowdowns: self.slowdowns.clone(),
@@ -546,9 +550,29 @@ impl LossTable {
         begun.filter(move |delay| phase <= *delay.phases.end())
     }
 
+    /// With those of the phase's ranks that are booked in the same step of another group.
     pub fn slowdowns_in(&self, phase: Phase) -> impl Iterator<Item = &Slowdown> + Clone {
-        let all = &self.slowdowns[self.slowdowns.partition_point(|it| it.phase < phase)..];
-        all.iter().take_while(move |slowdown| slowdown.phase == phase)
+        let booked_in = move |phase: Phase| {
+            let all = &self.slowdowns[self.slowdowns.partition_point(|it| it.phase < phase)..];
+            all.iter().take_while(move |slowdown| slowdown.phase == phase)
+        };
+        let others = self.other_groups.iter().flat_map(move |other| {
+            let all = other.booked(phase).into_iter().flat_map(booked_in);
+            all.filter(|slowdown| slowdown.peers == other.peers && slowdown.ranks > 1)
+        });
+        booked_in(phase).chain(others)
+    }
+
+    /// Whether some peers, by their index, have ranks in a step group.
+    pub fn has_ranks_in(&self, plan: &GraphPlan, peers: u32, group: usize) -> bool {
+        let is_there = |other: &OtherGroup| other.booked(plan.groups[group].start_up).is_some();
+        self.peers[peers as usize].group == group
+            || self.other_groups.iter().any(|other| other.peers == peers && is_there(other))
+    }
+
+    /// Whether they have ranks in several.
+    pub fn spans_groups(&self, peers: u32) -> bool {
+        self.other_groups.iter().any(|other| other.peers == peers)
     }
 
     /// Every column that has any time in a step.
@@ -562,7 +586,7 @@ impl LossTable {
             (phase.0 - plan.groups[group].start_up.0, plan.groups[group].steps.len());
         self.medians.iter().filter_map(move |(&(peers, column), series)| {
             let series = Some(&series[in_steps(series, steps)])
-                .filter(|_| self.peers[peers as usize].group == group)?;
+                .filter(|_| self.has_ranks_in(plan, peers, group))?;
             let at = series.binary_search_by_key(&row, |median| median.row).ok()?;
             let [usual, base] =
                 self.usual_rows[&(peers, column)][at].map(|row| median_in(series, row));
@@ -604,7 +628,7 @@ impl LossTable {
         group: usize,
     ) -> impl Iterator<Item = (Column, Vec<(usize, i64)>)> {
         let count = plan.groups[group].steps.len();
-        let own = self.medians.iter().filter(move |it| self.peers[it.0.0 as usize].group == group);
+        let own = self.medians.iter().filter(move |it| self.has_ranks_in(plan, it.0.0, group));
         own.filter_map(move |(&(_, column), series)| {
             let steps = &series[in_steps(series, count)];
             let each = steps.iter().map(|step| (step.row as usize - 1, step.amount.ns));

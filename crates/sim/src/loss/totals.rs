@@ -30,7 +30,9 @@ const MORE_WORK: usize = 8;
 const CELLS: usize = 9;
 /// The low 32 bits of each square, and then the others.
 const SQUARES: usize = 10;
-const FIGURES: usize = 12;
+/// The time of those outside the steps that lies before them.
+const START_UP: usize = 12;
+const FIGURES: usize = 13;
 
 type Figures = [[i64; LANES]; FIGURES];
 
@@ -62,6 +64,9 @@ fn add_block(
             let Some(place) = place else { continue };
             add(&mut sums[place], |lane| cells.ns[lane] & keep[lane]);
             add(&mut sums[place + 1], |lane| i64::from(cells.pieces[lane]) & keep[lane]);
+        }
+        if row == 0 {
+            add(&mut sums[START_UP], |lane| cells.ns[lane] & keep[lane]);
         }
         let Some(median) = median else { continue };
         let (expected_ns, mut over_ns) = (median.expected_in(kind, cells, mask), [0; LANES]);
@@ -149,6 +154,16 @@ impl BundleTotals {
                 ..Sums::default()
             };
             (all.pieces > 0).then_some((column, sums))
+        })
+    }
+
+    /// By lane, all compute in start-up and in shut-down.
+    pub fn compute_outside_ns(&self) -> [[i64; 2]; LANES] {
+        let compute = || self.0.iter().filter(|(column, _)| column.kind == TimeKind::Compute);
+        std::array::from_fn(|lane| {
+            let [start_up_ns, outside_ns] = [START_UP, OUTSIDE]
+                .map(|at| compute().map(|(_, figures)| figures[at][lane]).sum::<i64>());
+            [start_up_ns, outside_ns - start_up_ns]
         })
     }
 
