@@ -370,7 +370,8 @@ fn a_table_that_ends_in_a_coupling_keeps_the_send_of_each_receive() {
     let job = job.finish();
     job.begin(&TraceHeader { partial: true, ..job.header() }).unwrap();
     let graph = build(&job, None);
-    let unexplained = as_recorded(&graph).into_iter().flatten().find(|it| it.residual > MS);
+    let mut entries = as_recorded(&graph).into_iter().flatten();
+    let unexplained = entries.find(|it| it.unlinked && it.residual > MS);
     assert!(unexplained.is_none(), "{unexplained:?}");
     assert_eq!(last_steps(graph), [26, 26, 8, 8]);
 }

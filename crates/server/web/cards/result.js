@@ -3,6 +3,9 @@
 import { faint, h, notes, table } from '../dom.js';
 import { counted, signedPercent, signedTime, time, unbroken } from '../words.js';
 
+/** How a run's note begins that says its figures are group 0's. A card that names each group needs none. */
+const SEVERAL_GROUPS = 'The job has several step groups.';
+
 /** @type {[Figure, string][]} */
 const FIGURES = [['mean_step', 'Mean step'], ['median_step', 'Median step'], ['p99_step', '99th percentile'], ['total', 'Whole run']];
 
@@ -39,7 +42,7 @@ export function resultCard(run, [shown, ...others], links) {
     h('div', { class: 'row' }, h('p', { class: 'answer' }, unbroken(sentences.filter(Boolean).join(' '))), h('span', { class: 'row end' }, links)),
     table([shown ? `Step group ${shown.group}` : '', ...FIGURES.map(([, name]) => `>${name}`)], [recorded, ...predicted, ...ranges]),
     (run.variants ?? []).length > 1 && notes(lacking.map(({ members }) => `The figures of ${members} are those of the first timeline.`)),
-    notes(run.notes));
+    notes(shown ? run.notes?.filter((note) => !note.startsWith(SEVERAL_GROUPS)) : run.notes));
 }
 
 /** @param {Allowed[]} seeds @param {Comparison} against */

@@ -41,8 +41,10 @@ function totalCards({ total, elapsed_ns, compute_ns, ...lists }, ranks, by) {
   ];
   /** @template {Waited} Item @param {string} noun @param {Item[]} items @param {(item: Item) => Child} name */
   const top = (noun, items, name) => {
-    const listed = items.toSorted((one, other) => other[by] - one[by]).slice(0, LISTED);
     const [other, headings] = by === 'caused_ns' ? /** @type {const} */ (['waiting_ns', ['>Waited', '>Caused']]) : /** @type {const} */ (['caused_ns', ['>Caused', '>Waited']]);
+    // Another step group's ranks and nodes have no time at all in these steps.
+    const involved = items.filter((item) => ranks !== null || item.waiting_ns || item.caused_ns);
+    const listed = involved.toSorted((one, next) => next[by] - one[by] || next[other] - one[other]).slice(0, LISTED);
     const rows = listed.map((item) => [name(item), time(item[other]), time(item[by]), meter(item[by], listed[0][by])]);
     return card(`By ${noun.toLowerCase()}`, null, rows.length ? table([noun, ...headings, ''], rows) : faint('Nothing waited.'));
   };
