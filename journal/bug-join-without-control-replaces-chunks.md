@@ -1,4 +1,4 @@
-# A restore's server joined without `control/`, and replaced chunks (open in one case)
+# A restore's server joined without `control/`, and replaced chunks
 
 **Found by** a tester of the operator's tools (a model) that had not written the code.
 
@@ -9,12 +9,14 @@
 **Fix.** The name of an empty file in `store/` says so too. If both the cluster and the server are others, the packs are [imported](bug-second-adoption-replaces-first.md) as after `adopt`.
 A folder that last ran 0.5.0 has no such file, so it may be the cluster's own or not. If it has chunks of an open trace or a snapshot, they are imported too, and so only fill gaps.
 That waits until the live servers must have all that was acknowledged, since the cluster's own votes would otherwise pass for foreign ones.
-Servers of 0.5.0 know no imports, so while one is listed such a server only votes, and logs the cure.
 
-**Open.** While a server of 0.5.0 is listed, a folder of that release that joins under a member's name is taken for that member's. If a trial had run in that very folder, its chunks can still replace the cluster's.
-Two attempts failed, since the cluster's own folder looks the same. Exiting took the majority with it, as a tester (a model) showed. Waiting held up every upload, for a former self that stayed listed.
+**Beside 0.5.0.** Those servers know no imports. Three ways failed: exiting took the majority with it, waiting held up every upload, and trusting a folder that joined under a member's name let a trial's chunks replace the cluster's.
+All tried to tell the cluster's own folder from a stranger's, which look the same. Now nothing is told apart. The packs of open traces are renamed to `*.aside`, and the server joins as one with a wiped disk, which the first promise allows.
+A later start imports them, once no 0.5.0 is listed and every server is up or covered. Only then do the other copies show which of the folder's newer chunks are the cluster's own.
+The same holds for a folder that names another cluster, which used to be imported among servers that could not read that.
 
-**Tests.** `adoptions::a_restores_server_that_joins_without_…` and `a_folder_that_names_no_cluster_…` in `crates/cli`. What happens beside servers of 0.5.0 was tried on real ones.
-**Expected failure.** `tests/known_issues/cluster/join-without-control-replaces-chunks.py`.
+Restarting by itself to import them was rejected: it would come just as an operator ends a rolling upgrade, and could cost the majority.
 
-**Cost.** Those waits, which hold up uploads too. One more file, and each start lists `store/`, which was not measured.
+**Tests.** `adoptions::a_restores_server_that_joins_without_…` and `a_folder_that_names_no_cluster_…` in `crates/cli`. `a_folder_of_unknown_origin_counts_for_nothing_…` has a listed server of 0.5.0.
+
+**Cost.** That wait, which holds up uploads too. Packs that are aside take room until the next start. One more file, and each start lists `store/`, which was not measured.

@@ -68,6 +68,25 @@ impl Store {
         !self.0.packs.tallies(owner).is_empty()
     }
 
+    /// Keeps what it has of `owner` where it counts for nothing, for when it cannot be imported yet.
+    pub async fn set_aside(&self, owner: Owner) -> std::io::Result<()> {
+        assert_eq!(self.layout().epoch, 0, "no other server has seen these records");
+        let store = self.clone();
+        self.offload(move || store.0.packs.set_aside(owner)).await
+    }
+
+    /// Whether any pack is set aside. It blocks.
+    pub fn has_packs_aside(&self) -> std::io::Result<bool> {
+        Ok(!self.0.packs.aside()?.is_empty())
+    }
+
+    /// Ends [`Self::set_aside`]. An import must follow before this server takes part.
+    pub async fn take_packs_back(&self) -> std::io::Result<()> {
+        assert!(self.is_withheld(), "no other server may see these records");
+        let store = self.clone();
+        self.offload(move || store.0.packs.take_back()).await
+    }
+
     /// Saves imports of what it has of `owner`, and none of `members` has as the cluster's own.
     ///
     /// A server that the cluster has been waiting for has a `shared` past, whose records are own too.

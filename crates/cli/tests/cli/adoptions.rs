@@ -6,7 +6,7 @@ use ripplecast_api::upload::BatchWriter;
 use ripplecast_trace::{ChunkHash, RankDeclaration, RankHasher, RankId};
 use serde_json::{Value, json};
 
-use crate::accidents::copy;
+use crate::accidents::{copy, files};
 use crate::support::{Site, eventually, free_address};
 use crate::uploads::{open, read, upload};
 use crate::waits::Running;
@@ -173,9 +173,13 @@ fn a_snapshot_keeps_its_chunks_beside_many_adopted_ones() {
 
 /// Starts the first folder of a stopped cluster, to join `site`. Gives its address too.
 fn serve_beside(site: &Site, other: &Site) -> (Running, String) {
+    serve_beside_with(site, other, "")
+}
+
+fn serve_beside_with(site: &Site, other: &Site, flags: &str) -> (Running, String) {
     let (address, url) = (free_address(), &site.cluster.as_ref().unwrap()["url"]);
     let line = format!(
-        "serve --data cluster/server-0 --access cluster/access --machine new --listen {address} --join {}",
+        "serve --data cluster/server-0 --access cluster/access --machine new --listen {address} --join {} {flags}",
         url.as_str().unwrap()
     );
     (Running(other.command(&line).spawn().unwrap()), address)
@@ -200,6 +204,48 @@ fn a_restores_server_that_joins_without_its_identity_replaces_no_chunk() {
         });
         assert_has(&own, trace, 1);
     }
+}
+
+#[test]
+fn a_folder_of_unknown_origin_counts_for_nothing_while_a_server_of_0_5_0_is_listed() {
+    let (mut own, _) = crate::upgrade::stored("0.5.0", "cluster");
+    std::fs::remove_dir_all(own.path("cluster/server-2")).unwrap();
+    let layout = own.path("cluster/cluster.json");
+    let mut listed: Value = serde_json::from_slice(&std::fs::read(&layout).unwrap()).unwrap();
+    listed["ports"].as_array_mut().unwrap().pop();
+    std::fs::write(layout, listed.to_string()).unwrap();
+    own.up(2);
+    let servers = || own.json("cluster status")["servers"].as_array().unwrap().clone();
+    let left_out = || servers().into_iter().find(|server| server["release"] == "0.5.0");
+    let flags = format!("--name {}", left_out().unwrap()["name"].as_str().unwrap());
+    for stored in own.json("traces")["traces"].as_array().unwrap() {
+        own.json(&format!("delete {}", stored["trace"].as_str().unwrap()));
+    }
+    let trace = open(&own.client(), "job", RANKS);
+    let trial = restore(&own, 2, 20);
+    send(&own, trace, 1);
+    send(&trial, trace, 2);
+    upload(&trial.client(), trace, [(0, 1, vec![3])]).unwrap();
+    trial.json("cluster down --dir cluster");
+    std::fs::remove_dir_all(trial.data(0).join("control")).unwrap();
+    unsign(&trial.data(0));
+
+    let is_aside = |file: &std::path::PathBuf| file.extension().is_some_and(|it| it == "aside");
+    let has_packs_aside = || files(&trial.data(0).join("store/packs")).iter().any(is_aside);
+    let is_whole = || left_out().is_none() && own.client().status().unwrap().healthy;
+    let joined = serve_beside_with(&own, &trial, &flags);
+    eventually("its packs are set aside", has_packs_aside);
+    own.json(&format!("cluster forget {}", left_out().unwrap()["id"]));
+    eventually("it has its copies", is_whole);
+    assert_has(&own, trace, 1);
+    assert!(read(&own.client(), trace, 0, 1).is_err());
+
+    drop(joined);
+    let _restarted = serve_beside_with(&own, &trial, &flags);
+    eventually("its packs fill the gap", || read(&own.client(), trace, 0, 1).is_ok());
+    assert!(!has_packs_aside());
+    eventually("all have their copies", is_whole);
+    assert_has(&own, trace, 1);
 }
 
 /// Release 0.5.0 has no file that says whose the packs are.

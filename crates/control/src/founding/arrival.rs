@@ -1,4 +1,7 @@
 //! An adopted server's own part: it notes where its packs are from, and imports them before it takes part.
+//!
+//! Servers of 0.5.0 know no imports. While one is listed, such packs are set aside, and the server
+//! joins as one with a wiped disk does.
 
 use std::io::{self, ErrorKind};
 use std::time::Duration;
@@ -100,7 +103,9 @@ impl Node {
 impl Control {
     /// Whether the packs are still to be imported. It blocks.
     pub(crate) fn has_foreign_packs(&self, store: &Store) -> bool {
-        self.0.settings.has_unsigned_packs || !matches!(self.origin_of_packs(store), Ok(None))
+        self.0.settings.has_unsigned_packs
+            || !matches!(self.origin_of_packs(store), Ok(None))
+            || !matches!(store.has_packs_aside(), Ok(false))
     }
 
     /// None if they are this cluster's. A folder that has lost its identity joins with no note.
@@ -130,9 +135,14 @@ impl Control {
     }
 
     async fn import_packs(&self, store: &Store, epoch: &mut Option<u64>) -> Result<(), ApiError> {
+        self.take_packs_back(store).await?;
         let (control, own) = (self.clone(), store.clone());
         let origin = offload(&self.0.disk, move || control.origin_of_packs(&own)).await;
         let Some((from, past)) = origin.map_err(StoreError::from)? else { return Ok(()) };
+        if past == Past::Apart && self.read().await?.protocol < IMPORTING_PROTOCOL {
+            self.set_packs_aside(store).await?;
+            return self.remove_notes().await;
+        }
         if from == UNKNOWN && !self.must_import_unknown(store).await? {
             return self.remove_notes().await;
         }
@@ -156,29 +166,53 @@ impl Control {
         Ok(self.0.write(Note::remove_all).await.map_err(StoreError::from)?)
     }
 
+    /// Sets aside the packs that could replace a chunk. A sealed trace names each of its own by hash.
+    async fn set_packs_aside(&self, store: &Store) -> Result<(), ApiError> {
+        for owner in self.read().await?.unfixed_uploads() {
+            if store.has_any_of(owner).await {
+                tracing::warn!(
+                    %owner,
+                    "these chunks may be another cluster's, so they are set aside; \
+                     a restart takes them in, once no server of 0.5.0 is listed and all are up"
+                );
+                store.set_aside(owner).await.map_err(StoreError::from)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Has the packs that were set aside imported, if that can be done now.
+    ///
+    /// They then lie among the chunks that this server has taken since. Only the other copies show
+    /// that those are the cluster's own, so every server must be up.
+    async fn take_packs_back(&self, store: &Store) -> Result<(), ApiError> {
+        let own = store.clone();
+        let has_any = offload(&self.0.disk, move || own.has_packs_aside()).await;
+        if !has_any.map_err(StoreError::from)? {
+            return Ok(());
+        }
+        let catalogue = self.read().await?;
+        let can_import = catalogue.protocol >= IMPORTING_PROTOCOL
+            && catalogue.members.values().all(|member| member.alive || member.covered);
+        let Some(by) = self.0.cluster().filter(|_| can_import) else { return Ok(()) };
+        let note = self.0.write(move |disk| Note::leave(disk, None, by, Some(Past::Apart)));
+        note.await.map_err(StoreError::from)?;
+        Ok(store.take_packs_back().await.map_err(StoreError::from)?)
+    }
+
     /// Whether packs of an unknown cluster could replace a chunk. Fails while they cannot be told from its own.
     async fn must_import_unknown(&self, store: &Store) -> Result<bool, ApiError> {
         let catalogue = self.read().await?;
-        // Its own former self may be what keeps the protocol down, and uploads would wait with it.
-        let (me, name) = (self.id(), &self.0.settings.profile.home);
-        if catalogue.protocol < IMPORTING_PROTOCOL
-            && catalogue.members.values().any(|it| it.id != me && it.home == *name)
-        {
-            return Ok(false);
-        }
         for owner in catalogue.unfixed_uploads() {
             if !store.has_any_of(owner).await {
                 continue;
             }
-            let doubt = "this folder has chunks of an open trace, which without control/ may be another cluster's";
-            if catalogue.protocol < IMPORTING_PROTOCOL {
-                let cause = format!("{doubt}, and a server of 0.5.0 is listed");
-                return Err(ApiError::unavailable(cause).cure(
-                    "stop this server; start it again once the others are upgraded, and the dead forgotten",
-                ));
-            } else if !catalogue.can_cover(&[]) {
-                return Err(ApiError::unavailable(format!("{doubt}, and their holders are down"))
-                    .cure("start those, or give them up with `ripplecast cluster forget`"));
+            if !catalogue.can_cover(&[]) {
+                return Err(ApiError::unavailable(
+                    "this folder has chunks of an open trace, which without control/ may be \
+                     another cluster's, and their holders are down",
+                )
+                .cure("start those, or give them up with `ripplecast cluster forget`"));
             }
             return Ok(true);
         }

@@ -3,6 +3,7 @@
 //! Each owner has its own packs, so deleting it frees whole files, and a run's small write never
 //! shares a commit with an upload. Writes that arrive during an fsync all share the next one.
 
+mod aside;
 mod format;
 mod index;
 mod loading;
