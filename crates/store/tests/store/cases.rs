@@ -279,6 +279,35 @@ fn a_repeat_is_not_refused_for_good_by_a_full_disk_that_stands_in_for_its_holder
     }
 }
 
+/// Either the chunk was acknowledged and its other holder is forgotten, or its upload failed on that one.
+#[test]
+fn a_repeat_with_one_copy_and_no_room_is_told_to_make_room_and_is_then_taken() {
+    for was_acknowledged in [true, false] {
+        simulate(async {
+            let world = World::start(1, &[1, 2, 3]).await;
+            let store = world.store(1);
+            world.disk(3).set_capacity(0);
+            if !was_acknowledged {
+                world.disk(2).set_capacity(0);
+            }
+            assert_eq!(upload_at(&store, 0).await.is_ok(), was_acknowledged);
+            world.remove(2);
+            pause_ms(5_000).await;
+            let copies = || [1, 3].map(|id| world.store(id).usage().records > 0);
+            assert_eq!(copies(), [true, false]);
+
+            let refusal =
+                ripplecast_common::ApiError::from(upload_at(&store, 0).await.unwrap_err());
+            assert_eq!(refusal.kind, ripplecast_common::ErrorKind::Full, "{refusal}");
+            assert_eq!(copies(), [true, false]);
+            world.disk(3).set_capacity(1 << 40);
+            pause_ms(5_000).await;
+            upload_at(&store, 0).await.unwrap();
+            assert_eq!(copies(), [true, true]);
+        });
+    }
+}
+
 #[test]
 fn a_pin_on_one_server_keeps_a_deleted_run_on_all() {
     simulate(async {
