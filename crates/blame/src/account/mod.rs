@@ -4,6 +4,7 @@
 //! waiting (Böhme and others, 2010 and 2016). An account is a pure function of some windows' waits,
 //! has one line for each rank and region, and adds to that of other windows in any order.
 
+mod older;
 mod origins;
 mod overruns;
 
@@ -16,11 +17,13 @@ use ripplecast_tile::{Phase, WindowId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
+use self::older::{Older, Part};
 use self::origins::{Origins, Root, Source};
 use self::overruns::overruns_since;
 pub(crate) use self::overruns::{Delays, Overrun};
 
-/// Two ranks' last meeting is looked for among so many of each one's waits.
+/// Two ranks' last meeting is looked for among so many of each one's waits. A cause's older ones
+/// count too, if they fall within the wait for it.
 const RECENT_WAITS: usize = 32;
 /// The parts of waits are kept through a round of windows with at least so many events, and so many for each
 /// rank. Then only those stay that the recent waits are made of.
@@ -69,6 +72,17 @@ struct Charged {
     before: u32,
 }
 
+impl Charged {
+    #[inline(always)]
+    fn as_part(&self, origins: &Origins) -> Part {
+        Part {
+            source: Source::Wait(self.parts),
+            root: origins.root(self.parts),
+            ns: self.length_ns,
+        }
+    }
+}
+
 /// It stands first in the log, before every rank's first wait.
 const NO_WAIT: Charged = Charged {
     until_ns: i64::MIN,
@@ -99,6 +113,9 @@ pub(crate) struct Accountant<'a> {
     rounds: Vec<u64>,
     round: u64,
     origins: Origins,
+    older: Older,
+    /// The older waits that the current one passes on.
+    older_parts: Vec<Part>,
     account: Account,
 }
 
@@ -120,6 +137,8 @@ impl<'a> Accountant<'a> {
             rounds: rounds.collect(),
             round: 0,
             origins: Origins::default(),
+            older: Older::default(),
+            older_parts: Vec::new(),
             model,
             phases,
             delays,
@@ -156,6 +175,7 @@ impl<'a> Accountant<'a> {
             if is_fresh {
                 self.log.truncate(1);
                 self.lasts.fill(0);
+                self.older = Older::default();
             }
             if std::mem::replace(&mut self.round, round) != round || is_fresh {
                 self.thin();
@@ -176,17 +196,21 @@ impl<'a> Accountant<'a> {
         self.follow_path(&waits, batch.span_ns);
     }
 
-    /// Forgets the waits that no later one looks at.
+    /// Keeps only each rank's recent waits in the log.
     fn thin(&mut self) {
-        let Self { log, lasts, .. } = self;
+        let Self { log, lasts, older, origins, .. } = self;
         if log.len() <= RECENT_WAITS {
             return;
         }
+        older.end_round(lasts.len());
         // First how many of its rank's stay up to each, and then its new place.
-        let mut places = vec![0; log.len()];
-        lasts.iter().for_each(|&last| places[last as usize] = RECENT_WAITS as u32);
+        let (mut places, mut ranks) = (vec![0; log.len()], vec![0; log.len()]);
+        for (rank, &last) in (0u32..).zip(lasts.iter()) {
+            (places[last as usize], ranks[last as usize]) = (RECENT_WAITS as u32, rank);
+        }
         for at in (1..log.len()).rev() {
-            places[log[at].before as usize] = places[at].saturating_sub(1);
+            let before = log[at].before as usize;
+            (places[before], ranks[before]) = (places[at].saturating_sub(1), ranks[at]);
         }
         places[0] = 0;
         let mut kept = 1;
@@ -194,6 +218,8 @@ impl<'a> Accountant<'a> {
             if places[at] > 0 {
                 log[kept] = Charged { before: places[log[at].before as usize], ..log[at] };
                 (places[at], kept) = (kept as u32, kept + 1);
+            } else {
+                older.fold(ranks[at] as usize, &log[at], origins.root(log[at].parts));
             }
         }
         log.truncate(kept);
@@ -207,7 +233,7 @@ impl<'a> Accountant<'a> {
     /// server's idle time does. They never make up for an overrun that came after them.
     #[inline(always)]
     fn charge(&mut self, wait: &Wait, passed: &mut [u32; RECENT_WAITS]) {
-        let Self { log, lasts, account, origins, .. } = self;
+        let Self { log, lasts, account, origins, older, older_parts, .. } = self;
         let (mut own, mut at) =
             (&log[lasts[wait.rank.index()] as usize], lasts[wait.cause.index()]);
         let (mut own_left, mut most_passed) = (RECENT_WAITS, RECENT_WAITS);
@@ -231,9 +257,19 @@ impl<'a> Accountant<'a> {
             } else {
                 passed[count % RECENT_WAITS] = at;
                 (other_ns, count) = (other_ns + other.length_ns, count + 1);
-                at = if count < most_passed { other.before } else { 0 };
-                other = &log[at as usize];
+                at = other.before;
+                other = &log[if count < most_passed { at as usize } else { 0 }];
             }
+        }
+        older_parts.clear();
+        if count == most_passed {
+            let span_ns = wait.start_ns..wait.until_ns;
+            older.find((log, origins), (wait.cause, at), span_ns, older_parts);
+        }
+        if !older_parts.is_empty() {
+            // The two are then compared only over this wait.
+            (own_ns, other_ns) =
+                (0, other_ns + older_parts.iter().map(|part| part.ns).sum::<i64>());
         }
         let length_ns = wait.until_ns - wait.start_ns;
         let delay_ns = (length_ns + own_ns - other_ns).max(0);
@@ -260,11 +296,15 @@ impl<'a> Accountant<'a> {
         };
         // The largest part, and its root.
         let (mut left_ns, mut most) = (length_ns, (0, Root(wait.cause, wait.cause_region)));
+        let mut pass_on = |origins: &mut Origins, part: Part| {
+            let ns = ((part.ns as f64 * share) as i64).min(left_ns);
+            origins.add_part(part.source, ns);
+            (left_ns, most) = (left_ns - ns, most.max((ns, part.root)));
+        };
+        older_parts.iter().for_each(|&part| pass_on(origins, part));
         for &at in passed[..count].iter().rev() {
-            let Charged { parts, length_ns, .. } = log[at as usize];
-            let ns = ((length_ns as f64 * share) as i64).min(left_ns);
-            origins.add_part(Source::Wait(parts), ns);
-            (left_ns, most) = (left_ns - ns, most.max((ns, origins.root(parts))));
+            let part = log[at as usize].as_part(origins);
+            pass_on(origins, part);
         }
         let is_like = |own: &&Overrun| (own.excess_ns / 2..2 * own.excess_ns).contains(&left_ns);
         // A cause that has not waited since may have older ones, whose waits are charged already.

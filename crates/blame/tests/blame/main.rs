@@ -4,6 +4,7 @@ mod absences;
 mod apart;
 mod books;
 mod carriers;
+mod couplers;
 mod decoys;
 mod denials;
 mod diagnosed;

@@ -15,7 +15,7 @@ use crate::job::Job;
 use crate::statements::lockstep;
 use crate::support::{Built, MS, US, assert_near};
 
-fn waits(built: &Built, steps: Option<Interval>) -> Waits {
+pub fn waits(built: &Built, steps: Option<Interval>) -> Waits {
     let (summary, query) = (&*built.run.summary, WaitsQuery { steps, ..WaitsQuery::default() });
     summary.waits(&query, &(summary, &built.local.totals), Some(&built.run)).unwrap()
 }
