@@ -30,6 +30,7 @@ struct Lane {
     pieces: u32,
     /// For each kind: its time in the gathered bars, and its longest bar.
     shares: Vec<(i64, i64, Label)>,
+    longest_wait: Option<(Range<i64>, Label, u32, i64)>,
 }
 
 impl Lane {
@@ -58,6 +59,11 @@ impl Lane {
 
     fn add(&mut self, span_ns: Range<i64>, label: Label, column_ns: i64) {
         let length_ns = span_ns.end - span_ns.start;
+        if label.kind == BarKind::Waiting
+            && self.longest_wait.as_ref().is_none_or(|wait| wait.3 < length_ns)
+        {
+            self.longest_wait = Some((span_ns.clone(), label, 1, length_ns));
+        }
         if length_ns >= column_ns {
             self.close();
         }
@@ -165,7 +171,8 @@ impl Run {
         let timeline = |(rank, mut lane): (RankId, Lane)| {
             lane.close();
             let bars = lane.bars.into_iter().map(bar).collect();
-            RankTimeline { rank, node: summary.plan.node_of(rank).id, bars }
+            let longest_wait = lane.longest_wait.map(bar);
+            RankTimeline { rank, node: summary.plan.node_of(rank).id, bars, longest_wait }
         };
         let ranks = ranks.into_iter().zip(lanes).map(timeline).collect();
         Ok(Timelines { from_ns: Nanos(span_ns.start), to_ns: Nanos(span_ns.end), ranks })

@@ -149,6 +149,9 @@ pub struct RankTimeline {
     pub rank: RankId,
     pub node: NodeId,
     pub bars: Vec<Bar>,
+    /// Its longest wait in the span of time, even if that is merged into a bar of another kind.
+    #[serde(default)]
+    pub longest_wait: Option<Bar>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -456,3 +456,19 @@ fn turns_side_by_side_in_several_regions_each_are_not_charged_to_the_work_after_
         assert!(caused_in(&found, "work") < each_ns / 20, "{:?}", found.regions);
     }
 }
+
+#[test]
+fn a_wait_that_is_merged_into_a_bar_of_compute_is_still_given() {
+    let trace = Job::run(2, 200, |job| {
+        job.work("work", &[(1, 70, MS / 20)]);
+        job.allreduce();
+    });
+    let built = Built::new(&trace);
+    let (from_ns, to_ns) = (Nanos::ZERO, Nanos(built.total_ns()));
+    let query = TimelinesQuery { ranks: "0,1".into(), from_ns, to_ns, columns: Some(100) };
+    let ranks = built.run.timelines(&query).unwrap().ranks;
+    assert!(ranks[0].bars.iter().all(|bar| bar.kind != BarKind::Waiting));
+    let wait = ranks[0].longest_wait.as_ref().unwrap();
+    assert_eq!((wait.step.unwrap().0, wait.longest_ns), (70, Nanos(MS / 20)));
+    assert_eq!(ranks[1].longest_wait, None);
+}

@@ -98,8 +98,8 @@ function actions(visit, { by_rank, rows, column_steps, column_last_steps, edges_
   };
   /** The longest wait in a cell of one rank, or else what it did there. @param {Cell} cell */
   const barAt = async ({ row, column }) => {
-    const { ranks: [{ bars }] } = await ask(visit, 'timelines', { ranks: rows[row].first, from_ns: edges_ns[column], to_ns: edges_ns[column + 1], columns: COLUMNS });
-    return bars.filter(({ kind }) => kind === 'waiting').sort((one, other) => other.longest_ns - one.longest_ns).at(0) ?? bars.at(0);
+    const { ranks: [{ bars, longest_wait }] } = await ask(visit, 'timelines', { ranks: rows[row].first, from_ns: edges_ns[column], to_ns: edges_ns[column + 1], columns: 1 });
+    return longest_wait ?? bars.at(0);
   };
   const stepAt = async (/** @type {Cell} */ cell) => (await barAt(cell))?.step ?? null;
   const [nodes, ranks, own] = ['nodes', 'ranks', 'own'].map((name) => visit.query.get(name));
