@@ -29,7 +29,7 @@ pub struct StepSpan {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Trend {
-    /// The steps that the findings are about: those of the last half minute, or all once the trace is ready.
+    /// The steps that the findings are about: those of the last half minute, or all once the job has ended.
     pub judged: StepSpan,
     /// The steps before those, if there are any.
     pub before: Option<StepSpan>,
@@ -71,6 +71,9 @@ pub struct JobStatus {
     pub age_ns: Nanos,
     /// Whether the first current findings, or those on the ended job, are still being worked out.
     pub is_preparing: bool,
+    /// Whether its last reports show a hang. That stays so when it ends or falls silent.
+    #[serde(default)]
+    pub has_hung: bool,
     pub trend: Option<Trend>,
     /// How long the judged steps took, and how much of that was lost.
     pub judged_ns: Nanos,

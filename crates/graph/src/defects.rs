@@ -16,7 +16,10 @@ const NAMED_RANKS: usize = 6;
 /// Fewer steps do not show how many calls a step has.
 const USUAL_AFTER_STEPS: usize = 4;
 
+#[derive(Default)]
 pub(crate) struct Defect {
+    /// Whether the only step that was begun is cut off. The trace then has none.
+    pub is_in_first_step: bool,
     /// The last step that every rank finished, if anything must be left out.
     pub last_step: Option<Step>,
     /// Ascending.
@@ -265,7 +268,7 @@ pub(crate) fn find(
     }
 
     if cut_off.is_empty() {
-        return Ok(Some(Defect { last_step: None, cut_off: Vec::new(), label: lacks }));
+        return Ok(Some(Defect { label: lacks, ..Defect::default() }));
     }
     let finished = |rank: &&RankSurvey| match rank.last_step {
         // A rank with no steps is either outside the loop, or was cut off before it.
@@ -283,12 +286,13 @@ pub(crate) fn find(
             last_step: Some(step),
             cut_off: cut_off.iter().map(|rank| rank.rank).collect(),
             label: lacks,
+            is_in_first_step: false,
         })),
         // A job may hang in its first step, and its reports still show where.
         None if cut_off.iter().any(|rank| rank.reported_ns.is_some()) => Ok(Some(Defect {
-            last_step: None,
-            cut_off: Vec::new(),
             label: format!("no step is complete, since {lacks}"),
+            is_in_first_step: survey.steps.iter().map(|run| run.len()).sum::<usize>() == 1,
+            ..Defect::default()
         })),
         None => Err(BuildError::refused(
             format!("the trace has no complete step: {lacks}"),

@@ -378,7 +378,13 @@ pub(crate) async fn settle_end(
                 killed::to_complete_steps(workers, &mut spec, (survey, input), cut, &mut findings)
                     .await?
             }
-            None => workers.look(&spec).await?,
+            None => {
+                if defect.is_in_first_step {
+                    spec.reading.rule = Some(steps::Rule::default());
+                    findings.steps_from = Some("The job did not finish a step.".into());
+                }
+                workers.look(&spec).await?
+            }
         };
         findings.partial = Some(match (defect.last_step, trim::last_step_of_all(&survey)) {
             (None, _) => defect.label,

@@ -13,6 +13,8 @@ const MOST_LINKS: usize = 32;
 
 pub struct Culprits {
     pub hang: Hang,
+    /// The ranks that stand still and wait for nobody, in order, whether or not `hang` names them.
+    pub roots: Vec<RankId>,
     /// Whether it has outlasted every stay that could excuse it, also at other places than a new one.
     pub is_unprecedented: bool,
     pub is_usual: bool,
@@ -122,7 +124,8 @@ impl Search<'_> {
         }
         let mut speakers = roots.iter().filter_map(|&rank| self.speaker(rank));
         let is_usual = !is_unprecedented && speakers.any(|rank| self.has_precedent(rank));
-        let hang = self.describe(&goes_on, &cycles, roots, is_known)?;
+        let hang = self.describe(&goes_on, &cycles, roots.clone(), is_known)?;
+        roots.sort_unstable();
         let first = hang.places[0].rank;
         let is_hopeless = !is_known && causes.roots.iter().all(|&it| ranks.has_ended(it));
         let is_final = hang.is_deadlock
@@ -143,6 +146,7 @@ impl Search<'_> {
             is_at_new_place: !is_final
                 && !self.speaker(first).is_some_and(|it| ranks.has_been_here(it)),
             hang,
+            roots,
             is_unprecedented,
             is_usual,
             is_final,

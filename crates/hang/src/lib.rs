@@ -98,7 +98,7 @@ pub fn judge(reports: &[Option<RankReport>], life: Life) -> Verdict {
 fn weigh(ranks: &Ranks, progress: &Progress, found: Culprits, life: Life) -> Verdict {
     let Culprits { mut hang, is_usual, is_final, .. } = found;
     let at_work = found.is_work || progress.is_all_work();
-    let advancing = progress.advancing();
+    let advancing = progress.advancing(if is_usual { &found.roots } else { &[] });
     let is_partial = !advancing.is_empty() || progress.is_mostly_unheard(found.awaits_silent);
     let least = if found.is_at_new_place { LEAST_AT_NEW_PLACE } else { LEAST_RUNNING };
     let stands = !is_partial && progress.still_for() >= LEAST_RUNNING

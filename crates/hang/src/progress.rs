@@ -36,11 +36,14 @@ impl<'a> Progress<'a> {
     }
 
     /// The ranks that nothing holds up. One whose step is overdue may be in a phase without marks.
-    pub fn advancing(&self) -> Vec<RankId> {
+    ///
+    /// A stay as long as ever is progress, unless it is the very one that the job pauses for, on `paused`.
+    pub fn advancing(&self, paused: &[RankId]) -> Vec<RankId> {
         let ranks = self.ranks;
         let moves = |it| ranks.lasted(it) < LEAST || ranks.is_as_ever(it) || !ranks.is_current(it);
         let silent_may_move = ranks.last_of(self.waiters).is_some_and(moves);
         let goes_on = self.graph.can_go_on(|rank| match ranks.state(rank) {
+            _ if paused.binary_search(&rank).is_ok() => false,
             RankState::Silent => silent_may_move,
             _ => !ranks.has_ended(rank) && moves(rank),
         });

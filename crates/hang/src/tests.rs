@@ -356,3 +356,13 @@ fn a_job_without_marks_pauses_in_part_if_most_ranks_keep_one_waiting() {
     let idle_server = RankReport { longest_here: None, ..in_barrier() };
     assert_eq!(running([outside(1), outside(1), idle_server]).pause, None);
 }
+
+#[test]
+fn a_usual_pause_is_partial_only_if_some_rank_goes_on() {
+    let as_before = |report| RankReport { longest_here: Some(Nanos(9_000 * MS)), ..report };
+    let [waiter, writer] = [needing([message(1, 0)]), asleep(outside(10_000))].map(as_before);
+    let whole = running([waiter.clone(), writer.clone()]);
+    assert!(!whole.is_partial && whole.pause.is_some_and(|pause| pause.is_usual));
+    let part = running([waiter, writer, outside(1)]);
+    assert!(part.is_partial && part.pause.unwrap().waits.text.contains("Rank 2 is not held up"));
+}

@@ -40,7 +40,9 @@ pub async fn take(
     let order = SnapshotOrder { source: source.id, name, temporary, key };
     let catalogue = server.control.catalogue();
     if temporary {
-        if let Some(pending) = catalogue.snapshot_for(&by, &order) {
+        // Whoever began one that is not filled yet may have ended since.
+        let is_filled = |id: &TraceId| !catalogue.traces[id].is_unfilled();
+        if let Some(pending) = catalogue.snapshot_for(&by, &order).filter(is_filled) {
             return Ok(pending);
         }
         if let Some(latest) = catalogue.snapshots_of(source.id).rfind(|it| it.is_temporary())

@@ -2,7 +2,7 @@
 
 use ripplecast_api::queries::{Diagnosis, Finding, FindingKind, Hang};
 use ripplecast_blame::BlameError;
-use ripplecast_hang::{Life, Verdict};
+use ripplecast_hang::{Life, Pause, Verdict};
 use ripplecast_tile::GraphPlan;
 use ripplecast_trace::words::time;
 
@@ -20,7 +20,9 @@ pub(super) fn lead(opened: &Opened, mut diagnosis: Diagnosis) -> Result<Diagnosi
     let reports = reports::latest(&opened.server, &opened.trace);
     let reports = stopping::wait(&opened.runtime, reports).map_err(source_failure)?;
     let life = if opened.trace.snapshot.is_some() { Life::of(&reports) } else { Life::Ended };
-    let verdict = ripplecast_hang::judge(&reports, life);
+    let mut verdict = ripplecast_hang::judge(&reports, life);
+    // A job that runs will most likely go on from there, as it did before.
+    verdict.pause.take_if(|pause| pause.is_usual && life == Life::Running);
     if let Some(ending) = ending(&verdict) {
         diagnosis.answer = format!("{ending} Before that: {}", diagnosis.answer);
     }
@@ -41,8 +43,10 @@ pub(crate) fn ending(
         let what = if hang.is_deadlock { "was deadlocked" } else { "hung" };
         format!("{who} {what} for its last {}.", time(hang.for_ns))
     });
-    let paused = pause.as_ref().filter(|pause| !pause.is_usual);
-    let paused = paused.map(|it| format!("{who} paused at its last report. {}.", it.waits.text));
+    let paused = pause.as_ref().map(|Pause { waits, is_usual }| {
+        let before = if *is_usual { ", as it had before" } else { "" };
+        format!("{who} paused at its last report{before}. {}.", waits.text)
+    });
     hung.or(died_first.clone()).or(paused)
 }
 
@@ -70,4 +74,16 @@ fn finding(hang: &Hang, plan: &GraphPlan) -> Finding {
         group,
         ..finding
     }
+}
+
+#[test]
+fn a_job_that_is_killed_in_a_stay_as_long_as_an_earlier_one_is_said_to_have_paused() {
+    use ripplecast_trace::{Nanos, OffCpu, RankReport};
+
+    let [lasted, longest] = [18, 15].map(|seconds| Nanos(seconds * 1_000_000_000));
+    let (longest_here, off_cpu) = (Some(longest), Some(OffCpu::Sleeping));
+    let last = RankReport { lasted, longest, longest_here, off_cpu, ..RankReport::new(lasted) };
+    let verdict = ripplecast_hang::judge(&[Some(last)], Life::Ended);
+    let pause = verdict.pause.as_ref().filter(|pause| pause.is_usual).unwrap();
+    assert!(ending(&verdict).unwrap().contains(&pause.waits.text));
 }

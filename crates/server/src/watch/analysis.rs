@@ -20,9 +20,21 @@ const JUDGED: Nanos = Nanos(30_000_000_000);
 const FEWEST_JUDGED_STEPS: usize = 8;
 const MOST_SPANS: usize = 120;
 
+/// How far a job has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    Running,
+    /// Its ranks have ended, and its trace is still open. `is_whole` if all reached `MPI_Finalize`.
+    Ended {
+        is_whole: bool,
+    },
+    Sealed,
+}
+
 pub(super) struct Analysis {
     pub trace: Arc<Trace>,
     pub run: RunId,
+    pub stage: Stage,
     pub summary: Arc<Summary>,
     /// The time on the job's clock up to which it has all running ranks.
     pub reached: Option<Nanos>,
@@ -31,32 +43,33 @@ pub(super) struct Analysis {
 }
 
 impl Analysis {
-    /// Judges the last steps of a snapshot, or all of a job that `has_ended`.
+    /// Judges the last steps of a running job, or all of one that has ended.
     pub async fn of(
         server: &Arc<Server>,
         trace: Arc<Trace>,
-        has_ended: bool,
+        stage: Stage,
     ) -> Result<Self, ApiError> {
         let run = upgrade::recorded_run(&server.control.catalogue(), &trace);
         let run = run.ok_or_else(|| trace.error.clone().unwrap_or_else(|| trace.not_ready()))?;
         let summary = Opened::new(server, run).await?.summary;
         let mut steps = summary.steps(None).map_or(Vec::new(), |steps| steps.steps);
         // A start-up in which nothing repeats counts as one step, which the job has not finished.
-        if !has_ended && summary.plan.steps_are_found && steps.len() == 1 {
+        let is_whole = matches!(stage, Stage::Sealed | Stage::Ended { is_whole: true });
+        if !is_whole && summary.plan.steps_are_found && steps.len() == 1 {
             steps.clear();
         }
-        let trend = trend(&steps, if has_ended { 0 } else { first_judged(&steps) });
-        let judged = trend.as_ref().filter(|_| !has_ended).map(|trend| trend.judged);
+        let trend = trend(&steps, if stage == Stage::Running { first_judged(&steps) } else { 0 });
+        let judged = trend.as_ref().filter(|_| !is_whole).map(|trend| trend.judged);
         let steps =
             judged.map(|span| Interval { first: span.first_step.0, last: span.last_step.0 });
         let diagnosis = query::ask(server, run, DiagnosisQuery { steps }).await?.body;
         let mut reached = None;
-        if !has_ended {
+        if stage != Stage::Sealed {
             let reports = reports::latest(server, &trace).await?;
             let running = reports.iter().flatten().filter(|report| report.next_by.is_some());
             reached = running.map(time_of).min();
         }
-        Ok(Self { trace, run, summary, reached, trend, diagnosis })
+        Ok(Self { trace, run, stage, summary, reached, trend, diagnosis })
     }
 }
 

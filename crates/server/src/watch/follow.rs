@@ -18,7 +18,7 @@ use ripplecast_trace::{Nanos, RankId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::analysis::Analysis;
+use super::analysis::{Analysis, Stage};
 use super::pulse::{Pulse, Sighting};
 use super::reports;
 use super::saves::Saves;
@@ -120,6 +120,10 @@ impl Follower {
         self.job().is_ok_and(|job| job.is_open())
     }
 
+    fn stage(&self) -> Stage {
+        self.known.borrow().stage(self.is_open())
+    }
+
     async fn listen(&self) {
         let mut retries = RETRIES;
         loop {
@@ -151,21 +155,21 @@ impl Follower {
         // Another server's follower may have left one.
         let left = snapshot::latest_ready(&self.server.control.catalogue(), self.trace).cloned();
         if let Some(snapshot) = left.filter(|_| self.is_open())
-            && let Ok(analysis) = Analysis::of(&self.server, snapshot, false).await
+            && let Ok(analysis) = Analysis::of(&self.server, snapshot, Stage::Running).await
         {
             self.known.send_modify(|known| known.analysis = Some(analysis));
         }
         let mut retries = RETRIES;
         loop {
-            let (began, was_open) = (Instant::now(), self.is_open());
-            let outcome = self.next_analysis(was_open).await;
+            let (began, stage) = (Instant::now(), self.stage());
+            let outcome = self.next_analysis(stage).await;
             let may_rest = !outcome.as_ref().is_err_and(ApiError::is_transient);
             let usual = match may_rest {
                 true => (8 * began.elapsed()).clamp(SNAPSHOT_EVERY[0], SNAPSHOT_EVERY[1]),
                 false => began.elapsed() + retries.next_pause(),
             };
             retries = if may_rest { RETRIES } else { retries };
-            self.known.send_modify(|known| known.take(outcome, was_open));
+            self.known.send_modify(|known| known.take(outcome, stage));
             let is_stuck =
                 || may_rest && self.known.borrow().pulse.as_ref().is_some_and(Pulse::shows_hang);
             let apart = || match may_rest && self.saves.lock().is_worth_waiting(Instant::now()) {
@@ -173,7 +177,7 @@ impl Follower {
                 true => MOST_APART,
                 false => usual,
             };
-            while began.elapsed() < apart() && self.is_open() == was_open {
+            while began.elapsed() < apart() && self.stage() == stage {
                 sleep(TICK).await;
             }
         }
@@ -188,25 +192,41 @@ impl Follower {
         }
     }
 
+    async fn built(&self, id: TraceId) -> Result<TraceId, ApiError> {
+        self.server.settled(|catalogue| catalogue.pending_job(catalogue.traces.get(&id)?)).await?;
+        Ok(id)
+    }
+
+    async fn snapshot(&self, job: &Trace) -> Result<TraceId, ApiError> {
+        let request = SnapshotRequest { temporary: true, ..SnapshotRequest::default() };
+        self.built(snapshot::take(&self.server, Caller::admin(), job, request).await?).await
+    }
+
     /// None if the latest is still right.
-    async fn next_analysis(&self, is_open: bool) -> Result<Option<Analysis>, ApiError> {
+    async fn next_analysis(&self, stage: Stage) -> Result<Option<Analysis>, ApiError> {
         let (server, job) = (&self.server, self.job()?);
-        let id = if is_open {
-            if self.known.borrow().analysis.is_none() {
-                self.check_has_begun().await?;
+        let id = match stage {
+            Stage::Running => {
+                if self.known.borrow().analysis.is_none() {
+                    self.check_has_begun().await?;
+                }
+                self.snapshot(&job).await?
             }
-            let request = SnapshotRequest { temporary: true, ..SnapshotRequest::default() };
-            snapshot::take(server, Caller::admin(), &job, request).await?
-        } else {
-            upgrade::start(server, &job).await?;
-            job.id
+            Stage::Ended { .. } => {
+                // This may be one that somebody else began before the end.
+                self.snapshot(&job).await.ok();
+                self.snapshot(&job).await?
+            }
+            Stage::Sealed => {
+                upgrade::start(server, &job).await?;
+                self.built(job.id).await?
+            }
         };
-        server.settled(|catalogue| catalogue.pending_job(catalogue.traces.get(&id)?)).await?;
         let trace = server.control.catalogue().trace(id)?.clone();
-        let latest = self.known.borrow().analysis.as_ref().map(|analysis| analysis.run);
-        if latest.is_some() && latest == trace.recorded_run {
+        let latest = self.known.borrow().analysis.as_ref().map(|latest| (latest.run, latest.stage));
+        if latest.is_some() && latest == trace.recorded_run.map(|run| (run, stage)) {
             return Ok(None);
         }
-        Analysis::of(server, trace, !is_open).await.map(Some)
+        Analysis::of(server, trace, stage).await.map(Some)
     }
 }

@@ -7,7 +7,7 @@ use ripplecast_hang::{Pause, Verdict};
 use ripplecast_trace::words::time;
 use ripplecast_trace::{Nanos, StepChoice};
 
-use super::analysis::Analysis;
+use super::analysis::{Analysis, Stage};
 use super::pulse::Pulse;
 use crate::query::hang;
 
@@ -22,14 +22,22 @@ pub(super) struct Known {
     pub listening_error: Option<ApiError>,
     pub analysis: Option<Analysis>,
     analysis_error: Option<ApiError>,
-    /// Once an analysis has succeeded or failed for good, whether the trace was open for it.
-    concluded_open: Option<bool>,
+    /// Once an analysis has succeeded or failed for good, how far the job was when that began.
+    concluded: Option<Stage>,
 }
 
 impl Known {
-    pub fn take(&mut self, outcome: Result<Option<Analysis>, ApiError>, was_open: bool) {
+    pub fn stage(&self, is_open: bool) -> Stage {
+        match self.pulse.as_ref().and_then(|pulse| pulse.sighting.ended_whole) {
+            _ if !is_open => Stage::Sealed,
+            Some(is_whole) => Stage::Ended { is_whole },
+            None => Stage::Running,
+        }
+    }
+
+    pub fn take(&mut self, outcome: Result<Option<Analysis>, ApiError>, stage: Stage) {
         if !outcome.as_ref().is_err_and(ApiError::is_transient) {
-            self.concluded_open = Some(was_open);
+            self.concluded = Some(stage);
         }
         self.analysis_error = outcome.as_ref().err().cloned();
         self.analysis = outcome.ok().flatten().or(self.analysis.take());
@@ -59,15 +67,17 @@ impl Known {
             |waits, is_usual| Standstill { is_usual, is_partial: verdict.is_partial, waits };
         let stuck = verdict.hang.clone().filter(|_| state == JobState::Stuck);
         let pause = verdict.pause.clone().filter(|_| state == JobState::Running);
-        let is_current = is_open && self.analysis.is_some() && age_ns <= CURRENT;
+        let stage = self.stage(is_open);
+        let is_current = stage == Stage::Running && self.analysis.is_some() && age_ns <= CURRENT;
         let mut status = JobStatus {
             id: job.public_id(),
             trace: job.name.clone(),
             state,
             age_ns,
-            is_preparing: !is_current && self.concluded_open != Some(is_open)
+            is_preparing: !is_current && self.concluded != Some(stage)
                 || is_open && pulse.is_none_or(Pulse::is_undecided),
             pause: pause.map(|Pause { waits, is_usual }| standstill(waits, is_usual)),
+            has_hung: verdict.hang.is_some(),
             stuck: stuck.map(|waits| standstill(waits, false)),
             silent_ns: (state == JobState::Silent)
                 .then(|| pulse.map_or(Nanos::ZERO, |it| it.silence(now))),
@@ -82,6 +92,7 @@ impl Known {
             (status.judged_ns, status.lost_ns) = (diagnosis.judged_ns, diagnosis.lost_ns);
             (status.trend, status.exclude) = (trend.clone(), diagnosis.exclude.clone());
             status.findings = diagnosis.findings.clone();
+            status.has_hung |= !is_open && diagnosis.hang.is_some();
             // A snapshot's own reports are older than the pulse's.
             if is_open && diagnosis.hang.is_some() {
                 status.findings.clear();
@@ -193,4 +204,27 @@ fn trend(&Trend { judged, before, .. }: &Trend) -> String {
     };
     let which = if before.is_some() { "latest " } else { "" };
     format!("Its {which}steps took {} on average{change}.", time(mean_step_ns))
+}
+
+#[test]
+fn the_findings_on_an_ended_job_are_not_ready_before_an_analysis_that_began_after_its_end() {
+    use ripplecast_control::{Caller, Catalogue, Change, Command};
+    use ripplecast_trace::{Doing, RankReport};
+
+    let mut catalogue = Catalogue::default();
+    let (by, name, header) = (Caller::admin(), "job".into(), Default::default());
+    let command = Command::CreateTrace { by, name, header };
+    catalogue.apply(&Change { unix_ms: 0, command }).unwrap();
+    let (job, now) = (catalogue.find_trace(&Caller::admin(), "job").unwrap(), Nanos::ZERO);
+    for doing in [Doing::Finalized, Doing::OutsideMpi] {
+        let mut known = Known::default();
+        known.take(Ok(None), known.stage(true));
+        let last = RankReport { doing, next_by: None, ..RankReport::new(now) };
+        let sighting = super::pulse::Sighting::of(&[Some(last)]);
+        known.pulse.insert(Pulse::new(now)).take(sighting, now..now);
+        let status = known.status(job, now);
+        assert!(status.state == JobState::Ended && status.is_preparing);
+        known.take(Ok(None), known.stage(true));
+        assert!(!known.status(job, now).is_preparing);
+    }
 }

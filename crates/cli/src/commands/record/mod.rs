@@ -32,6 +32,7 @@ use clap::Args;
 use ripplecast_agent::spool::{self, SendOptions, Spool, SpoolError};
 use ripplecast_agent::variable;
 use ripplecast_api::upload::Uploader;
+use ripplecast_api::watch::JobStatus;
 use ripplecast_api::{
     ApiError, Client, ClientConfig, Deleted, ErrorKind, Provenance, TraceInfo, TraceList,
     TraceState, check_trace_name, segment,
@@ -296,13 +297,19 @@ impl Record {
     }
 
     /// Deletes the home's unfinished or refused trace of a recording. Its spool has all of it.
+    ///
+    /// That of a job that hung stays, since `watch` shows the hang from it.
     fn free_name(&self, client: &Client, folder: &Path) {
         let (Ok(spool), Ok(trace)) = (Spool::open(folder), client.trace(&self.name)) else {
             return;
         };
         let is_refused = trace.error.as_ref().is_some_and(|error| error.kind == ErrorKind::Invalid);
+        let has_hung = || {
+            let path = format!("/v1/traces/{}/watch", segment(&self.name));
+            client.get::<JobStatus>(&path, &()).is_ok_and(|status| status.has_hung)
+        };
         if trace.source == spool.header().source
-            && (trace.state == TraceState::Uploading || is_refused)
+            && (is_refused || trace.state == TraceState::Uploading && !has_hung())
         {
             let _ = client.delete::<Deleted>(&format!(
                 "/v1/traces/{}?id={}",

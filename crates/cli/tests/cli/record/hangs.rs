@@ -38,12 +38,18 @@ fn agent_of(site: &Site, rank: u32) -> String {
 
 /// The diagnosis of programs/hangs.c. None if the MPI is not installed.
 fn killed(site: &Site, mpi: &str, how: &str, kill: Kill) -> Option<Value> {
+    kill_with(site, mpi, how, kill, "--partial")?;
+    eprintln!("{how}: {}", site.text("diagnose t"));
+    Some(site.json("diagnose t"))
+}
+
+fn kill_with(site: &Site, mpi: &str, how: &str, kill: Kill, flags: &str) -> Option<()> {
     build(site, mpi, "hangs").then_some(())?;
     // The launcher does not see a rank die, as Slurm by default does not mind it.
     script(site, "rank", "./hangs $1; exec sleep 600");
     let program = if ["dies", "forks"].contains(&how) { "./rank" } else { "./hangs" };
     script(site, "job", &format!("echo $$ > launcher; exec {} {program} {how}", launcher(mpi, 4)));
-    let mut record = site.command("record --name t --partial --spool spool -- ./job");
+    let mut record = site.command(&format!("record --name t {flags} --spool spool -- ./job"));
     let mut record = record.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
     let read = |name: &str| fs::read_to_string(site.path(name)).unwrap_or_default();
     let ranks = || [0, 1, 2, 3].map(|rank| read(&format!("stuck-{rank}")));
@@ -68,8 +74,7 @@ fn killed(site: &Site, mpi: &str, how: &str, kill: Kill) -> Option<Value> {
         }
     }
     record.wait().unwrap();
-    eprintln!("{how}: {}", site.text("diagnose t"));
-    Some(site.json("diagnose t"))
+    Some(())
 }
 
 /// Returns the details of the hang that leads the diagnosis.
@@ -265,5 +270,30 @@ fn ranks_that_have_finished_do_not_cut_a_killed_jobs_other_ranks_short() {
         let trace = site.json(&format!("traces {name}"));
         assert!(trace["last_step"].as_i64() >= Some(37), "{trace}");
         ["done-2", "done-3"].iter().for_each(|it| std::fs::remove_file(site.path(it)).unwrap());
+    }
+}
+
+#[test]
+fn a_job_that_deadlocks_before_its_first_step_ends_has_no_step() {
+    let site = Site::embedded();
+    if killed(&site, "openmpi", "at_once", Kill::Ranks).is_some() {
+        let status = site.json("watch t --once");
+        assert_eq!(
+            json!([status["step"], status["trend"], status["has_hung"]]),
+            json!([null, null, true])
+        );
+        assert_eq!(site.json("traces t")["steps"], 0);
+        assert!(site.error("why t --step 1").contains("no steps"));
+    }
+}
+
+#[test]
+fn a_hung_job_that_is_ended_without_partial_keeps_its_hang_in_a_home() {
+    let site = Site::embedded();
+    if kill_with(&site, "openmpi", "requests", Kill::Terminate, "").is_some() {
+        let status = site.json("watch t --once");
+        assert_eq!(status["findings"][0]["kind"], "hang", "{status}");
+        site.json("import spool --name t --partial");
+        hang_of(&site.json("diagnose t"), &[2], false);
     }
 }
