@@ -1,4 +1,4 @@
-# Voters that are rolled back together forget (open where no witness is left)
+# Voters that are rolled back together forget
 
 **Found by** testers (models) of [ids that came back](bug-ids-come-back.md).
 
@@ -35,10 +35,15 @@ A tester (a model) found that about nine such skips passed for a recovery, so th
 
 A server that returns with a lost run among the skipped numbers tells it by its tag, and ends expiry as before (`ids::a_lost_run_is_told_…`).
 
-**Still open.** The lost changes, and the names in a home or while a server of 0.5.0 is listed.
+**Permanent ids.** Skipping numbers needs a memory, or luck, and a home has neither. Each run's storage already had the random tag of the leader that admitted it, and a leader's tag is drawn at its start.
+So `run-3~1f0c93a7` needs no new state, and two histories share one with a chance of 1 in a billion. Python, the pages and the command's own later calls hold that, and every command takes it.
+A tilde cannot be in a trace's name, so no stored name changes its meaning. Replacing `run-3` by it was rejected: people type those, and released programs read the field.
+
+**Closed.** The lost changes are closed as a limit that cannot be removed, by the argument above, and the manual states it. The names are fixed: what a client holds never stands for another run.
+A short name that a person has written down still can, in a home, and the manual says so. Runs of releases before 0.4.0 have the tag 0.
 
 **Tests.** `founding::devices_that_are_all_rolled_back_…`, `restarts_in_turn_skip_…`, `old_disks::voters_that_were_rolled_back_together_…` and `one_voter_that_was_not_rolled_back_…` in `crates/control`. `restores::logs_that_were_all_rolled_back_…` in `crates/cli`.
-**Expected failures.** `tests/known_issues/cluster/rolled-back-voters-forget.py` and `.home.py`.
+`restores::a_permanent_id_stands_for_no_other_run_…` rolls a home back.
 
 **Cost.** Names have five digits or more after a restart of all. Over four such restarts, with runs between them, can pass a million. A restore of an earlier backup then keeps names apart only by chance, 1 in 40,000 for 100 runs each.
 When all voters start together, there is one more commit, and those with the longest log read it once more and wait up to 0.5 s for servers that are silent. That was not timed.

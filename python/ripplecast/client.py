@@ -13,7 +13,7 @@ import pandas as pd
 
 from .frames import frame
 from .gateway import Gateway, find_command
-from .run import Run
+from .run import Run, name_of
 from .transport import Error, Json, Transport
 
 PAGE_ENTRIES = 2000
@@ -139,7 +139,7 @@ class Client:
 
     def _published(self, info: Json) -> Run:
         while info["state"] in ("queued", "running"):
-            info = self._transport.json(f"/v1/runs/{info['run']}", WAIT)
+            info = self._transport.json(f"/v1/runs/{name_of(info)}", WAIT)
         if info["error"]:
             raise Error.of(info["error"])
         if info["state"] != "published":

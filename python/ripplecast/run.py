@@ -15,6 +15,11 @@ from .frames import Ranks, Steps, frame, spelt
 from .transport import Error, Json, Transport
 
 
+def name_of(info: Json) -> str:
+    """The name that no other run gets. Servers before 0.7.0 give only the id."""
+    return str(info.get("permanent_id") or info["run"])
+
+
 class Run:
     """A published run: a trace as it was recorded, or a prediction. `info` is its whole reply."""
 
@@ -22,6 +27,7 @@ class Run:
         self._transport, self.info = transport, info
         self._cluster = transport.cluster
         self.id: str = info["run"]
+        self.permanent_id: str = name_of(info)
         self.trace: str = info["trace"]
 
     def __repr__(self) -> str:
@@ -29,7 +35,7 @@ class Run:
 
     def ask(self, question: str, **query: object) -> Json:
         """The reply to any question that /openapi.json lists, such as `heat-map`."""
-        reply = self._transport.json(f"/v1/runs/{self.id}/{question}", query)
+        reply = self._transport.json(f"/v1/runs/{self.permanent_id}/{question}", query)
         self._check_same_run()
         return reply
 
@@ -40,7 +46,7 @@ class Run:
         """
         cluster = self._transport.cluster
         if not cluster or cluster != self._cluster:
-            now = self._transport.json(f"/v1/runs/{self.id}", {})
+            now = self._transport.json(f"/v1/runs/{self.permanent_id}", {})
             if any(now.get(name) != self.info[name] for name in ("trace", "digest")):
                 raise Error("not_found", f"another cluster answers now, and lacks this {self.id}")
             self._cluster = cluster
@@ -123,7 +129,7 @@ class Run:
         """
         table = BytesIO()
         query = _selection("parquet", steps, ranks, chain)
-        self._transport.save(f"/v1/runs/{self.id}/export", query, table)
+        self._transport.save(f"/v1/runs/{self.permanent_id}/export", query, table)
         self._check_same_run()
         events = pd.read_parquet(table, dtype_backend="numpy_nullable")
         events.attrs = {name: self.info[name] for name in ("run", "trace", "partial")}
@@ -148,7 +154,7 @@ class Run:
     def _write(self, question: str, query: Mapping[str, object], path: Path) -> None:
         """The file appears only once it is whole."""
         with draft_of(path) as sink:
-            self._transport.save(f"/v1/runs/{self.id}/{question}", query, sink)
+            self._transport.save(f"/v1/runs/{self.permanent_id}/{question}", query, sink)
             self._check_same_run()
 
 

@@ -25,8 +25,8 @@ pub use compare::{
 pub use founding::{Adoption, Founded, FoundingRequest, ServerState};
 pub use retention::{RetentionInfo, RetentionRequest, UserUsage};
 pub use ripplecast_common::{
-    ApiError, ErrorKind, Label, Labels, Progress, Provenance, Refusal, RunId, RunState, Timestamp,
-    TraceId, TraceState, check_trace_name, parse_lifetime,
+    ApiError, ErrorKind, Label, Labels, Progress, Provenance, Refusal, RunId, RunName, RunState,
+    Timestamp, TraceId, TraceState, check_trace_name, parse_lifetime,
 };
 pub use ripplecast_scenario::Scenario;
 pub use runs::{

@@ -6,7 +6,7 @@ use ripplecast_trace::{Nanos, RankId, ServerId, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ApiError, Comparison, Progress, RunId, RunState, Spread};
+use crate::{ApiError, Comparison, Progress, RunId, RunName, RunState, Spread};
 
 /// The engine's rule for which events are safe. Both give the same digest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
@@ -224,6 +224,10 @@ impl PredictionRange {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RunInfo {
     pub run: RunId,
+    /// The name to keep: no other run gets it, even if all disks are rolled back. Servers before 0.7.0 give none.
+    #[serde(default)]
+    #[schema(value_type = Option<String>, example = "run-42~1f0c93a7")]
+    pub permanent_id: Option<RunName>,
     pub trace: String,
     /// If the trace was trimmed, what it lacks.
     pub partial: Option<String>,
@@ -243,6 +247,13 @@ pub struct RunInfo {
     pub against_recording: Option<Comparison>,
     /// With several seeds or a sweep: for each sweep value, its figures over the seeds.
     pub spread: Vec<Spread>,
+}
+
+impl RunInfo {
+    /// What later calls about this run should name.
+    pub fn name(&self) -> RunName {
+        self.permanent_id.unwrap_or(self.run.into())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

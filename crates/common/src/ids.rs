@@ -35,7 +35,7 @@ impl fmt::Display for TraceId {
     }
 }
 
-/// One run, written `run-42`. An id is never used twice.
+/// One run, written `run-42`. Only a catalogue that was rolled back gives an id again: see [`RunName`].
 #[derive(
     Clone,
     Copy,
@@ -76,6 +76,57 @@ impl From<RunId> for String {
 }
 
 impl TryFrom<String> for RunId {
+    type Error = ApiError;
+
+    fn try_from(text: String) -> Result<Self, ApiError> {
+        text.parse()
+    }
+}
+
+/// A run as a client names it: by its id, or by its permanent id, such as `run-42~1f0c93a7`.
+///
+/// The tag of a permanent id is random, so it stands for no other run even if every disk is rolled back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct RunName {
+    pub run: RunId,
+    pub tag: Option<u32>,
+}
+
+impl From<RunId> for RunName {
+    fn from(run: RunId) -> Self {
+        Self { run, tag: None }
+    }
+}
+
+impl fmt::Display for RunName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.run.fmt(f)?;
+        self.tag.map_or(Ok(()), |tag| write!(f, "~{tag:08x}"))
+    }
+}
+
+impl FromStr for RunName {
+    type Err = ApiError;
+
+    fn from_str(text: &str) -> Result<Self, ApiError> {
+        let Some((run, tag)) = text.split_once('~') else {
+            return text.parse::<RunId>().map(Self::from);
+        };
+        match (run.parse(), u32::from_str_radix(tag, 16)) {
+            (Ok(run), Ok(tag)) => Ok(Self { run, tag: Some(tag) }),
+            _ => Err(ApiError::invalid(format!("{text:?} is no run's id"))),
+        }
+    }
+}
+
+impl From<RunName> for String {
+    fn from(name: RunName) -> Self {
+        name.to_string()
+    }
+}
+
+impl TryFrom<String> for RunName {
     type Error = ApiError;
 
     fn try_from(text: String) -> Result<Self, ApiError> {

@@ -8,7 +8,7 @@ mod states;
 mod timestamp;
 
 pub use error::{ApiError, ErrorKind, Refusal};
-pub use ids::{MAX_NAME_BYTES, RunId, TraceId, check_trace_name};
+pub use ids::{MAX_NAME_BYTES, RunId, RunName, TraceId, check_trace_name};
 pub use provenance::{Label, Labels, Provenance};
 pub use states::{Progress, RunState, TraceState};
 pub use timestamp::{Timestamp, parse_lifetime};

@@ -22,7 +22,7 @@ export function hereWith(changes) {
 export const runAddress = (run, view = '', settings = {}) => `#/runs/${run}${view && `/${view}`}${search(settings)}`;
 
 /** Another view of the same run and step group. @param {RunVisit} visit @param {string} view @param {Settings} settings */
-export const viewAddress = ({ run, group }, view = '', settings = {}) => runAddress(run.run, view, { group, ...settings });
+export const viewAddress = ({ run, group }, view = '', settings = {}) => runAddress(run.permanent_id, view, { group, ...settings });
 
 /** @param {string} name */
 export const traceAddress = (name) => `#/traces/${encodeURIComponent(name)}`;

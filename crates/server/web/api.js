@@ -108,7 +108,7 @@ export const post = ({ signal }, path, body = {}) => call(path, signal, body);
  * @param {RunVisit} visit @param {Question} question @param {Settings} settings
  * @returns {Promise<Answers[Question]>}
  */
-export async function ask(visit, question, settings = {}, run = visit.run.run) {
+export async function ask(visit, question, settings = {}, run = visit.run.permanent_id) {
   const group = ['timelines', 'names', 'diagnose'].includes(question) ? null : visit.group;
   const path = `runs/${run}/${question}${search({ group, ...settings })}`;
   const key = identity(visit) + path;

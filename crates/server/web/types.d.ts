@@ -35,6 +35,7 @@ type Allowed = Record<`${Figure}_ns`, [number, number]>;
 type Spread = Record<Figure, Scatter> & { value: string | null; seeds: number };
 
 interface Run {
+  permanent_id: string;
   run: string; trace: string; partial: string | null; owner: string; scenario: Scenario;
   state: 'queued' | 'running' | 'published' | 'failed' | 'cancelled'; attempt: number;
   queue_position: number | null; progress: Progress | null; error: ApiFailure | null;
@@ -119,7 +120,7 @@ interface Bar {
   start_ns: number; end_ns: number; kind: 'compute' | 'transfer' | 'waiting' | 'tracer';
   op: string; region: string; step: number | null; pieces: number; longest_ns: number;
 }
-interface Timelines { from_ns: number; to_ns: number; ranks: { rank: number; node: number; bars: Bar[] }[] }
+interface Timelines { from_ns: number; to_ns: number; ranks: { rank: number; node: number; bars: Bar[]; longest_wait: Bar | null }[] }
 
 interface Waited { waiting_ns: number; caused_ns: number }
 interface Waits {

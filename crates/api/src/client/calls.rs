@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use crate::{
-    ApiError, Client, ClusterStatus, Founded, FoundingRequest, Label, Page, RunId, RunInfo,
-    RunList, RunRequest, RunState, ServerInfo, ServerState, SnapshotRequest, TraceId, TraceInfo,
+    ApiError, Client, ClusterStatus, Founded, FoundingRequest, Label, Page, RunInfo, RunList,
+    RunName, RunRequest, RunState, ServerInfo, ServerState, SnapshotRequest, TraceId, TraceInfo,
     TraceList, TraceState, Wait, request_key, segment,
 };
 
@@ -200,7 +200,7 @@ impl Client {
     ) -> Result<RunInfo, ApiError> {
         while !run.state.is_final() {
             report(&run);
-            run = self.get(&format!("/v1/runs/{}", run.run), &POLL)?;
+            run = self.get(&format!("/v1/runs/{}", run.name()), &POLL)?;
         }
         match run.state {
             RunState::Published => Ok(run),
@@ -210,7 +210,7 @@ impl Client {
         }
     }
 
-    pub fn cancel(&self, run: RunId) -> Result<RunInfo, ApiError> {
+    pub fn cancel(&self, run: RunName) -> Result<RunInfo, ApiError> {
         self.post(&format!("/v1/runs/{run}/cancel"), &())
     }
 }

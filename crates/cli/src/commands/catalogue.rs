@@ -3,7 +3,7 @@
 use std::io::IsTerminal;
 
 use clap::Args;
-use ripplecast_api::{Deleted, Label, Page, RunId, RunInfo, Scatter, TraceState, segment};
+use ripplecast_api::{Deleted, Label, Page, RunInfo, RunName, Scatter, TraceState, segment};
 
 use crate::output::units::{self, count, time};
 use crate::output::{Output, Table, Text};
@@ -190,7 +190,7 @@ pub fn run_table(runs: &[RunInfo]) -> Table {
 #[derive(Debug, Args)]
 #[command(after_help = "Example:\n  ripplecast cancel run-42")]
 pub struct Cancel {
-    run: RunId,
+    run: RunName,
 }
 
 impl Cancel {
@@ -212,8 +212,8 @@ impl Delete {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
         let session = Session::open()?;
         // Looking first tells a wrong name from a retry, and keeps a retry off a newer trace.
-        let (path, what) = match self.name.parse::<RunId>() {
-            Ok(run) => (format!("/v1/runs/{}", session.client.run(&run.to_string())?.run), ""),
+        let (path, what) = match self.name.parse::<RunName>() {
+            Ok(run) => (format!("/v1/runs/{}", session.client.run(&run.to_string())?.name()), ""),
             Err(_) => {
                 let id = session.client.trace(&self.name)?.id;
                 (format!("/v1/traces/{}?id={id}", segment(&self.name)), " and its runs")

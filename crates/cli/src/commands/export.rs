@@ -61,8 +61,12 @@ impl Export {
         let (query, session) = (self.query(), Session::open()?);
         // By its id, so that a retry cannot reach another run.
         let run = session.client.run(&self.run)?;
-        let bytes =
-            download::save(&session.client, &format!("/v1/runs/{}/export", run.run), &query, path)?;
+        let bytes = download::save(
+            &session.client,
+            &format!("/v1/runs/{}/export", run.name()),
+            &query,
+            path,
+        )?;
         if to_stdout {
             if let Some(lack) = &run.partial {
                 note(format!("warning: {} is a partial trace: {lack}", run.trace));

@@ -35,7 +35,8 @@ impl Report {
         let Self { run, against, output: path } = self;
         let (to_stdout, session) = (download::is_stdout(&path, output)?, Session::open()?);
         // By its id, so that a retry cannot reach another run. A diff also takes a trace whose runs have expired.
-        let run = if against.is_none() { session.client.run(&run)?.run.to_string() } else { run };
+        let run =
+            if against.is_none() { session.client.run(&run)?.name().to_string() } else { run };
         let route = format!("/v1/runs/{}/report", segment(&run));
         let bytes = download::save(&session.client, &route, &ReportQuery { against }, &path)?;
         if to_stdout {

@@ -8,7 +8,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, value_parser};
 use ripplecast_api::queries::{GroupSteps, Steps};
 use ripplecast_api::{
-    Client, Compared, Comparison, Protocol, RunId, RunInfo, RunRequest, RunSummary, request_key,
+    Client, Compared, Comparison, Protocol, RunInfo, RunName, RunRequest, RunSummary, request_key,
 };
 use ripplecast_sim::Variants;
 
@@ -68,11 +68,11 @@ impl Run {
         let session = Session::open()?;
         let run = while_busy("submitting", || session.client.submit(&request))?;
         if !detach || run.state.is_final() {
-            answer_interrupt(&session, run.run, own_key)?;
+            answer_interrupt(&session, run.name(), own_key)?;
             return show(&session, run, output);
         }
         if session.is_embedded() {
-            keep_serving(run.run)?;
+            keep_serving(run.name())?;
         }
         output.show(&run, |text, run| {
             text.line(format!("{} of {} is {}.", run.run, run.trace, report::run_state(run)));
@@ -83,10 +83,10 @@ impl Run {
 
 /// An abandoned run would slow every later command on the embedded server, so Ctrl-C cancels it,
 /// unless another command has asked for it too.
-fn answer_interrupt(session: &Session, run: RunId, key: String) -> std::io::Result<()> {
+fn answer_interrupt(session: &Session, name: RunName, key: String) -> std::io::Result<()> {
     let (client, embedded) = (session.client.clone(), session.is_embedded());
     on_interrupt(move || {
-        let path = format!("/v1/runs/{run}/cancel?key={key}");
+        let (path, run) = (format!("/v1/runs/{name}/cancel?key={key}"), name.run);
         if embedded && client.post::<RunInfo>(&path, &()).is_ok() {
             note(format!("Cancelled {run}."));
         } else {
@@ -98,7 +98,7 @@ fn answer_interrupt(session: &Session, run: RunId, key: String) -> std::io::Resu
 }
 
 /// Leaves a process that takes over the embedded server, and ends when the run does.
-fn keep_serving(run: RunId) -> anyhow::Result<()> {
+fn keep_serving(run: RunName) -> anyhow::Result<()> {
     let mut command = Command::new(std::env::current_exe()?);
     command.args(["wait", &run.to_string()]).process_group(0);
     let child = command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
@@ -114,7 +114,7 @@ fn show(session: &Session, run: RunInfo, output: Output) -> anyhow::Result<()> {
         && !run.scenario.is_as_recorded()
         && run.summary.as_ref().is_some_and(RunSummary::has_other_groups);
     // The run's own note says how to get them, should this fail.
-    let groups = is_wanted.then(|| other_groups(session, &run.run.to_string()).ok());
+    let groups = is_wanted.then(|| other_groups(session, &run.name().to_string()).ok());
     let groups = groups.flatten().unwrap_or_default();
     output.show(&run, |text, run| report::run_with_groups(text, run, &groups))
 }
@@ -148,7 +148,7 @@ pub struct Wait {
 impl Wait {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
         let (name, session) = (&self.name, Session::open()?);
-        if name.parse::<RunId>().is_ok() {
+        if name.parse::<RunName>().is_ok() {
             return show(&session, session.client.run(name)?, output);
         }
         upload::show(&session, &upload::follow(&session.client, name, None)?, output)

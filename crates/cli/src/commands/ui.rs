@@ -50,7 +50,7 @@ impl Ui {
             return Ok("/cluster?".to_owned());
         }
         let Some(run) = &self.run else { return Ok("/?".to_owned()) };
-        Ok(match (client.run(run)?.run, self.step) {
+        Ok(match (client.run(run)?.name(), self.step) {
             (run, None) => format!("/runs/{run}?"),
             (run, Some(step)) => format!("/runs/{run}/why?step={step}&"),
         })

@@ -21,7 +21,7 @@ async function submit() {
   assert.equal(await page.locator('input:invalid').count(), 0);
   await click('Run');
   await region('Result').waitFor();
-  return /run-\d+$/.exec(page.url())[0];
+  return /(run-\d+)~[0-9a-f]{8}$/.exec(page.url())[1];
 }
 
 test('the suggested noise gives way to any other change', async () => {

@@ -77,5 +77,5 @@ test('a running job shows its findings as they come, and leads to a snapshot tha
 test('a job that has ended leads to its recording', async () => {
   await open('/traces/friday/watch');
   await page.getByRole('link', { name: 'Open the recording' }).click();
-  await arrive(new RegExp(`runs/${(await command('wait friday')).run}$`));
+  await arrive(new RegExp(`runs/${(await command('wait friday')).run}~[0-9a-f]{8}$`));
 });

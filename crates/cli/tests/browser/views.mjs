@@ -23,7 +23,7 @@ test('an empty cluster says how to begin, and a new trace appears by itself', as
 
 test('the keyboard alone leads from a trace to the origin of its stall', async () => {
   await page.getByRole('link', { name: 'ring', exact: true }).press('Enter');
-  await arrive(/runs\/run-1$/);
+  await arrive(/runs\/run-1~[0-9a-f]{8}$/);
   assert.match(await text(region('Stalls')), /Step 12.*rank 40 on node 1/s);
   for (let tabs = 0; await page.locator('#step-chart:focus').count() === 0; tabs++) {
     assert.ok(tabs < 10 + await region('Diagnosis').locator('a, button').count());
@@ -31,14 +31,14 @@ test('the keyboard alone leads from a trace to the origin of its stall', async (
   }
   assert.match(await tip('step-chart'), /Step 12\n23\.\d\d ms\nA stall/);
   await press('Enter');
-  await arrive(/run-1\/why\?step=12$/);
+  await arrive(/run-1~[0-9a-f]{8}\/why\?step=12$/);
   const why = await command('why ring --step 12');
   assert.ok((await text(region('Answer'))).includes(why.answer));
 });
 
 test('a name is pinned to its run, and a long chain is paged from origin to victim', async () => {
   await open('/runs/ring/why?step=41&rank=10');
-  assert.match(page.url(), /runs\/run-1\/why\?step=41&rank=10$/);
+  assert.match(page.url(), /runs\/run-1~[0-9a-f]{8}\/why\?step=41&rank=10$/);
   const chain = (await command('why ring --step 41 --rank 10')).chain.map((entry) => `${entry.rank}`).reverse();
   assert.equal(chain.length, 31);
   const ranks = () => region('The waits on the chain').locator('td:nth-child(2)').allInnerTexts();
@@ -111,7 +111,7 @@ test('a what-if names a wrong region, then lays its seeds over the recording', a
   await region('Result').waitFor();
   await settled(page);
   const run = await command('run ring --jitter node=1,share=2%,detour=1ms --seeds 8');
-  assert.ok(page.url().endsWith(run.run));
+  assert.ok(page.url().endsWith(run.permanent_id));
   assert.ok((await text(region('Result'))).includes(`(+${run.spread[0].mean_step.change_percent.toFixed(2)}%)`));
   await page.locator('#step-chart').focus();
   await press('End');
@@ -272,7 +272,7 @@ test('every kind of change survives the label and the form', async () => {
     await page.getByRole('link', { name: 'Change the scenario' }).click();
     await page.getByRole('button', { name: 'Run', exact: true }).click();
     await region('Result').waitFor();
-    assert.ok(page.url().endsWith(`/${run}`), scenario);
+    assert.ok(new RegExp(`/${run}~[0-9a-f]{8}$`).test(page.url()), scenario);
   }
 });
 

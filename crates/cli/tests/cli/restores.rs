@@ -347,3 +347,30 @@ fn logs_that_were_all_rolled_back_give_out_no_name_of_a_run_that_is_still_stored
     site.up(3);
     assert!(number_of_next_run(&site) > 1_000_000);
 }
+
+#[test]
+fn a_permanent_id_stands_for_no_other_run_after_all_data_is_rolled_back() {
+    let site = Site::embedded();
+    let kept = import(&site, "t", 2)["run"].as_str().unwrap().to_owned();
+    let name = |run: &Value| run["permanent_id"].as_str().unwrap().to_owned();
+    let kept = name(&site.json(&format!("wait {kept}")));
+    let log = site.path("home/data/control/raft");
+    let earlier = std::fs::read(&log).unwrap();
+    let lost = site.json("run t --jitter share=2%");
+    std::fs::write(log, earlier).unwrap();
+    let of_lost = format!("/{}-", lost["run"].as_str().unwrap());
+    for pack in
+        packs(&site.path("home")).iter().filter(|it| it.to_str().unwrap().contains(&of_lost))
+    {
+        std::fs::remove_file(pack).unwrap();
+    }
+    let later = site.json("run t --jitter share=30%");
+    assert_eq!(later["run"], lost["run"]);
+    for command in ["wait", "steps", "cancel", "delete", "compare t", "diff t"] {
+        let refusal = site.error(&format!("{command} {}", name(&lost)));
+        assert!(refusal.contains(&format!("there is no {}", name(&lost))), "{refusal}");
+    }
+    assert_eq!(site.json(&format!("wait {}", name(&later)))["digest"], later["digest"]);
+    assert_eq!(site.json(&format!("why {kept} --step 5"))["origin"]["rank"], 2);
+    site.json(&format!("delete {}", name(&later)));
+}

@@ -17,7 +17,8 @@ fn ui_keeps_the_embedded_server_alive_and_its_key_opens_only_what_the_pages_need
     assert!(site.error("ui rung").contains("the traces are: ring"));
     let mut ui = site.command("ui ring --step 3").stdout(Stdio::piped()).spawn().unwrap();
     let url = BufReader::new(ui.stdout.take().unwrap()).lines().next().unwrap().unwrap();
-    let (address, key) = url.split_once("/#/runs/run-1/why?step=3&key=").unwrap();
+    let run = site.json("wait run-1")["permanent_id"].as_str().unwrap().to_owned();
+    let (address, key) = url.split_once(&format!("/#/runs/{run}/why?step=3&key=")).unwrap();
     let with = |key: &str| Client::new(&ClientConfig::new(address, Some(key.into()))).unwrap();
 
     site.text("run ring --jitter share=2% --seeds 3 --sweep jitter.share=2%,20%");

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use ripplecast_common::{RunId, TraceId};
+use ripplecast_common::{ApiError, RunId, RunName, TraceId};
 use ripplecast_store::Owner;
 use serde::{Deserialize, Serialize};
 
@@ -52,9 +52,13 @@ impl Trace {
 pub(super) struct Tags(Arc<Vec<(u64, u32)>>);
 
 impl Tags {
-    fn id_of(&self, number: u64) -> u64 {
+    fn tag_of(&self, number: u64) -> u32 {
         let begun = &self.0[..self.0.partition_point(|&(first, _)| first <= number)];
-        Owner::join_id(number, begun.last().map_or(0, |&(_, tag)| tag))
+        begun.last().map_or(0, |&(_, tag)| tag)
+    }
+
+    fn id_of(&self, number: u64) -> u64 {
+        Owner::join_id(number, self.tag_of(number))
     }
 
     fn begin(&mut self, number: u64, tag: u32) {
@@ -209,6 +213,20 @@ impl Catalogue {
     /// What a run's own data is stored under.
     pub fn run_owner(&self, run: RunId) -> Owner {
         Owner::Run(self.run_tags.id_of(run.0))
+    }
+
+    /// The name of a run that no other history gives to another.
+    pub fn permanent_id(&self, run: RunId) -> RunName {
+        RunName { run, tag: Some(self.run_tags.tag_of(run.0)) }
+    }
+
+    /// The run that a client means, unless that was another history's.
+    pub fn run_id(&self, name: RunName) -> Result<RunId, ApiError> {
+        if name.tag.is_none() || name == self.permanent_id(name.run) {
+            return Ok(name.run);
+        }
+        Err(ApiError::not_found(format!("there is no {name}"))
+            .cure("it is another cluster's, or was lost when this one went back to older data"))
     }
 
     /// Whether this catalogue has given out the id. Any other's data is neither used nor freed.

@@ -268,7 +268,7 @@ impl User {
     }
 
     pub fn cancel(&mut self, run: RunId) {
-        self.about_run(Call::Cancel { run }, |client| client.cancel(run));
+        self.about_run(Call::Cancel { run }, |client| client.cancel(run.into()));
     }
 
     fn about_run(

@@ -32,8 +32,9 @@ struct Side {
 
 /// The trace's name, given that or the id of its recording.
 async fn trace_name(server: &Server, by: &Caller, name: &str) -> Result<String, ApiError> {
-    let Ok(id) = name.parse::<RunId>() else { return Ok(name.to_owned()) };
+    let Ok(run) = name.parse() else { return Ok(name.to_owned()) };
     let catalogue = server.control.read().await?;
+    let id = catalogue.run_id(run)?;
     let trace = catalogue.trace(catalogue.run_for(by, id)?.trace)?;
     if trace.recorded_run == Some(id) {
         return Ok(trace.name.clone());

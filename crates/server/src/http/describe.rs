@@ -28,8 +28,8 @@ const GROUP_SHORTER_ALONE: &str = "The steps of group 0 take less time, but the 
 
 /// The run with this id, or the as-recorded run of the trace with this name.
 pub(crate) fn find_run(catalogue: &Catalogue, by: &Caller, name: &str) -> Result<RunId, ApiError> {
-    if let Ok(id) = name.parse() {
-        return Ok(catalogue.run_for(by, id)?.id);
+    if let Ok(name) = name.parse() {
+        return Ok(catalogue.run_for(by, catalogue.run_id(name)?)?.id);
     }
     let trace = catalogue.find_trace(by, name)?;
     upgrade::recorded_run(catalogue, trace).ok_or_else(|| match upgrade::failure(trace) {
@@ -137,6 +137,7 @@ pub(super) async fn runs(
         }
         RunInfo {
             run: run.id,
+            permanent_id: Some(catalogue.permanent_id(run.id)),
             trace: trace.name.clone(),
             partial: build::summary(trace).and_then(|summary| summary.partial),
             state: run.state,

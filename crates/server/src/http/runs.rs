@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use ripplecast_api::{ApiError, Deleted, RunId, RunInfo, Wait};
+use ripplecast_api::{ApiError, Deleted, RunId, RunInfo, RunName, Wait};
 use ripplecast_control::{Command, Deletable, JobId};
 use utoipa_axum::routes;
 
@@ -53,17 +53,18 @@ struct Own {
 /// Stops a run that is queued or going.
 #[utoipa::path(
     post, path = "/v1/runs/{run}/cancel", tag = "runs",
-    params(("run" = RunId, Path), Own),
+    params(("run" = String, Path, description = "A run's id"), Own),
     responses((status = OK, description = "The cancelled run", body = RunInfo))
 )]
 async fn cancel_run(
     State(server): State<Arc<Server>>,
     Auth(by): Auth,
-    Path(run): Path<RunId>,
+    Path(name): Path<RunName>,
     Query(Own { key }): Query<Own>,
 ) -> Answer<RunInfo> {
     by.may_read()?;
-    server.control.read().await?.run_for(&by, run)?;
+    let catalogue = server.control.read().await?;
+    let run = catalogue.run_for(&by, catalogue.run_id(name)?)?.id;
     let command = match key {
         Some(key) => Command::WithdrawRun { by, run, key },
         None => Command::CancelRun { by, run },
@@ -75,16 +76,17 @@ async fn cancel_run(
 /// Deletes a run, and stops it if it is going.
 #[utoipa::path(
     delete, path = "/v1/runs/{run}", tag = "runs",
-    params(("run" = RunId, Path)),
+    params(("run" = String, Path, description = "A run's id")),
     responses((status = OK, description = "The run is gone", body = Deleted))
 )]
 async fn delete_run(
     State(server): State<Arc<Server>>,
     Auth(by): Auth,
-    Path(run): Path<RunId>,
+    Path(name): Path<RunName>,
 ) -> Answer<Deleted> {
     by.may_read()?;
     let catalogue = server.control.read().await?;
+    let run = catalogue.run_id(name)?;
     if !catalogue.is_deleted_for(&by, Deletable::Run(run)) {
         catalogue.run_for(&by, run)?;
     }

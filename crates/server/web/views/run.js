@@ -24,7 +24,7 @@ export async function runView(visit, name, tab = '') {
   const trace = await get(visit, `traces/${encodeURIComponent(run.trace)}`);
   const own = await inGroup({ ...visit, run, trace, groups: [], group: range(visit.query.get('group'))?.[0] || null });
   if (visit.signal.aborted) return null;
-  rewrite(runAddress(run.run, tab, Object.fromEntries(visit.query)));
+  rewrite(runAddress(run.permanent_id, tab, Object.fromEntries(visit.query)));
   const tabs = Object.entries(TABS).map(([view, [title]]) =>
     h('a', { href: viewAddress(own, view, { steps: visit.query.get('steps') }), 'aria-current': view === tab && 'page' }, title));
   const warned = trace.health?.findings.some((finding) => finding.affects_answers);
@@ -33,7 +33,7 @@ export async function runView(visit, name, tab = '') {
       h('div', { class: 'row' }, h('h1', {}, run.trace, ' ', faint(run.run)), scenarioText(run.scenario),
         h('div', { class: 'row end' }, faint(jobSize(own.trace)), link(traceAddress(run.trace), warned ? 'Health warnings and runs' : 'Health and runs'),
           run.run === trace.run && link(`#/diff${search({ new: run.trace })}`, 'Compare with another'),
-          run.state === 'published' && reportButton(visit, run.run, `${run.trace}-${run.run}`))),
+          run.state === 'published' && reportButton(visit, run.permanent_id, `${run.trace}-${run.run}`))),
       run.state === 'published' && h('nav', { 'aria-label': 'Views of this run' }, tabs)),
     !isPending(run) && watchTrace(own),
     partialNotice(run.partial),
@@ -66,7 +66,7 @@ function groupPicker({ run, group: shown, groups }, tab) {
   const picker = h('select', { id: 'group' }, groups.map(({ group, members, steps, median_step_ns, unusual }) =>
     h('option', { value: group || '', selected: group === (shown ?? 0) },
       `${group}: ${members}, ${counted(steps, 'step')} of ${time(median_step_ns)}${unusual ? `, ${unusual} unusual` : ''}`)));
-  picker.addEventListener('change', () => go(runAddress(run.run, tab, { group: picker.value })));
+  picker.addEventListener('change', () => go(runAddress(run.permanent_id, tab, { group: picker.value })));
   return h('div', { class: 'row' }, h('label', {}, 'Step group', picker), faint('Parts of this job step apart. Steps are timed by the ranks of one group.'));
 }
 
@@ -78,7 +78,7 @@ function unpublished(visit) {
   if (!isPending(run)) return [h('p', { class: 'notice' }, 'This run was cancelled, so it has no result.'), again];
   /** @returns {Promise<Run>} */
   const load = async () => {
-    const now = await get(visit, `runs/${run.run}`, { wait_ms: 400 });
+    const now = await get(visit, `runs/${run.permanent_id}`, { wait_ms: 400 });
     if (!isPending(now) && !visit.signal.aborted) showAgain();
     return now;
   };

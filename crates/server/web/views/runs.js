@@ -64,7 +64,7 @@ function newCancelButton(visit, run) {
 
 /** @param {Run} run */
 const runCells = (run) => [
-  h('a', { id: run.run, href: runAddress(run.run) }, run.run), link(traceAddress(run.trace), run.trace), scenarioText(run.scenario), run.owner, runState(run),
+  h('a', { id: run.run, href: runAddress(run.permanent_id) }, run.run), link(traceAddress(run.trace), run.trace), scenarioText(run.scenario), run.owner, runState(run),
 ];
 const HEADINGS = ['Run', 'Trace', 'Scenario', 'Owner', 'State'];
 
