@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Acquire;
 use ripplecast_trace::{Nanos, RankReport};
 
 use crate::rank::{Call, Error, Rank, RawPart, time};
-use crate::wire::{ANY, Slot, mode, part, slot, verb};
+use crate::wire::{ANY, Slot, mode, part, role, slot, verb};
 
 /// What the library has said that a call will post.
 #[derive(Default)]
@@ -55,7 +55,8 @@ impl Rank<'_> {
             }
             let handle = if ahead.request == 0 { request_of(start) } else { ahead.request };
             let (verb, parts, end) = (ahead.verb, &ahead.parts, self.timeline.line.now());
-            let post = Call { verb, mode: mode::IMMEDIATE, start, end, handle, parts };
+            let post =
+                Call { verb, mode: mode::IMMEDIATE, role: role::PLAIN, start, end, handle, parts };
             self.write_call(thread, (site, 0), &post)?;
             self.posted_early.push((thread, start, handle));
         }

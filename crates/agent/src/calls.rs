@@ -114,6 +114,23 @@ impl Calls {
         self.handles.is_open(handle)
     }
 
+    /// Those of a call's `requests` that have surely ended by the time that it runs a callback.
+    ///
+    /// MPICH deletes a freed communicator's attributes once its last request has ended. That explains
+    /// the callback if the call has requests on one such communicator, and no generalized one.
+    pub fn ends_before_callback(&self, requests: &[[u64; 3]]) -> Vec<[u64; 3]> {
+        let handle = |raw: &[u64; 3]| RawPart::from(raw).handle;
+        let freed = |raw| {
+            self.handles.comm_of(handle(raw)).filter(|&comm| self.communicators.was_freed(comm))
+        };
+        let comm = requests.iter().find_map(freed);
+        let is_explained = requests.iter().all(|raw| {
+            !self.handles.is_unmodelled(handle(raw))
+                && freed(raw).is_none_or(|own| Some(own) == comm)
+        });
+        requests.iter().filter(|raw| is_explained && freed(raw).is_some()).copied().collect()
+    }
+
     /// For a persistent request, whether its status tells what it received.
     pub fn persistent_receives(&self, handle: u64) -> Option<bool> {
         self.persistent.get(&handle).map(|(_, purpose)| purpose.learns.is_some())

@@ -4,6 +4,7 @@
 //! order. So those three and a count of the ones made before name each.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::rc::Rc;
 
 use ripplecast_trace::{CommId, RankId};
@@ -11,6 +12,9 @@ use rustc_hash::FxHashMap;
 
 use crate::rank::Hello;
 use crate::wire::FORESEEN;
+
+/// The callbacks of a communicator's attributes may run after so many others have been freed.
+const MOST_FREED: usize = 64;
 
 pub struct Comm {
     pub id: CommId,
@@ -66,6 +70,8 @@ pub struct Communicators {
     rank: RankId,
     ranks: u32,
     live: FxHashMap<u64, Rc<Comm>>,
+    /// The last ones, with their handles, newest first.
+    freed: VecDeque<(u64, Rc<Comm>)>,
     /// By parent, and by membership with tag. A parent's counts go when it is freed.
     made: FxHashMap<Option<CommId>, FxHashMap<u64, u64>>,
 }
@@ -82,7 +88,8 @@ impl Communicators {
             ascend: true,
             hash: 0,
         };
-        let mut all = Self { rank, ranks, live: Default::default(), made: Default::default() };
+        let (live, freed, made) = Default::default();
+        let mut all = Self { rank, ranks, live, freed, made };
         all.create(hello.own, hello.own, 0, &[rank.0.into()], &[]);
         all.live.insert(hello.world, Comm::new(CommId::WORLD, Rc::new(world)));
         all
@@ -97,7 +104,8 @@ impl Communicators {
     /// With no `local` group, the new one is a copy of its parent.
     pub fn create(&mut self, handle: u64, parent: u64, tag: u64, local: &[u64], remote: &[u64]) {
         let Some((comm, made)) = self.next(parent, tag, local, remote) else {
-            return self.free(handle);
+            self.free(handle);
+            return self.freed.retain(|(earlier, _)| *earlier != handle);
         };
         *made += 1;
         self.live.insert(handle, comm);
@@ -167,7 +175,31 @@ impl Communicators {
     pub fn free(&mut self, handle: u64) {
         if let Some(comm) = self.live.remove(&handle) {
             self.made.remove(&Some(comm.id));
+            self.freed.truncate(MOST_FREED - 1);
+            self.freed.push_front((handle, comm));
         }
+    }
+
+    pub fn was_freed(&self, id: CommId) -> bool {
+        self.freed.iter().any(|(_, comm)| [comm.id, comm.neighbourhood].contains(&id))
+    }
+
+    /// Has those of `handles` that were freed stand for their communicators again, and gives them.
+    pub fn lend_freed(&mut self, handles: impl Iterator<Item = u64>) -> Vec<u64> {
+        let mut lent = Vec::new();
+        for handle in handles {
+            if !self.live.contains_key(&handle)
+                && let Some((_, comm)) = self.freed.iter().find(|(own, _)| *own == handle)
+            {
+                self.live.insert(handle, comm.clone());
+                lent.push(handle);
+            }
+        }
+        lent
+    }
+
+    pub fn take_back(&mut self, lent: &[u64]) {
+        lent.iter().for_each(|handle| _ = self.live.remove(handle));
     }
 }
 
@@ -178,8 +210,8 @@ mod tests {
     #[test]
     fn a_replaced_world_keeps_its_number_only_with_all_ranks() {
         for (ranks, is_world) in [(&[0, 1, 2][..], true), (&[0, 2, 1], true), (&[0, 1], false)] {
-            let (live, made) = Default::default();
-            let mut all = Communicators { rank: RankId(0), ranks: 3, live, made };
+            let (live, freed, made) = Default::default();
+            let mut all = Communicators { rank: RankId(0), ranks: 3, live, freed, made };
             all.replace_world(5, ranks);
             assert_eq!(all.get(5).unwrap().id == CommId::WORLD, is_world, "{ranks:?}");
         }

@@ -196,7 +196,10 @@ impl<'a> Events<'a> {
             self.run_of_polls = Some(freeze);
         }
         match whole.filter(|_| op == Op::Compute) {
-            Some(lost) => self.writer.push(Event { parts: &lost.parts(), ..event }, self.sink)?,
+            Some(lost) => {
+                let parts = &[&lost.parts(), parts].concat();
+                self.writer.push(Event { parts, ..event }, self.sink)?
+            }
             None => self.writer.push(event, self.sink)?,
         }
         // The tracer's own wait for room is a sleep, and has its name already.

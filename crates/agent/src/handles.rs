@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use ripplecast_timeline::{Ending, Request};
-use ripplecast_trace::{Nanos, Part, PartKind, RankId, Unmodelled};
+use ripplecast_trace::{CommId, Nanos, Part, PartKind, RankId, Unmodelled};
 
 use crate::by_handle::ByHandle;
 use crate::communicators::Comm;
@@ -51,6 +51,8 @@ struct Open {
     /// When the call that made it returned.
     made: Nanos,
     is_wildcard: bool,
+    /// That of its last part.
+    comm: CommId,
     rare: Option<Box<Rare>>,
 }
 
@@ -77,6 +79,17 @@ pub struct Handles {
 impl Handles {
     pub fn is_open(&self, handle: u64) -> bool {
         self.open.get(handle).is_some_and(|queue| !queue.is_empty())
+    }
+
+    /// The communicator of the request with this handle, if that can be ended without its status.
+    pub fn comm_of(&self, handle: u64) -> Option<CommId> {
+        let open = self.open.get(handle).filter(|queue| queue.len() == 1)?.front()?;
+        let is_cancelling = open.rare.as_ref().is_some_and(|rare| rare.cancelling.is_some());
+        (!open.is_wildcard && !is_cancelling && open.purpose.set_up.is_none()).then_some(open.comm)
+    }
+
+    pub fn is_unmodelled(&self, handle: u64) -> bool {
+        self.open.get(handle).into_iter().flatten().any(|open| open.purpose.unmodelled.is_some())
     }
 
     pub fn are_only_of_files(&self) -> bool {
@@ -182,6 +195,7 @@ impl Open {
         purpose: Purpose { learns: None, unmodelled: None, is_receive: false, set_up: None },
         made: Nanos::ZERO,
         is_wildcard: false,
+        comm: CommId::WORLD,
         rare: None,
     };
 
@@ -193,6 +207,7 @@ impl Open {
             self.rare.get_or_insert_default().others.push(earlier);
         }
         self.is_wildcard = learns && part.peer == RankId::NONE;
+        self.comm = part.comm;
     }
 
     /// The message that a status tells of, if it is a receive's.

@@ -11,6 +11,7 @@
 mod between_groups;
 mod blocked;
 mod by_handle;
+mod callbacks;
 mod calls;
 mod clock;
 mod communicators;
@@ -91,6 +92,8 @@ pub mod variable {
     /// Without that, where each launch [makes its own](crate::spool::slurm), and how many bytes that may hold.
     pub const SPOOL_ROOT: &str = "RIPPLECAST_SPOOL_ROOT";
     pub const SPOOL_LIMIT: &str = "RIPPLECAST_SPOOL_LIMIT";
+    /// A file that stands for a job of which nothing has been recorded. An agent removes it.
+    pub const UNRECORDED: &str = "RIPPLECAST_UNRECORDED";
     /// The library for hosts on which the prolog has not run.
     pub const SHARED_LIBRARY: &str = "RIPPLECAST_SHARED_LIBRARY";
     /// The cluster of the job's own commands, and of `record`.

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use crate::by_handle::ByHandle;
 use crate::communicators::{Comm, Communicators};
 use crate::rank::{Call, Hello, RawPart};
-use crate::wire::{mode, part, verb};
+use crate::wire::{mode, part, role, verb};
 
 /// A report has at most so many counters of collectives. Of messages it has as many, and two for each
 /// request that the rank has had in flight at once, up to the second.
@@ -49,6 +49,8 @@ struct Request {
     /// For a wildcard receive, which is counted once its status says what it matched.
     wildcard_comm: Option<u64>,
     is_cancelling: bool,
+    /// A loop of polls cancels it and posts it again, and so needs its message between the two as well.
+    is_posted_again: bool,
 }
 
 struct Persistent {
@@ -225,6 +227,18 @@ impl Posts {
             }
             _ => self.any_call(&{ *call }, comms),
         }
+        if call.role == role::VAIN {
+            self.note_posted_again(&{ *call });
+        }
+    }
+
+    #[cold]
+    fn note_posted_again(&mut self, call: &Call) {
+        let started = call.parts.iter().map(RawPart::from).filter(|raw| raw.kind == part::START);
+        let posted = (call.mode == mode::IMMEDIATE).then_some(call.handle);
+        for handle in started.map(|raw| raw.handle).chain(posted) {
+            self.requests.get_mut(handle).into_iter().for_each(|open| open.is_posted_again = true);
+        }
     }
 
     #[inline(never)]
@@ -384,7 +398,7 @@ impl Posts {
             }
         }
         let place = self.requests.entry(handle, |request| request.is_open);
-        let request = Request { is_open: true, made, needs, wildcard_comm, is_cancelling: false };
+        let request = Request { is_open: true, made, needs, wildcard_comm, ..Request::default() };
         self.spare_needs = std::mem::replace(place, request).needs;
     }
 
@@ -398,6 +412,7 @@ impl Posts {
         if open.made > call.start || !std::mem::take(&mut open.is_open) {
             return;
         }
+        open.is_posted_again &= raw.kind == part::DONE_CANCELLED;
         if open.is_cancelling && raw.kind == part::DONE_CANCELLED {
             for need in &open.needs {
                 if let (Some(from), Counter::Sends(_, lane)) = (need.rank, need.counter) {
@@ -415,8 +430,9 @@ impl Posts {
         let (mut pending, mut needs) = (Pending::default(), Needs::new());
         for &raw in parts.iter().filter(|raw| raw.kind != part::MEETING) {
             if raw.kind == part::DONE {
-                let request = self.requests.get(raw.handle).filter(|request| request.is_open);
-                let request = request.filter(|request| !request.is_cancelling);
+                let request = self.requests.get(raw.handle).filter(|request| {
+                    request.is_open && !request.is_cancelling || request.is_posted_again
+                });
                 needs.extend(request.iter().flat_map(|request| &request.needs));
                 continue;
             }

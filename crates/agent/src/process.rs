@@ -163,6 +163,7 @@ fn serve(
     };
     let launch = launch::names(&hello, proxy.as_deref(), |name| std::env::var(name).ok());
     let mut seat = arrival.seat(hello.rank, hello.ranks, &hello.mpi, &launch)?;
+    let _ = std::env::var_os(variable::UNRECORDED).map(std::fs::remove_file);
     if !clock.is_of(&seat.folder) {
         clock = Clock::start(&seat.folder, &host);
     }

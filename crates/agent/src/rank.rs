@@ -8,6 +8,7 @@ use ripplecast_trace::{MAX_RANKS, Measure, Nanos, OffCpu, Op, RankId, SinkError,
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::blocked::Ahead;
+use crate::callbacks::EndedEarly;
 use crate::calls::Calls;
 use crate::events::Store;
 use crate::lost::Lost;
@@ -16,9 +17,10 @@ use crate::stacks::RawFrame;
 use crate::timeline::Timeline;
 use crate::watch::Watch;
 use crate::whereabouts::Whereabouts;
-use crate::wire::{LONG_STRETCH_NS, Usage, VERSION, mark, part, record, verb};
+use crate::wire::{LONG_STRETCH_NS, Usage, VERSION, mark, part, record, role, verb};
 
-const CALLED_BACK: &str = "not modelled: calls in callbacks, such as those of attributes";
+const CALLED_BACK: &str =
+    "not modelled: calls from a signal's handler or a coroutine, within another call";
 const UNSEEN_WORK: &str = "not modelled: threads that do a rank's work and never call MPI";
 
 #[derive(Debug, thiserror::Error)]
@@ -65,6 +67,7 @@ pub fn time(word: u64) -> Nanos {
 pub struct Call<'a> {
     pub verb: u8,
     pub mode: u8,
+    pub role: u8,
     pub start: Nanos,
     pub end: Nanos,
     /// The request or message that it makes.
@@ -154,6 +157,7 @@ pub struct Rank<'a> {
     pub whereabouts: Whereabouts,
     /// The threads, starts and requests of the calls that are under way, and whose posts have been written.
     pub posted_early: Vec<(u32, Nanos, u64)>,
+    pub ended_early: Vec<EndedEarly>,
     /// By thread.
     pub ahead: FxHashMap<u32, Ahead>,
     pub watch: Watch,
@@ -178,6 +182,7 @@ impl<'a> Rank<'a> {
             pauses: Pauses::default(),
             whereabouts: Whereabouts::new(hello),
             posted_early: Vec::new(),
+            ended_early: Vec::new(),
             ahead: FxHashMap::default(),
             watch: Watch::new(hello.process, hello.main_thread),
             ended: false,
@@ -247,13 +252,15 @@ impl<'a> Rank<'a> {
         let &[how, start, end, handle, ref parts @ ..] = words else { return Err(Error::Damaged) };
         let (verb, mode, parts) = (how as u8, (how >> 8) as u8, parts.as_chunks().0);
         let (thread, start, end) = ((how >> 32) as u32, time(start), time(end));
-        let call = Call { verb, mode, start, end, handle, parts };
+        let (mode, role) = (mode & !role::BITS, mode & role::BITS);
+        let call = Call { verb, mode, role, start, end, handle, parts };
         self.uncounted_calls += 1;
         if call.is_empty_poll() || self.tight_polls > 0 {
             self.count_polls(thread, &{ call });
         }
         let site = (number, (how >> 16) as u16);
         match verb {
+            _ if role > role::VAIN => return self.take_beside_callback(thread, site, &{ call }),
             verb::FLUSH => {
                 self.timeline.writer().count(TRACER_TIME, (end - start).0.max(0) as u64 / 1000)
             }
@@ -277,7 +284,11 @@ impl<'a> Rank<'a> {
         let (line, Some(site)) = (&mut self.timeline.line, self.sites.get(number)) else {
             return Err(Error::Damaged);
         };
-        let op = self.calls.translate(line, site, call, thread != self.main_thread);
+        // A callback, like another thread, may be given a handle that the outer call has yet to report.
+        let has_rivals = thread != self.main_thread || call.role > role::VAIN;
+        let op = self.calls.translate(line, site, call, has_rivals);
+        let is_rest = call.role == role::AFTER_CALLBACK && !line.is_announced(start);
+        let start = if is_rest { start.max(line.now()) } else { start };
         let laid = ripplecast_timeline::Call { thread, op, site: regions, start, end };
         if call.verb == verb::TEST && op.is_file_call() {
             self.pauses.add_test(start.0, end.0);

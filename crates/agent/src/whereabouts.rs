@@ -15,7 +15,7 @@ use crate::headway::Headway;
 use crate::meetings::Meetings;
 use crate::posts::Posts;
 use crate::rank::{Call, Hello, Rank, RawPart, Record, time};
-use crate::wire::{Slot, mark, part, record, slot, verb};
+use crate::wire::{Slot, mark, part, record, role, slot, verb};
 
 /// A wait is not the rank's if the rank has gone on for so long since it began, unless its thread leads.
 const LEFT_BEHIND: Nanos = Nanos(1_000_000_000);
@@ -153,8 +153,8 @@ impl Whereabouts {
     pub fn call(&mut self, thread: u32, site: u32, call: &Call, comms: &Communicators) {
         self.posts.call(call, comms);
         // The library shows a wait for nothing as a part of the run of polls that it is in.
-        let is_idle =
-            call.verb == verb::WAIT && call.parts.is_empty() && !self.polling.1.is_empty();
+        let is_idle = call.role == role::VAIN
+            || call.verb == verb::WAIT && call.parts.is_empty() && !self.polling.1.is_empty();
         if !call.is_empty_poll() && !is_idle {
             self.has_other_callers |= thread != self.main_thread;
             if self.has_other_callers {

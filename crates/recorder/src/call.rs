@@ -1,16 +1,19 @@
 //! A call that is being recorded: its times, its parts, and what its thread keeps for the next.
 
+use std::cell::Cell;
 use std::ffi::{c_int, c_uint, c_void};
 use std::sync::OnceLock;
 
 use crate::clock::Clock;
-use crate::entry::{Arguments, Binding, Entry, Word};
+use crate::entry::{Arguments, Binding, Entry, Restore, Word};
 use crate::handover::{self, Side};
 use crate::mpi::{Handle, Mpi};
+use crate::nested::{Outer, Running};
 use crate::stack::Stacks;
 use crate::table::Family;
 use crate::usage::Meter;
-use crate::wire::{LONG_EVENT_NS, READ_EVERY_NS, Slot, mode, record, verb};
+use crate::vain::Vain;
+use crate::wire::{LONG_EVENT_NS, READ_EVERY_NS, Slot, mode, record, role, verb};
 use crate::{
     callbacks, collectives, communicators, file_requests, meetings, point, session, sys, world,
 };
@@ -33,6 +36,9 @@ pub struct Scratch {
     prepared_ns: u64,
     /// A thread that cannot hand its core over need not ask again until then.
     offers_from_ns: u64,
+    pub vain: Vain,
+    /// If it is for one call of a callback, the call which that lies within. Otherwise null.
+    outer: *const Outer,
     /// Those of the call at hand.
     pub parts: Vec<[u64; 3]>,
     pub requests: Vec<Handle>,
@@ -51,10 +57,25 @@ impl Scratch {
             left_ns: 0,
             prepared_ns: 0,
             offers_from_ns: 0,
+            vain: Vain::new(),
+            outer: std::ptr::null(),
             parts: Vec::new(),
             requests: Vec::new(),
             statuses: Vec::new(),
         }
+    }
+
+    /// The outer call reads the thread's usage, and no core is handed over until that has ended.
+    pub fn within(outer: &Outer, thread: u32, slot: Option<&'static Slot>) -> Self {
+        let mut scratch = Self { outer, thread, slot, offers_from_ns: u64::MAX, ..Self::new() };
+        scratch.meter.due_ns = u64::MAX;
+        scratch
+    }
+
+    #[inline(always)]
+    fn outer(&self) -> Option<&Outer> {
+        // SAFETY: such a scratch lasts only for one call within the outer one.
+        unsafe { self.outer.as_ref() }
     }
 
     #[inline(always)]
@@ -116,6 +137,7 @@ impl Scratch {
         if self.thread == 0 {
             self.thread = sys::thread_id();
             session::note_thread(self.thread);
+            callbacks::note_blocked_signals();
             self.free_with_thread();
         }
         callbacks::report();
@@ -171,8 +193,15 @@ pub struct Call<'a> {
     end_ns: u64,
     /// For a wait: whether its thread's last call was a poll that found nothing.
     pub follows_poll: bool,
+    /// Whether it is expected to change nothing, and whether it so goes on with a run of polls.
+    pub is_vain: bool,
+    pub joins_polls: bool,
+    /// Whether a callback's call has been recorded within it.
+    pub is_cut: bool,
     pub arguments: Arguments,
     pub scratch: &'a mut Scratch,
+    /// Where a callback's call finds this one.
+    running: &'a Cell<Option<Running>>,
     code: c_int,
     failed: bool,
 }
@@ -199,7 +228,7 @@ pub unsafe fn record(
     arguments: Arguments,
     caller: Word,
     mpi: &'static Mpi,
-    scratch: &mut Scratch,
+    thread: (&mut Scratch, &Cell<Option<Running>>),
 ) -> c_int {
     /// A copy, so that the usual case asks no more.
     #[inline(never)]
@@ -208,14 +237,14 @@ pub unsafe fn record(
         arguments: Arguments,
         caller: Word,
         mpi: &'static Mpi,
-        scratch: &mut Scratch,
+        thread: (&mut Scratch, &Cell<Option<Running>>),
     ) -> c_int {
-        unsafe { record_as((entry, entry.family, true), arguments, caller, mpi, scratch) }
+        unsafe { record_as((entry, entry.family, true), arguments, caller, mpi, thread) }
     }
     let may_be_idle = matches!(family, Family::Complete(_, false));
-    match may_be_idle && scratch.slot.is_some_and(Slot::is_polling) {
-        true => unsafe { after_poll(entry, arguments, caller, mpi, scratch) },
-        false => unsafe { record_as((entry, family, false), arguments, caller, mpi, scratch) },
+    match may_be_idle && thread.0.slot.is_some_and(Slot::is_polling) {
+        true => unsafe { after_poll(entry, arguments, caller, mpi, thread) },
+        false => unsafe { record_as((entry, family, false), arguments, caller, mpi, thread) },
     }
 }
 
@@ -225,7 +254,7 @@ unsafe fn record_as(
     arguments: Arguments,
     caller: Word,
     mpi: &'static Mpi,
-    scratch: &mut Scratch,
+    (scratch, running): (&mut Scratch, &Cell<Option<Running>>),
 ) -> c_int {
     scratch.parts.clear();
     let (site, stack, start_ns, end_ns, code, failed) = Default::default();
@@ -239,8 +268,12 @@ unsafe fn record_as(
         start_ns,
         end_ns,
         follows_poll,
+        is_vain: false,
+        joins_polls: false,
+        is_cut: false,
         arguments,
         scratch,
+        running,
         code,
         failed,
     };
@@ -323,6 +356,9 @@ impl Call<'_> {
             start_ns = self.scratch.hand_over((self.entry, self.site), Side::Before, start_ns);
         }
         self.start_ns = start_ns;
+        if let Some(outer) = self.scratch.outer().filter(|_| self.family.posts()) {
+            outer.cut(start_ns);
+        }
         if self.mpi.is_concurrent && self.family.posts() {
             session::begun(start_ns);
         }
@@ -335,23 +371,44 @@ impl Call<'_> {
             self.scratch.slot = session::slot(self.scratch.thread);
         }
         self.announce(start_ns);
-        self.code = unsafe { self.entry.call_as(self.family, self.arguments) };
+        unsafe { self.call_mpi() };
         let mut end_ns = self.scratch.clock.now_ns();
         if end_ns >= self.scratch.meter.due_ns {
             end_ns = self.scratch.read_meter(end_ns)[0];
         }
         self.end_ns = end_ns;
         self.leave(end_ns);
-        unsafe { world::settle(self.mpi) };
+        if self.scratch.outer.is_null() {
+            unsafe { world::settle(self.mpi) };
+        }
         self.failed = self.code != 0 && !self.mpi.is_truncation(self.code);
         !self.failed
+    }
+
+    #[inline(always)]
+    unsafe fn call_mpi(&mut self) {
+        let Self { site, start_ns, .. } = *self;
+        let Scratch { thread, slot, ref requests, .. } = *self.scratch;
+        let completes = matches!(self.family, Family::Complete(..));
+        let requests: &[Handle] = if completes { requests } else { &[] };
+        self.running.set(Some(Running { site, thread, start_ns, slot, requests, is_cut: false }));
+        let _restore = Restore(self.running, None);
+        self.code = unsafe { self.entry.call_as(self.family, self.arguments) };
+        self.is_cut = self.running.get().is_some_and(|running| running.is_cut);
+    }
+
+    /// Says before the call whether it will change nothing, as far as that can be known.
+    #[inline(always)]
+    pub fn expect_vain(&mut self, is_vain: bool) {
+        self.is_vain = is_vain;
+        self.joins_polls = is_vain && self.scratch.slot.is_some_and(Slot::is_polling);
     }
 
     /// Notes the call's end, and looks its stack up if the last call's end was long ago.
     #[inline(always)]
     fn leave(&mut self, end_ns: u64) {
         let length_ns = end_ns.wrapping_sub(std::mem::replace(&mut self.scratch.left_ns, end_ns));
-        if length_ns >= LONG_EVENT_NS {
+        if length_ns >= LONG_EVENT_NS && self.scratch.outer.is_null() {
             self.stack = self.scratch.stacks.number(
                 self.caller,
                 self.arguments.place(0) as usize,
@@ -367,7 +424,7 @@ impl Call<'_> {
         (self.start_ns, self.end_ns) = (now_ns, now_ns);
         self.leave(now_ns);
         self.emit(verb, mode::BLOCKING, 0);
-        self.code = unsafe { self.entry.call(self.arguments) };
+        unsafe { self.call_mpi() };
     }
 
     #[inline(always)]
@@ -456,11 +513,17 @@ impl Call<'_> {
     #[inline(always)]
     pub fn emit(&mut self, verb: u8, mode: u8, handle: Handle) {
         let (verb, mode) = if self.failed { (verb::FAILED, 0) } else { (verb, mode) };
+        let has_parts = !self.scratch.parts.is_empty();
+        let idle = !has_parts && matches!(verb, verb::TEST | verb::PROBE) && !self.is_cut;
+        let mut role = if self.joins_polls && !idle { role::VAIN } else { role::PLAIN };
+        if self.is_cut || !self.scratch.outer.is_null() {
+            let Some(own) = self.place_among_callbacks(idle) else { return };
+            role = own;
+        }
         let how = u64::from(self.scratch.thread) << 32
             | u64::from(self.stack) << 16
-            | u64::from(mode) << 8
+            | u64::from(mode | role) << 8
             | u64::from(verb);
-        let idle = self.scratch.parts.is_empty() && matches!(verb, verb::TEST | verb::PROBE);
         match idle {
             true => session::poll(self.site, [how, self.start_ns, self.end_ns, 0]),
             false => session::call(
@@ -469,12 +532,42 @@ impl Call<'_> {
                 &self.scratch.parts,
             ),
         }
-        let goes_on =
-            idle || verb == verb::WAIT && matches!(self.family, Family::Complete(_, true));
+        if has_parts && !self.is_vain {
+            self.scratch.vain.forget();
+        }
+        let goes_on = idle
+            || role == role::VAIN
+            || verb == verb::WAIT && matches!(self.family, Family::Complete(_, true));
         self.scratch.slot.inspect(|slot| slot.leave(goes_on));
         if self.scratch.may_hand_over(self.end_ns) {
             let now_ns = self.scratch.clock.now_ns();
             self.scratch.hand_over((self.entry, self.site), Side::After, now_ns);
         }
+    }
+
+    /// Gives the role of a call that is made in a callback, or has run one. None if it is left out.
+    ///
+    /// An outer call that may be waiting is cut only for a call that other ranks may depend on, or it on
+    /// them. A local call goes to the instant before the outer one, and one that did nothing is a part of it.
+    #[inline(always)]
+    fn place_among_callbacks(&mut self, is_empty_poll: bool) -> Option<u8> {
+        if let Some(outer) = self.scratch.outer() {
+            let is_local = !self.family.communicates();
+            let only_ends =
+                is_local || is_empty_poll || matches!(self.family, Family::Complete(..));
+            match outer.whole_since_ns() {
+                Some(_) if only_ends && self.scratch.parts.is_empty() => return None,
+                Some(since_ns) if is_local => {
+                    self.site = outer.running.get().site;
+                    (self.start_ns, self.end_ns) = (since_ns - 1, since_ns - 1);
+                }
+                _ => outer.cut(self.start_ns),
+            }
+        }
+        Some(match (self.is_cut, is_empty_poll) {
+            (true, _) => role::AFTER_CALLBACK,
+            (false, true) => role::PLAIN,
+            (false, false) => role::IN_CALLBACK,
+        })
     }
 }

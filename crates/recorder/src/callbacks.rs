@@ -1,16 +1,17 @@
-//! Counts the calls that the program makes from a callback, within another of its calls.
+//! Tells the calls that the program makes from a callback, within another of its calls.
 //!
 //! MPI and profiling tools also make calls there, so the code that a call returns to says whose it is.
-//! A signal's handler may make one while the recorder holds a lock. So a call only adds to a table,
-//! which is judged and reported later.
+//! A signal's handler may make one while its thread holds any lock. So such a call only adds to a
+//! table, which is judged and reported later.
 
-use std::sync::atomic::Ordering::{AcqRel, Relaxed, Release};
+use std::cell::Cell;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 
 use crate::entry::Word;
 use crate::table::Family;
 use crate::wire::{part, record};
-use crate::{linker, session};
+use crate::{linker, session, stack, sys};
 
 const MOST_CALLERS: usize = 1024;
 /// How many places of the table a caller tries.
@@ -44,6 +45,13 @@ static CALLERS: [Caller; MOST_CALLERS] = [const {
 }; MOST_CALLERS];
 static HAS_NEWS: AtomicBool = AtomicBool::new(false);
 
+thread_local! {
+    /// The signals that the thread had blocked at its first call.
+    static ALWAYS_BLOCKED: Cell<u64> = const { Cell::new(0) };
+    /// The ends of its own stack, once they have been needed.
+    static STACK: Cell<Option<(Word, Word)>> = const { Cell::new(None) };
+}
+
 impl Family {
     /// Whether other ranks may depend on such a call, or it on them.
     pub fn communicates(self) -> bool {
@@ -53,20 +61,72 @@ impl Family {
     }
 }
 
-pub fn note(address: Word, counts: Counts) {
+impl Caller {
+    /// None if the table has no room for it.
+    fn of(key: usize) -> Option<&'static Self> {
+        let first = key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        let takes = |it: &&Self| match it.key.load(Relaxed) {
+            0 => it.key.compare_exchange(0, key, Relaxed, Relaxed).is_ok(),
+            own => own == key,
+        };
+        (first..first + REACH).map(|place| &CALLERS[place % MOST_CALLERS]).find(takes)
+    }
+
+    fn is_known_as_others(&self) -> bool {
+        self.is_judged.load(Acquire) && !self.is_programs.load(Relaxed)
+    }
+
+    /// Whether its calls are the program's. The first time, this takes the linker's lock.
+    fn judge(&self) -> bool {
+        if !self.is_judged.load(Acquire) {
+            self.is_programs.store(is_programs(self.key.load(Relaxed)), Relaxed);
+            self.is_judged.store(true, Release);
+        }
+        self.is_programs.load(Relaxed)
+    }
+}
+
+pub fn note_blocked_signals() {
+    ALWAYS_BLOCKED.set(sys::blocked_signals());
+}
+
+/// The kernel blocks a signal while its handler runs.
+fn is_in_handler() -> bool {
+    let blocked = sys::blocked_signals() & !ALWAYS_BLOCKED.get();
+    blocked != 0 && (0..u64::BITS).any(|bit| blocked >> bit & 1 != 0 && sys::has_handler(bit + 1))
+}
+
+/// Whether the `inner` frame lies within the `outer` one. A call from a coroutine's stack may outlast
+/// the one that it seems to be in, and so may a call after a jump out of an error handler.
+fn is_nested([inner, outer]: [Word; 2]) -> bool {
+    let (low, high) = STACK.get().unwrap_or_else(|| {
+        let extent = stack::own_extent();
+        (extent.start, extent.end)
+    });
+    STACK.set(Some((low, high)));
+    low <= inner && inner < outer && outer < high
+}
+
+/// Whether a call that returns to `address` is the program's, and is to be recorded. It has `frames`,
+/// its own and the outer call's, if MPI is running that. Any other call of the program's is counted.
+pub fn is_recorded(
+    address: Word,
+    counts: Counts,
+    family: Family,
+    frames: Option<[Word; 2]>,
+) -> bool {
     let key = address << 2 | counts as usize;
-    let first = key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-    let takes = |it: &&Caller| match it.key.load(Relaxed) {
-        0 => it.key.compare_exchange(0, key, Relaxed, Relaxed).is_ok(),
-        own => own == key,
-    };
-    let caller = (first..first + REACH).map(|place| &CALLERS[place % MOST_CALLERS]).find(takes);
-    if let Some(caller) = caller
-        && (!caller.is_judged.load(Relaxed) || caller.is_programs.load(Relaxed))
-    {
+    let caller = Caller::of(key);
+    if caller.is_some_and(Caller::is_known_as_others) {
+        return false;
+    } else if frames.is_some_and(|frames| !is_in_handler() && is_nested(frames)) {
+        return caller.map_or_else(|| is_programs(key), Caller::judge);
+    }
+    if let Some(caller) = caller.filter(|_| family.communicates()) {
         caller.calls.fetch_add(1, Release);
         HAS_NEWS.store(true, Release);
     }
+    false
 }
 
 fn is_programs(key: usize) -> bool {
@@ -86,11 +146,7 @@ pub fn report() {
     }
     for caller in CALLERS.iter().filter(|it| it.calls.load(Relaxed) > 0) {
         let calls = caller.calls.swap(0, AcqRel);
-        if !caller.is_judged.load(Relaxed) {
-            caller.is_programs.store(is_programs(caller.key.load(Relaxed)), Relaxed);
-            caller.is_judged.store(true, Release);
-        }
-        if calls > 0 && caller.is_programs.load(Relaxed) {
+        if calls > 0 && caller.judge() {
             session::write(record::CALLED_BACK, calls, &[]);
         }
     }

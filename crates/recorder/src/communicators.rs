@@ -128,7 +128,10 @@ pub unsafe fn create(call: &mut Call, origin: Origin, position: usize) {
                 session::write(record::COMM, local, &words);
             }
             let among = if matches!(origin, Origin::Copy | Origin::Parent) { parent } else { new };
-            if among != mpi.no_comm {
+            // The part before its callbacks has the meeting.
+            let has_met =
+                call.is_cut && origin == Origin::Copy && call.entry.mode == mode::BLOCKING;
+            if among != mpi.no_comm && !has_met {
                 call.part(part::SYNC, among, ANY, 0, 0);
             }
         }

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use crate::call::{self, Scratch};
 use crate::callbacks::{self, Counts};
 use crate::communicators::Object;
+use crate::nested::{Outer, Running};
 use crate::point::Which;
 use crate::table::Family;
 use crate::wire::part;
@@ -159,8 +160,14 @@ pub unsafe extern "C" fn enter() {
 }
 
 struct Thread {
-    /// The outermost call of the C interface that it is in.
+    /// The program's innermost call of the C interface that it is in.
     inside: Cell<Option<(&'static Entry, Arguments)>>,
+    /// More of that, while MPI runs it.
+    running: Cell<Option<Running>>,
+    /// If a callback has made that call, the one that it lies within. Otherwise null.
+    outer: Cell<*const Outer>,
+    /// Where a callback has called a Fortran binding that has yet to reach the C interface, or 0.
+    fortran_callback: Cell<Word>,
     /// When it entered Fortran's `MPI_Finalize`, while it is in there.
     ending_ns: Cell<Option<u64>>,
     fortran_caller: Cell<Word>,
@@ -171,7 +178,15 @@ struct Thread {
 thread_local! {
     static THREAD: Thread = const {
         let scratch = ManuallyDrop::new(UnsafeCell::new(Scratch::new()));
-        Thread { inside: Cell::new(None), ending_ns: Cell::new(None), fortran_caller: Cell::new(0), scratch }
+        Thread {
+            inside: Cell::new(None),
+            running: Cell::new(None),
+            outer: Cell::new(std::ptr::null()),
+            fortran_callback: Cell::new(0),
+            ending_ns: Cell::new(None),
+            fortran_caller: Cell::new(0),
+            scratch,
+        }
     };
 }
 
@@ -186,7 +201,7 @@ pub fn between_calls(action: impl FnOnce(&mut Scratch)) {
 }
 
 /// Puts a cell back when the call ends, also by a C++ exception from an error handler.
-struct Restore<'a, T: Copy>(&'a Cell<T>, T);
+pub struct Restore<'a, T: Copy>(pub &'a Cell<T>, pub T);
 
 impl<T: Copy> Drop for Restore<'_, T> {
     fn drop(&mut self) {
@@ -234,7 +249,7 @@ unsafe fn intercept(entry: &'static Entry, family: Family, arguments: Arguments)
             stubs::starts(arguments.layer(), thread.inside.get().is_none());
         }
         if let Some(outer) = thread.inside.get() {
-            return within(outer, entry, arguments);
+            return within(thread, outer, entry, arguments);
         }
         let caller = match thread.fortran_caller.get() {
             0 => caller,
@@ -271,18 +286,40 @@ unsafe fn intercept(entry: &'static Entry, family: Family, arguments: Arguments)
         if let Some(ending_ns) = ending_ns {
             return session::finalize(entry, arguments, ending_ns);
         }
-        call::record((entry, family), arguments, caller, mpi, &mut *thread.scratch.get())
+        call::record(
+            (entry, family),
+            arguments,
+            caller,
+            mpi,
+            (&mut *thread.scratch.get(), &thread.running),
+        )
     }
 }
 
 /// Makes a call that comes from a profiling tool, a callback or MPI itself, within the program's `outer` one.
-unsafe fn within(outer: (&Entry, Arguments), entry: &Entry, arguments: Arguments) -> c_int {
-    if entry.family.communicates() && session::recording().is_some() {
-        count_if_called_back(outer, entry, arguments);
-    }
+#[inline(never)]
+unsafe fn within(
+    thread: &Thread,
+    outer: (&'static Entry, Arguments),
+    entry: &'static Entry,
+    arguments: Arguments,
+) -> c_int {
+    let callback = callback_of(thread, outer, entry, arguments);
     unsafe {
         if entry.binding == Binding::Fortran {
+            let before = thread.fortran_callback.replace(callback.unwrap_or(0));
+            let _restore = Restore(&thread.fortran_callback, before);
             return entry.call(arguments);
+        }
+        if let (Some(caller), Some(mpi)) = (callback, session::recording())
+            && let Some(running) = thread.running.take()
+        {
+            return record_callback(
+                thread,
+                Outer::new(outer, mpi, running, thread.outer.get()),
+                (entry, arguments),
+                caller,
+            );
         }
         if let (Family::Init, Family::Finalize) = (outer.0.family, entry.family) {
             return session::finalize_within_init(entry, arguments);
@@ -298,19 +335,49 @@ unsafe fn within(outer: (&Entry, Arguments), entry: &Entry, arguments: Arguments
     }
 }
 
-fn count_if_called_back(outer: (&Entry, Arguments), entry: &Entry, arguments: Arguments) {
+unsafe fn record_callback(
+    thread: &Thread,
+    outer: Outer,
+    call: (&'static Entry, Arguments),
+    caller: Word,
+) -> c_int {
+    // If an error handler jumps out of this frame, later calls still find it.
+    let outer = Box::new(outer);
+    let _restore = Restore(&thread.inside, thread.inside.replace(Some(call)));
+    let _restore = Restore(&thread.outer, thread.outer.replace(&*outer));
+    let _restore = Restore(&thread.fortran_callback, thread.fortran_callback.replace(0));
+    let code = unsafe { outer.record(call, caller, &thread.running) };
+    thread.running.set(Some(outer.running.get()));
+    code
+}
+
+/// Where a callback of the program has made this call, if one has and the call is to be recorded.
+fn callback_of(
+    thread: &Thread,
+    outer: (&Entry, Arguments),
+    entry: &Entry,
+    arguments: Arguments,
+) -> Option<Word> {
+    let is_fortran = entry.binding == Binding::Fortran;
+    if matches!(entry.family, Family::Init | Family::Finalize | Family::Pcontrol)
+        || session::recording().is_none()
+        || !is_fortran && stubs::is_other_mpi(arguments.layer())
+    {
+        return None;
+    }
+    if let caller @ 1.. = thread.fortran_callback.get() {
+        return Some(caller);
+    }
+    let running = thread.running.get();
     let runs_attributes = matches!(
         outer.0.family,
         Family::FreeComm { .. } | Family::NewComm(..) | Family::Close(Object::Window)
     );
-    let is_fortran = entry.binding == Binding::Fortran;
     // A tool's own calls go to a layer below it.
     let is_same_layer = is_fortran || arguments.layer() == outer.1.layer();
-    let counts = if runs_attributes && entry.family.posts() && is_same_layer {
-        // Its binding's call of the C interface is counted.
-        if is_fortran {
-            return;
-        }
+    // Whoever has posted something also ends it.
+    let posts = entry.family.posts() || running.is_some_and(|running| running.is_cut);
+    let counts = if runs_attributes && posts && is_same_layer {
         Counts::All
     } else if outer.0.name.starts_with("MPI_File_") {
         // MPI-IO has tables of functions of its own, which end with calls of MPI.
@@ -320,5 +387,10 @@ fn count_if_called_back(outer: (&Entry, Arguments), entry: &Entry, arguments: Ar
     } else {
         Counts::Direct
     };
-    callbacks::note(arguments.caller(), counts);
+    let caller = arguments.caller();
+    // A wrapper that is taken for the program must not have its call recorded twice.
+    let is_passed_on = entry.name == outer.0.name && arguments[0] == outer.1[0];
+    let frames =
+        running.filter(|_| !is_passed_on).map(|_| [arguments.0 as Word, outer.1.0 as Word]);
+    callbacks::is_recorded(caller, counts, entry.family, frames).then_some(caller)
 }

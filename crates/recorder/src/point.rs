@@ -108,7 +108,13 @@ pub unsafe fn send(call: &mut Call, kind: u8) {
 
 #[inline(always)]
 pub unsafe fn recv(call: &mut Call) {
-    unsafe { call.receive(verb::RECV, [1, 3, 5], |_| ()) }
+    let is_posted_again = call.scratch.vain.has_cancelled && call.entry.mode == mode::IMMEDIATE;
+    call.expect_vain(is_posted_again);
+    unsafe { call.receive(verb::RECV, [1, 3, 5], |_| ()) };
+    if is_posted_again {
+        let request = unsafe { call.handle_at(6, 0) };
+        call.scratch.vain.note_post(request);
+    }
 }
 
 pub unsafe fn sendrecv(call: &mut Call, replace: bool) {
@@ -119,11 +125,18 @@ pub unsafe fn sendrecv(call: &mut Call, replace: bool) {
 pub unsafe fn probe(call: &mut Call, flag: bool, message: bool) {
     let status = 3 + usize::from(flag) + usize::from(message);
     call.want_statuses(status, 1);
+    let question = (call.handle(2), call.int(0), call.int(1));
+    let finds_again = !message && call.scratch.vain.finds_again(question);
+    call.expect_vain(finds_again);
     unsafe {
         let found = call.run()
             && (!flag || call.int_at(3, 0) != 0)
             && call.int(0) != call.mpi.proc_null
             && call.matched(part::PROBE, 2, status);
+        if !message && found != finds_again {
+            call.scratch.vain.note_answer(question, found);
+            call.is_vain = true;
+        }
         match found && message {
             true => call.emit(verb::PROBE, mode::MESSAGE, call.handle_at(status - 1, 0)),
             false => call.emit(verb::PROBE, mode::BLOCKING, 0),
@@ -181,6 +194,10 @@ pub unsafe fn complete(call: &mut Call, which: Which, test: bool) {
         if is_idle {
             call.family = Family::Complete(which, true);
         }
+        let vain = &call.scratch.vain;
+        call.expect_vain(
+            !is_idle && vain.are_cancelled(&call.scratch.requests, call.mpi.no_request),
+        );
         if !call.run() {
             // Those that ended in an error are gone as well, and their handles will be used again.
             for index in (0..count).filter(|_| which != Which::Peeked) {
@@ -217,6 +234,12 @@ pub unsafe fn request(call: &mut Call, kind: u8, many: bool) {
     unsafe {
         let array = save_requests(call, many);
         call.scratch.requests.iter().copied().for_each(ended::forget);
+        call.expect_vain(
+            call.scratch.vain.are_cancelled(&call.scratch.requests, call.mpi.no_request),
+        );
+        if call.is_vain {
+            call.scratch.requests.iter().for_each(|&request| call.scratch.vain.note_post(request));
+        }
         // Before the call, after which another thread may be given the same handle.
         if kind == part::FREE {
             file_requests::end(call.scratch.requests[0]);
@@ -242,9 +265,15 @@ pub unsafe fn request(call: &mut Call, kind: u8, many: bool) {
 pub unsafe fn cancel(call: &mut Call) {
     unsafe {
         let request = call.handle_at(0, 0);
+        call.expect_vain(true);
         if call.run() {
-            match call.mpi.outcome(request) {
+            let outcome = call.mpi.outcome(request);
+            if !outcome.as_ref().is_some_and(|status| status.cancelled) {
+                call.expect_vain(false);
+            }
+            match outcome {
                 Some(status) if status.cancelled => {
+                    call.scratch.vain.note_cancel(request);
                     call.part(part::CANCEL, request, ANY, ANY, 0);
                     call.part(part::DONE_CANCELLED, request, ANY, ANY, 0);
                 }

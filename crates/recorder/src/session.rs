@@ -290,6 +290,14 @@ pub fn begun(start_ns: u64) {
     );
 }
 
+/// The same for a call whose record will come after those of its callback's calls.
+pub fn keep_place(start_ns: u64) {
+    with(|session| {
+        session.unannounced_ns = None;
+        session.has_races || session.announce(start_ns)
+    });
+}
+
 /// `head` is the words of an `AHEAD` before its parts, and `comm` those after them.
 #[inline(never)]
 pub fn ahead(head: [u64; 3], parts: &[[u64; 3]], comm: &[u64]) {

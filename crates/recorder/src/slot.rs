@@ -3,6 +3,7 @@
 //! It is a few stores to memory that only this thread writes. The call has not been checked yet, so
 //! only arguments that are passed by value are read, and MPI is asked at most for a datatype's size.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use crate::call::Call;
@@ -25,6 +26,34 @@ impl Slot {
     pub fn leave(&self, idle: bool) {
         let state = if idle { self.state.load(Relaxed) & !slot::IN_CALL } else { 0 };
         self.state.store(state, Release);
+    }
+
+    pub fn save(&'static self) -> Shown {
+        let words = self.words().map(|word| word.load(Relaxed)).collect();
+        Shown { slot: self, state: self.state.load(Relaxed), site: self.site.load(Relaxed), words }
+    }
+
+    fn words(&self) -> impl Iterator<Item = &AtomicU64> {
+        let head = [&self.since_ns, &self.polls, &self.count, &self.thread, &self.bytes];
+        head.into_iter().chain(self.parts.as_flattened())
+    }
+}
+
+/// What a slot showed before a callback's call took it.
+pub struct Shown {
+    slot: &'static Slot,
+    state: u32,
+    site: u32,
+    words: Vec<u64>,
+}
+
+impl Shown {
+    pub fn restore(&self, now_ns: u64) {
+        let slot = self.slot;
+        slot.words().zip(&self.words).for_each(|(place, &word)| place.store(word, Relaxed));
+        slot.site.store(self.site, Relaxed);
+        slot.last_ns.store(now_ns, Relaxed);
+        slot.state.store(self.state, Release);
     }
 }
 
@@ -82,6 +111,11 @@ impl Call<'_> {
     #[inline(always)]
     pub fn announce(&self, start_ns: u64) {
         let Some(slot) = self.scratch.slot else { return };
+        if self.joins_polls {
+            slot.polls.store(slot.polls.load(Relaxed).wrapping_add(1), Relaxed);
+            slot.last_ns.store(start_ns, Relaxed);
+            return slot.state.store(slot.state.load(Relaxed) | slot::IN_CALL, Release);
+        }
         let family = self.family;
         let polls = matches!(family, Family::Complete(_, true) | Family::Probe { flag: true, .. });
         let state = if polls { slot::POLLING | slot::ANY } else { 0 };

@@ -129,7 +129,7 @@ unsafe fn word_at(place: usize) -> usize {
     unsafe { (place as *const usize).read_volatile() }
 }
 
-fn own_extent() -> Range<usize> {
+pub fn own_extent() -> Range<usize> {
     let (mut attributes, mut start, mut size) = ([0; 8], 0, 0);
     // SAFETY: the array is larger than a `pthread_attr_t`.
     unsafe {

@@ -56,6 +56,24 @@ pub fn thread_id() -> u32 {
     unsafe { syscall(GETTID) as u32 }
 }
 
+/// A bit for each signal that this thread has blocked, from signal 1.
+pub fn blocked_signals() -> u64 {
+    const SIGNAL_MASK: i64 = 14;
+    let mut mask = 0u64;
+    // SAFETY: with no new set, it only writes the old one.
+    unsafe { syscall(SIGNAL_MASK, 0i64, 0i64, &raw mut mask, 8i64) };
+    mask
+}
+
+pub fn has_handler(signal: u32) -> bool {
+    const SIGNAL_ACTION: i64 = 13;
+    const IGNORE: u64 = 1;
+    let mut action = [0u64; 4];
+    // SAFETY: with no new action, it only writes the old one, which begins with its handler.
+    unsafe { syscall(SIGNAL_ACTION, i64::from(signal), 0i64, &raw mut action, 8i64) };
+    action[0] > IGNORE
+}
+
 /// For all but the standard three. Before Linux 5.11 it does nothing, and the agent closes them.
 pub fn close_files_on_exec() {
     const CLOSE_RANGE: i64 = 436;

@@ -4,7 +4,7 @@
 
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
-pub const VERSION: u64 = 10;
+pub const VERSION: u64 = 11;
 /// The ring is filled a piece at a time.
 pub const PIECE_WORDS: usize = 1 << 15;
 /// 4 MiB, or about 65,000 calls.
@@ -145,7 +145,7 @@ pub mod record {
     /// number of parts. Its verb under its thread, its start, its request or 0, and the parts. If it makes a
     /// communicator, the local group's size follows, and then a `COMM` from its parent on.
     pub const AHEAD: u8 = 17;
-    /// Callbacks of the program have made `aux` calls within others, which are not recorded.
+    /// Signals' handlers or coroutines have made `aux` calls within others, which are not recorded.
     pub const CALLED_BACK: u8 = 18;
 }
 
@@ -275,6 +275,21 @@ pub mod mode {
     pub const MESSAGE: u8 = 3;
     /// It has none: it is a run of failed tests, all of the rank's own file requests.
     pub const OF_FILES: u8 = 4;
+}
+
+/// What a call is to the calls around it. These are the upper bits of its mode.
+pub mod role {
+    #[allow(dead_code, reason = "only the agent takes them apart")]
+    pub const BITS: u8 = 0xf0;
+    pub const PLAIN: u8 = 0;
+    /// It has changed nothing, and the run of polls that it is in goes on.
+    pub const VAIN: u8 = 0x10;
+    /// It is the part of a call before its callback's first call. A wait or a test lists all of its
+    /// requests as `DONE`, though only the rest of the call tells which have ended.
+    pub const BEFORE_CALLBACK: u8 = 0x20;
+    pub const IN_CALLBACK: u8 = 0x30;
+    /// Calls of its callbacks have been recorded since its start.
+    pub const AFTER_CALLBACK: u8 = 0x40;
 }
 
 /// A part is three words: its kind in 8 bits under its bytes, its peer under its tag, a handle.

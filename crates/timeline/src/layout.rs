@@ -112,8 +112,9 @@ impl<O: Output> Timeline<O> {
             return self.write_background_call();
         }
         let is_overlapped = self.early.front().is_some_and(|early| early.at < front.ended());
+        let mut may_be_awaited = false;
         if is_overlapped || front.call.start > front.call.end || self.threads.listens(thread) {
-            front = self.write_within_front()?;
+            (front, may_be_awaited) = self.write_within_front()?;
         }
         if !is_main && front.call.op != Op::Compute {
             self.output.count(counter::HELPER_CALLS, 1);
@@ -130,6 +131,9 @@ impl<O: Output> Timeline<O> {
         if self.requests.beginnings(front.slots()).any(|part| receives(&part)) {
             self.receives_written = self.receives_written.max(front.posted());
         }
+        if may_be_awaited && self.written < front.call.start {
+            self.write_listening(&mut front)?;
+        }
         self.write_whole(&front)?;
         match front.call.op {
             Op::Compute => {}
@@ -140,8 +144,9 @@ impl<O: Output> Timeline<O> {
     }
 
     /// Writes the posts that lie before the oldest call's end, and gives what is left of that call.
+    /// Also says whether the compute before that may have been a wait for it.
     #[inline(never)]
-    fn write_within_front(&mut self) -> Result<Held, WriteError> {
+    fn write_within_front(&mut self) -> Result<(Held, bool), WriteError> {
         let front = self.held[0];
         self.write_early_until(front.posted())?;
         if front.has_posts {
@@ -155,12 +160,39 @@ impl<O: Output> Timeline<O> {
         {
             front.needed_since = None;
         }
-        if self.is_unawaited(&front) {
+        let is_unawaited = self.is_unawaited(&front);
+        if is_unawaited {
             (front.call.start, front.awaits) = (front.call.end, false);
         } else if let Some(since) = front.needed_since.filter(|_| self.is_unasked(&front)) {
             front.call.start = front.call.start.max(since);
         }
-        Ok(front)
+        Ok((front, is_unawaited && (front.receives > 0 || front.call.op == Op::Probe)))
+    }
+
+    /// Writes the time before a listener's message. A main thread that spins for it looks like one that
+    /// works, so that is marked: as compute, and where it was more likely a wait, as a failed test.
+    fn write_listening(&mut self, held: &mut Held) -> Result<(), WriteError> {
+        let Held { call, region, step, .. } = *held;
+        let (start, end) = (std::mem::replace(&mut self.written, call.start), call.start);
+        let usual = self.threads.usual_part_of(call.thread, end - start);
+        let until = usual.map_or(end, |usual| start + usual);
+        let event = |op, otherwise, start, end| Event {
+            op,
+            region: or(region, otherwise),
+            parts: &[Part::LISTENING],
+            step,
+            start,
+            end,
+        };
+        self.output.locate(call.site.stack);
+        self.output.write(event(Op::Compute, call.site.before, start, until))?;
+        if until < end {
+            self.output.write(event(Op::Test, call.site.region, until, end))?;
+            // Only a poll ends a run of polls.
+            (held.call.op, held.is_split) =
+                (if call.op == Op::Probe { call.op } else { Op::Test }, false);
+        }
+        Ok(())
     }
 
     fn write_early_until(&mut self, end: Moment) -> Result<(), WriteError> {

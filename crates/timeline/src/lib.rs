@@ -305,6 +305,12 @@ impl<O: Output> Timeline<O> {
         self.insert_early(Early { at, posts: Posts::Unknown });
     }
 
+    /// Whether a call that has not ended was announced at `start`.
+    pub fn is_announced(&self, start: Nanos) -> bool {
+        let is_own = |early: &Early| early.at.time == start && early.posts == Posts::Unknown;
+        self.keeps_place(start) || self.early.iter().rev().any(is_own)
+    }
+
     /// Whether later events have been written beyond a call that was announced at `start`, and has not ended.
     pub fn keeps_place(&self, start: Nanos) -> bool {
         self.reserved.iter().any(|(kept, _)| kept.at.time == start)
@@ -491,6 +497,7 @@ impl<O: Output> Timeline<O> {
         for (_, place) in std::mem::take(&mut self.reserved) {
             self.output.fill(place, &[])?;
         }
+        self.threads.end_round(self.last_end);
         self.save(Nanos(i64::MAX))?;
         self.end_polls(Some(self.threads.main), Nanos(i64::MAX))?;
         assert!(self.early.is_empty(), "every post lies before the end of a call");

@@ -59,6 +59,18 @@ impl Pace {
             if usual.rounds == 1 || turns_on >= TURNS_BEYOND_CHANCE)
     }
 
+    /// Whether it has had the same calls in every round before this one, in a job too young for a pace.
+    pub fn has_been_even_until(&self, round: u64) -> bool {
+        let is_even = match self.state {
+            State::Settling { last: None } => true,
+            State::Settling { last: Some(last) } => {
+                self.turns == 1 && last == Turn { calls: self.calls, rounds: 1 }
+            }
+            _ => false,
+        };
+        is_even && self.round == u64::from(self.turns) + 1 && round <= self.round + 1
+    }
+
     pub fn is_irregular(&self) -> bool {
         matches!(self.state, State::Irregular)
     }
@@ -106,6 +118,24 @@ impl State {
             }
             _ => Self::Irregular,
         }
+    }
+}
+
+/// The latest lengths of something that comes in every round.
+#[derive(Debug, Default)]
+pub(crate) struct Recent([Option<Nanos>; TURNS_TO_SETTLE as usize]);
+
+impl Recent {
+    pub fn note(&mut self, length: Nanos) {
+        self.0.rotate_right(1);
+        self.0[0] = Some(length);
+    }
+
+    /// The lower median.
+    pub fn usual(&self) -> Option<Nanos> {
+        let mut all = Vec::from_iter(self.0.into_iter().flatten());
+        all.sort_unstable();
+        all.get(all.len().checked_sub(1)? / 2).copied()
     }
 }
 

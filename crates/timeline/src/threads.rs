@@ -8,7 +8,7 @@ use ripplecast_trace::{Nanos, Op};
 use rustc_hash::FxHashMap;
 
 use crate::Held;
-use crate::pace::{Beat, Pace};
+use crate::pace::{Beat, Pace, Recent};
 use crate::traits::Traits;
 
 /// Any number that tells a rank's threads apart.
@@ -77,6 +77,8 @@ struct Helper {
     usage: Option<Usage>,
     /// The round after the last in which it received after a call of the main thread.
     hears_first_from: u64,
+    /// How long it has waited for each message, within its round.
+    heard_after: Recent,
     beat: Beat,
     pace: Pace,
 }
@@ -101,6 +103,8 @@ pub(crate) struct Threads {
     main_polling: Option<Polling>,
     /// The steps so far, or if the program marks none, the main thread's collectives, or else its waits.
     round: u64,
+    round_start: Option<Nanos>,
+    round_lengths: Recent,
     has_steps: bool,
     /// The main thread's waits for messages since its last collective.
     main_waits: u32,
@@ -121,6 +125,8 @@ impl Threads {
             landmarks: [never; 2],
             main_polling: None,
             round: 0,
+            round_start: None,
+            round_lengths: Recent::default(),
             has_steps: false,
             main_waits: 0,
             waited_round: never,
@@ -149,7 +155,10 @@ impl Threads {
     pub fn is_in_background(&self, thread: Thread) -> bool {
         self.suspect(thread).is_some_and(|helper| {
             let is_apart = helper.listens() || helper.sends_idly && !helper.takes;
-            is_apart && !helper.pace.is_steady()
+            let may_feed_pipeline = helper.takes
+                && helper.pace.has_been_even_until(self.round)
+                && self.has_always_heard_first(thread);
+            is_apart && !helper.pace.is_steady() && !may_feed_pipeline
         })
     }
 
@@ -170,6 +179,23 @@ impl Threads {
         self.helpers.get(&thread).is_some_and(|helper| helper.hears_first_from <= self.round.min(1))
     }
 
+    /// If a listener's message came only after `silence`, and the main thread had done nothing by then:
+    /// how much of that was usual, given that the rest was likely a wait.
+    ///
+    /// A main thread that had never acted before such a message, and could have done a whole round's work
+    /// by now, has waited for it. Only a stall of its own, of just that length, looks the same.
+    pub fn usual_part_of(&self, thread: Thread, silence: Nanos) -> Option<Nanos> {
+        let is_late =
+            self.has_always_heard_first(thread) && silence > self.round_lengths.usual()?;
+        self.helpers.get(&thread)?.heard_after.usual().filter(|&usual| is_late && usual < silence)
+    }
+
+    pub fn end_round(&mut self, at: Nanos) {
+        if let Some(start) = self.round_start.replace(at) {
+            self.round_lengths.note(at - start);
+        }
+    }
+
     pub fn note_usage(&mut self, thread: Thread, usage: Usage) {
         if let Some(helper) = self.helpers.get_mut(&thread) {
             helper.usage = Some(usage);
@@ -179,7 +205,10 @@ impl Threads {
     pub fn begin_step(&mut self, at: Nanos) {
         if !std::mem::replace(&mut self.has_steps, true) {
             self.helpers.values_mut().for_each(|helper| helper.pace = Pace::default());
+            self.round_lengths = Recent::default();
+            self.round_start = None;
         }
+        self.end_round(at);
         (self.landmarks, self.round) = ([at; 2], self.round + 1);
     }
 
@@ -188,6 +217,9 @@ impl Threads {
     pub fn note_main_call(&mut self, op: Op, start: Nanos) {
         self.main_call = start;
         if matches!(op, Op::Collective(_) | Op::Icollective(_)) {
+            if !self.has_steps && self.has_helpers() {
+                self.end_round(start);
+            }
             self.landmarks = [self.landmarks[1], start];
             (self.round, self.main_waits) = (self.round + u64::from(!self.has_steps), 0);
         }
@@ -267,6 +299,9 @@ impl Threads {
         helper.takes |= traits.takes;
         if traits.receives > 0 && self.main_call > self.landmarks[1] {
             helper.hears_first_from = self.round + 1;
+        }
+        if let Some(start) = self.round_start.filter(|_| traits.receives > 0) {
+            helper.heard_after.note(call.end - start.max(last_end).min(call.end));
         }
         if traits.posts || traits.blocks {
             helper.pace.note_call(self.round);

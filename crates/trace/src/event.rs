@@ -166,6 +166,11 @@ pub struct Part {
 }
 
 impl Part {
+    /// In the compute, and any failed test, before a message that the rank's listening thread receives.
+    /// The rank worked until then, or waited for that message. It is an absence of no length, which
+    /// earlier releases pass over.
+    pub const LISTENING: Self = Self { tag: -1, ..Self::new(PartKind::OffCpu(OffCpu::Sleeping)) };
+
     /// A part with no peer, tag, bytes or request, on the world communicator.
     pub const fn new(kind: PartKind) -> Self {
         Self { kind, peer: RankId::NONE, tag: 0, comm: CommId::WORLD, bytes: 0, request: None }

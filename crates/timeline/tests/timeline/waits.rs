@@ -279,3 +279,23 @@ fn a_sleep_in_the_first_steps_is_a_wait_only_if_later_steps_show_a_pipeline() {
         assert_eq!(total(&Vec::from_iter(second), Op::Wait), waited);
     }
 }
+
+/// The main thread sends 2 ms after its listener has heard, and the source does not know what it does until then.
+#[test]
+fn the_time_before_a_listeners_message_is_marked_and_is_a_wait_once_it_outlasts_a_step() {
+    for (steps, late_step) in [(30, 20), (3, 2), (3, 1), (2, 1)] {
+        let (mut line, mut since, mut at) = (line(), 0, 0);
+        send(&mut line, MAIN, 0);
+        for step in 1..=steps {
+            begin_step(&mut line, step, at + 10);
+            let heard = at + 10 + if step == late_step { 1_000_000 } else { 7000 };
+            receive(&mut line, HELPER, [since, heard]);
+            send(&mut line, MAIN, heard + 2000);
+            (since, at) = (heard, heard + 2001);
+        }
+        let marked = finish(line).into_iter().filter(|event| event.parts == [Part::LISTENING]);
+        let marked = Vec::from_iter(marked.map(|event| (event.op, event.times)));
+        let totals = [Op::Compute, Op::Test].map(|op| total(&marked, op));
+        assert_eq!(totals, [7000 * steps, 993_000], "{steps} steps");
+    }
+}

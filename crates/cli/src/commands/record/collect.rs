@@ -19,7 +19,7 @@ use ripplecast_api::{
 };
 
 use super::gap::Rest;
-use super::import_spool;
+use super::{import_spool, unrecorded};
 use crate::output::{self, Output, note};
 use crate::session::Session;
 
@@ -43,6 +43,7 @@ struct Collector<'a> {
 
 pub fn collect(root: &Path, idle: Duration, output: Output) -> anyhow::Result<()> {
     let spools = slurm::spools(root).map_err(|error| SpoolError::Read(root.into(), error))?;
+    unrecorded::report(root, idle).map_err(|error| SpoolError::Read(root.into(), error))?;
     let mut collector = Collector { root, idle, sessions: BTreeMap::new() };
     let (mut outcomes, mut idle_spools) = (Vec::new(), Vec::new());
     for spool in spools {

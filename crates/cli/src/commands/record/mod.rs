@@ -5,6 +5,7 @@
 mod collect;
 mod exports;
 mod gap;
+mod installed;
 mod kept;
 mod launch;
 mod local;
@@ -21,6 +22,7 @@ pub mod prepare;
 mod reach;
 mod signals;
 mod slurm;
+mod unrecorded;
 
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};

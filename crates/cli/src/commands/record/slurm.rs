@@ -11,10 +11,10 @@ use clap::{Args, Subcommand};
 use ripplecast_agent::{LIBRARY, variable};
 
 use super::collect::collect;
-use super::launch;
 use super::local::{self, Copies};
 use super::patience::Patience;
 use super::prepare::{Prepared, Task};
+use super::{installed, launch, unrecorded};
 use crate::output::{self, Output};
 use crate::{embedded, files};
 
@@ -49,10 +49,16 @@ enum Command {
         #[arg(long, value_name = "SIZE", default_value = "16GiB")]
         spool_limit: ByteSize,
     },
+    /// Put the recorder's library beside this program, where no job can remove it
+    ///
+    /// Run it as root on every host, and again after an upgrade. Without it, the prolog keeps copies in
+    /// /var/tmp and /dev/shm, and a job that clears or hides both is not recorded.
+    #[command(after_help = "Example:\n  ripplecast slurm install")]
+    Install,
     /// Import and remove your spools that jobs have left, because they were killed or could not upload
     ///
     /// Each goes to the cluster that its job uploaded to, unless RIPPLECAST_URL names another. It is
-    /// removed only once a sealed trace has confirmed all of it.
+    /// removed only once a sealed trace has confirmed all of it. It also names the jobs that recorded nothing.
     #[command(after_help = "Example:\n  ripplecast slurm collect --spools /scratch/ripplecast")]
     Collect {
         /// Leave a job that did not end in order, and has written within this time. It may still run
@@ -67,13 +73,20 @@ impl Slurm {
             Command::Prolog { spool_limit } => {
                 // Slurm would end a task whose prolog fails.
                 let lines = self.prolog(spool_limit.as_u64()).unwrap_or_else(|error| {
-                    let is_first = std::env::var("SLURM_PROCID").map_or(true, |task| task == "0");
                     let cause = output::harmless(&format!("{error:#}"));
                     let warning = format!("print ripplecast: this job is not recorded: {cause}\n");
-                    String::from_iter(is_first.then_some(warning).into_iter().chain(unloading()))
+                    String::from_iter(
+                        is_first_task().then_some(warning).into_iter().chain(unloading()),
+                    )
                 });
                 drop(output::print(lines.as_bytes()));
                 Ok(())
+            }
+            Command::Install => {
+                let library = installed::install()?.display().to_string();
+                output.show(&serde_json::json!({ "library": library }), |text, _| {
+                    text.line(format!("The prolog now gives this host's jobs {library}."));
+                })
             }
             Command::Collect { idle } => collect(&self.root()?, idle, output),
         }
@@ -103,6 +116,8 @@ impl Slurm {
         let mut variables = launch::loading_from(folder.as_ref(), spare)?;
         variables.extend(patience.variable());
         variables.push((variable::HELD_JOB, job));
+        variables
+            .extend(unrecorded::file_in(&root).map(|file| (variable::UNRECORDED, file.into())));
         variables.push((variable::SHARED_LIBRARY, shared.into()));
         variables.push((variable::SPOOL_ROOT, root.into()));
         variables.push((variable::SPOOL_LIMIT, limit_bytes.to_string().into()));
@@ -130,9 +145,17 @@ fn unloading() -> Option<String> {
     }
 }
 
+fn is_first_task() -> bool {
+    std::env::var("SLURM_PROCID").map_or(true, |task| task == "0")
+}
+
+pub(super) fn library_name() -> String {
+    format!("library-{:.16}", blake3::hash(LIBRARY).to_hex())
+}
+
 /// Jobs that began before an upgrade keep their own library.
 fn library_folder(root: &Path) -> PathBuf {
-    root.join(format!("library-{:.16}", blake3::hash(LIBRARY).to_hex()))
+    root.join(library_name())
 }
 
 /// Whether nobody else can have put a file into a user's root.
@@ -151,6 +174,12 @@ pub(super) fn prepare_root(root: &Path) -> anyhow::Result<Copies> {
     let folder = library_folder(root);
     launch::provide_library(&folder, LIBRARY)?;
     let is_shared = std::env::var(SWITCH).is_ok_and(|value| value == "shared");
-    let own = (!is_shared).then(|| local::copy_library(&folder).ok()).flatten();
+    if is_first_task() {
+        // A job is recorded without it.
+        let _ = unrecorded::expect_agents(root);
+    }
+    let installed = || Some(Copies { folder: installed::folder()?.into(), spare: None });
+    let own =
+        (!is_shared).then(|| installed().or_else(|| local::copy_library(&folder).ok())).flatten();
     Ok(own.unwrap_or(Copies { folder: folder.into(), spare: None }))
 }

@@ -1,60 +1,141 @@
 //! Calls that a program makes from within another.
 
-use super::{MPIS, PROGRAMS, Recorded, build, compile, launcher, record};
+use ripplecast_trace::{Collective, Op, PartKind};
+
+use super::{MPIS, PROGRAMS, Recorded, build, compile, launcher, record, script};
 use crate::support::Site;
 
+const SUM: Op = Op::Collective(Collective::Allreduce);
+const BARRIER: Op = Op::Collective(Collective::Barrier);
+
+impl Recorded {
+    fn count(&self, op: Op) -> usize {
+        self.calls.iter().filter(|call| call.1 == op).count()
+    }
+
+    fn unmodelled(&self) -> Vec<&str> {
+        Vec::from_iter(self.counters.keys().filter_map(|name| name.strip_prefix("not modelled: ")))
+    }
+}
+
+/// Both ranks of a job whose messages and collectives all match, and none of which ends before its cause.
+fn ranks(site: &Site, mpi: &str, program: &str, case: &str) -> [Recorded; 2] {
+    let job = format!("{} ./{program} {case}", launcher(mpi, 2));
+    let health = &site.json(&format!("record --name {case} --spool {case} -- {job}"))["health"];
+    let is_whole = !health.to_string().contains("incomplete_collectives");
+    assert!(
+        is_whole && health["unmatched"] == 0 && health["repaired"] == 0,
+        "{mpi} {case}: {health}"
+    );
+    [0, 1].map(|rank| Recorded::new(site, case, rank))
+}
+
 #[test]
-fn the_health_report_counts_the_calls_in_an_attributes_callback() {
+fn a_collective_in_an_attributes_callback_is_recorded_wherever_that_runs() {
     for mpi in MPIS {
         let site = Site::embedded();
-        if build(&site, mpi, "attribute") {
-            for (name, argument) in [("quiet", ""), ("busy", " yes")] {
-                let job = format!("{} ./attribute{argument}", launcher(mpi, 2));
-                let said = site.text(&format!("record --name {name} -- {job}"));
-                let count = said.split_once("such as those of attributes (").map(|it| &it.1[..2]);
-                assert_eq!(count, (name == "busy").then_some("2)"), "{said}");
+        if build(&site, mpi, "nested") {
+            for case in ["world", "own", "deferred", "persistent"] {
+                for rank in ranks(&site, mpi, "nested", case) {
+                    rank.assert_every_request_ends_once();
+                    assert_eq!((rank.count(SUM), rank.unmodelled()), (10, vec![]), "{mpi} {case}");
+                }
             }
+            assert_eq!(ranks(&site, mpi, "nested", "threads").map(|rank| rank.count(SUM)), [10; 2]);
         }
     }
 }
 
-/// How many calls in callbacks rank 0 of a job has counted.
-fn counted(site: &Site, mpi: &str, case: &str) -> u64 {
-    record(site, case, &format!("{} ./job {case}", launcher(mpi, 2)));
-    let counters = Recorded::new(site, case, 0).counters;
-    counters
-        .iter()
-        .filter(|it| it.0.starts_with("not modelled: calls in callbacks"))
-        .map(|it| it.1)
-        .sum()
+#[test]
+fn a_wait_stays_whole_and_before_the_callback_that_it_runs() {
+    let site = Site::embedded();
+    if build(&site, "mpich", "nested") {
+        for (case, callback) in [("deferred", Some(SUM)), ("local", None)] {
+            let [_, receiver] = ranks(&site, "mpich", "nested", case);
+            let ops = receiver.calls.iter().map(|call| call.1);
+            let ops = ops.filter(|op| matches!(op, Op::Wait | Op::Unmodelled(_) | &SUM));
+            let turn = Vec::from_iter([Op::Wait].into_iter().chain(callback));
+            assert_eq!(Vec::from_iter(ops), turn.repeat(10), "{case}");
+            assert_eq!(
+                receiver.parts("turn").filter(|it| it.kind == PartKind::Complete).count(),
+                10
+            );
+        }
+    }
 }
 
 #[test]
-fn calls_in_any_callback_are_counted_unless_they_are_local() {
+fn callbacks_of_all_kinds_share_communicators_messages_and_requests() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if build(&site, mpi, "nested") {
+            let [sender, receiver] = ranks(&site, mpi, "nested", "copied");
+            assert_eq!([sender.count(Op::Send), receiver.count(Op::Recv)], [10; 2], "{mpi}");
+            assert_eq!(receiver.unmodelled(), [""; 0], "{mpi}");
+            for rank in ranks(&site, mpi, "nested", "polled") {
+                rank.assert_every_request_ends_once();
+                assert_eq!(rank.count(Op::Icollective(Collective::Barrier)), 10, "{mpi}");
+            }
+            assert_eq!(ranks(&site, mpi, "nested", "error").map(|rank| rank.count(SUM)), [10; 2]);
+        }
+    }
+}
+
+#[test]
+fn a_callback_that_ends_with_a_jump_is_recorded_too() {
     for (mpi, level) in MPIS.into_iter().flat_map(|mpi| [(mpi, "-O1"), (mpi, "-O2")]) {
         let (site, source) = (Site::embedded(), format!("{PROGRAMS}/callbacks.c"));
         if compile(&site, &format!("/usr/bin/mpicc.{mpi}"), &[level, &source, "-o", "job"]) {
-            let counts =
-                ["attribute", "error", "request", "local"].map(|it| counted(&site, mpi, it));
+            let cases = [
+                ("attribute", Op::Wait),
+                ("error", BARRIER),
+                ("request", BARRIER),
+                ("local", BARRIER),
+            ];
+            let counts = cases.map(|(case, op)| ranks(&site, mpi, "job", case)[0].count(op));
             assert_eq!(counts, [1, 1, 1, 0], "{mpi} {level}");
         }
     }
 }
 
 #[test]
-fn a_call_in_a_callback_in_fortran_is_counted_once() {
+fn a_call_in_a_callback_in_fortran_is_recorded_once() {
     for mpi in MPIS {
         let (site, source) = (Site::embedded(), format!("{PROGRAMS}/attribute.F90"));
         if compile(&site, &format!("/usr/bin/mpifort.{mpi}"), &[&source, "-o", "job"]) {
-            assert_eq!(counted(&site, mpi, "t"), 1, "{mpi}");
+            assert_eq!(
+                ranks(&site, mpi, "job", "t").map(|rank| rank.count(BARRIER)),
+                [1; 2],
+                "{mpi}"
+            );
         }
     }
 }
 
 #[test]
 fn a_signals_handler_may_make_a_call_within_another() {
-    let (site, source) = (Site::embedded(), format!("{PROGRAMS}/callbacks.c"));
-    if compile(&site, "/usr/bin/mpicc.mpich", &[&source, "-o", "job"]) {
-        record(&site, "t", "env MPIEXEC_TIMEOUT=120 mpirun.mpich -n 2 ./job signals");
+    for mpi in MPIS {
+        let (site, source) = (Site::embedded(), format!("{PROGRAMS}/callbacks.c"));
+        if compile(&site, &format!("/usr/bin/mpicc.{mpi}"), &[&source, "-o", "job"]) {
+            record(
+                &site,
+                "t",
+                &format!("env MPIEXEC_TIMEOUT=120 {} ./job signals", launcher(mpi, 2)),
+            );
+            let counted = ["calls from a signal's handler or a coroutine, within another call"];
+            assert_eq!(Recorded::new(&site, "t", 0).unmodelled(), counted, "{mpi}");
+        }
+    }
+}
+
+#[test]
+fn a_job_goes_on_whose_error_handler_jumps_out_of_a_call() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if build(&site, mpi, "nested") {
+            script(&site, "job", &format!("{} ./nested jumps && touch ended", launcher(mpi, 2)));
+            site.command("record --name t --offline --spool s -- ./job").output().unwrap();
+            assert!(site.path("ended").exists(), "{mpi}");
+        }
     }
 }

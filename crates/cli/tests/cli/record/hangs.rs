@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
-use super::{build, launcher, script};
+use super::{MPIS, build, launcher, script};
 use crate::support::{Site, eventually, int};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -132,6 +132,16 @@ fn a_rank_outside_mpi_is_named_however_the_others_wait_and_however_the_job_is_ki
 fn calls_that_find_nothing_new_in_a_loop_of_polls_hide_no_hang() {
     let cases =
         [("mpich", "inactive"), ("openmpi", "peeked"), ("openmpi", "waited"), ("mpich", "waited")];
+    assert_polls_wait_for_rank_2(&cases);
+}
+
+#[test]
+fn repeated_finds_and_cancelled_receives_in_a_loop_of_polls_hide_no_hang() {
+    let cases = ["found", "cancelled", "reposted"].map(|how| MPIS.map(|mpi| (mpi, how)));
+    assert_polls_wait_for_rank_2(cases.as_flattened());
+}
+
+fn assert_polls_wait_for_rank_2(cases: &[(&str, &str)]) {
     for cases in cases.chunks(2) {
         side_by_side(cases, |&(mpi, how)| {
             let site = Site::embedded();

@@ -148,6 +148,11 @@ fn each_launch_of_a_script_is_a_trace_and_leaves_no_spool() {
         [11, 12, 14, 40]
     );
     assert_eq!(centre.spools(), "");
+    let unrecorded = || centre.shell("ls spools/*/unrecorded");
+    assert_eq!(unrecorded(), "");
+    centre.submit("srun true");
+    centre.finished();
+    assert_eq!(unrecorded(), "2");
 }
 
 #[test]

@@ -61,6 +61,31 @@ static void poll_beside(const char *how) {
     }
 }
 
+/* The same, beside a message that is left for later, or a receive that is cancelled in each turn.
+   With "reposted", that receive is the only one. */
+static void poll_in_vain(const char *how) {
+    MPI_Request send, receive, other;
+    MPI_Status status;
+    int found, word;
+    MPI_Send(&out, 1, MPI_INT, right, 4, WORLD);
+    for (int round = 0;; round++) {
+        if (rank == 2 && round == 3) stand();
+        MPI_Isend(&out, 1, MPI_INT, right, 3, WORLD, &send);
+        if (!IS("reposted")) MPI_Irecv(&in, 1, MPI_INT, left, 3, WORLD, &receive);
+        for (int heard = 0; !heard; usleep(200)) {
+            if (IS("found")) MPI_Iprobe(left, 4, WORLD, &found, MPI_STATUS_IGNORE);
+            if (IS("cancelled")) MPI_Irecv(&word, 1, MPI_INT, left, 5, WORLD, &other), MPI_Cancel(&other), MPI_Wait(&other, MPI_STATUS_IGNORE);
+            if (IS("reposted")) MPI_Irecv(&in, 1, MPI_INT, left, 3, WORLD, &receive);
+            MPI_Test(&receive, &heard, MPI_STATUS_IGNORE);
+            if (IS("reposted") && !heard) {
+                usleep(200), MPI_Cancel(&receive), MPI_Wait(&receive, &status), MPI_Test_cancelled(&status, &found);
+                heard = !found;
+            }
+        }
+        MPI_Wait(&send, MPI_STATUS_IGNORE);
+    }
+}
+
 static void *listen_for_ever(void *unused) {
     int word;
     MPI_Recv(&word, 1, MPI_INT, MPI_ANY_SOURCE, 99, WORLD, MPI_STATUS_IGNORE);
@@ -122,6 +147,8 @@ int main(int argc, char **argv) {
         for (;;) halo(IS("polls") ? "" : 0);
     } else if (IS("inactive") || IS("peeked") || IS("waited")) {
         poll_beside(how);
+    } else if (IS("found") || IS("cancelled") || IS("reposted")) {
+        poll_in_vain(how);
     } else if (IS("threads")) {
         if (rank == 2) stand();
         for (;;) pthread_create(&thread, 0, halo, 0), pthread_join(thread, 0);
