@@ -1,4 +1,4 @@
-# A call that changes nothing breaks a polling loop
+# A call that changes nothing broke a polling loop
 
 **Found by** a tester of the clients (a model) that had not written the code. 0.5.0 has it too.
 
@@ -10,9 +10,21 @@
 
 The recorder [keeps such waits in the run of polls](bug-test-of-inactive-request-breaks-polls.md), so they hide no hang.
 
-**Open** for a probe that finds, in each turn, a message that is left for later, and for a receive that is posted and cancelled in each turn.
-Those calls open halves, which are numbered before loops are merged and stay in their own batch, while a held loop outlives batches. They would have to be dropped before that, and nothing was built.
+## Repeated finds and cancelled receives
 
-Recording a repeated find as an empty poll [was tried and undone](bug-work-beside-found-probe-is-waiting.md). Such loops also hide a hang.
+**Fixed,** for the stall and for the hang. Those calls open halves, which stay in their batch, while a held loop outlives batches.
 
-**Expected failure.** `tests/known_issues/explanations/idle-call-breaks-polling-loop.py`.
+**In the build** (`graph/src/read/vain.rs`), such halves are taken out once a batch is numbered, and the ordinals of the rest are closed up. So imports and older recordings gain too.
+
+- A cancelled receive is a failed poll. A loop may poll by nothing else: post, test, cancel. Its last post, which is not cancelled, changes places with its first, so the loop stays whole and each event keeps its place.
+- A repeated find is a local call. As an empty poll it [made work look like waiting](bug-work-beside-found-probe-is-waiting.md). As a local call it would have done the same, since the probes for a stop message remain and a receive ends a run of probes. So after a repeated find, a receive ends no loop.
+- The first find keeps its edge. If that message comes in the middle of a loop, the loop is two waits, as it is when it tests two requests. A loop that needs both and one that needs only the later give the same rows.
+
+A first version kept only the last cancelled receive. The seeded test showed that a loop which cancels two in each turn was still lost.
+
+**In the recorder** (`recorder/src/vain.rs`), a thread remembers the probes that have found something and the requests that it has cancelled, until its next call that does anything else.
+When such a call comes again, the run of polls goes on in the thread's slot, and the record says so. The found message is no need of the rank's. A receive that is posted again is one between its cancel and its next post too.
+Doing this in the agent alone was not built: the slot would show the thread outside MPI after each such call.
+
+**Tests.** `vain::a_loop_ends_sooner_with_its_message_whatever_else_it_does_in_vain` has 48 seeded loops with any mix of the three calls, cut into chunks anywhere. `vain::work_beside_a_message_that_had_come_is_no_wait_for_it` has the opposite error.
+`record::hangs::repeated_finds_and_cancelled_receives_in_a_loop_of_polls_hide_no_hang` kills real jobs under both MPIs.

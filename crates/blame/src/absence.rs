@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use ripplecast_sim::loss::{Column, Delay, LossTable, TimeKind};
 use ripplecast_tile::Phase;
-use ripplecast_trace::{ChunkBody, Event, OffCpu, Op, PartKind, RankId};
+use ripplecast_trace::{ChunkBody, Event, OffCpu, Op, Part, PartKind, RankId};
 
 use crate::answer::OffCpuCause;
 use crate::incident::Entry;
@@ -49,6 +49,11 @@ impl Spent {
 
     fn add_absences(&mut self, chunks: &dyn Chunks, block: &Event) {
         for part in block.parts {
+            if *part == Part::LISTENING {
+                *self.away_ns.entry(OffCpuCause::Listening).or_default() +=
+                    (block.end - block.start).0;
+                continue;
+            }
             let cause = match part.kind {
                 PartKind::OffCpu(OffCpu::Io) if part.tag == 0 && chunks.has_cpu_times() => {
                     OffCpuCause::ThreadIo

@@ -15,6 +15,7 @@ mod for_diff;
 mod groups;
 mod heat;
 mod incident;
+mod listening;
 mod losses;
 mod members;
 mod mend_tables;

@@ -84,6 +84,10 @@ pub(crate) fn recipe(
         rivals: Vec::new(),
         keeps_node_stalls: false,
         has_idle_polls: survey.has_idle_polls,
+        listened: match survey.ranks.iter().any(|rank| rank.listened.is_any()) {
+            true => survey.ranks.iter().map(|rank| rank.listened).collect(),
+            false => Vec::new(),
+        },
         pauses: survey.pauses,
         unmodelled: unmodelled.chain(pauses).map(str::to_owned).chain(caveat).collect(),
         steps_are_found: spec.reading.rule.is_some(),

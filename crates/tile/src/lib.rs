@@ -40,8 +40,8 @@ pub use inputs::Inputs;
 pub use loggps::{LogGps, Network};
 pub use pauses::Pauses;
 pub use plan::{
-    Blocks, GraphPlan, NodeInfo, OddSteps, Phase, RegionId, RegionInfo, Shard, ShardId, StepGroup,
-    Window, WindowId,
+    Blocks, GraphPlan, Listened, NodeInfo, OddSteps, Phase, RegionId, RegionInfo, Shard, ShardId,
+    StepGroup, Window, WindowId,
 };
 pub use program::Program;
 pub use range::{End, Rival};

@@ -212,6 +212,8 @@ pub struct GraphPlan {
     /// Whether the low end of a range takes some work between polls for waiting. Within such a loop
     /// it then has other times than the recording.
     pub has_idle_polls: bool,
+    /// By rank, or empty if no rank has any.
+    pub listened: Vec<Listened>,
     pub pauses: Pauses,
     /// What the trace has that is not modelled, in words.
     pub unmodelled: Vec<String>,
@@ -229,7 +231,25 @@ pub struct GraphPlan {
     pub file_pauses_ns: u64,
 }
 
+/// A rank's time before the messages that its listening thread received. Its main thread worked then, or waited.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Listened {
+    /// The parts that the graph takes for each.
+    pub compute_ns: i64,
+    pub waiting_ns: i64,
+}
+
+impl Listened {
+    pub fn is_any(self) -> bool {
+        self != Self::default()
+    }
+}
+
 impl GraphPlan {
+    pub fn listened_by(&self, rank: RankId) -> Listened {
+        self.listened.get(rank.index()).copied().unwrap_or_default()
+    }
+
     pub fn ranks(&self) -> u32 {
         self.rank_node.len() as u32
     }

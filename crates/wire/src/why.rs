@@ -106,6 +106,8 @@ pub enum OffCpuCause {
     Tracer,
     /// It was on its processor, so it had more work or a slower core.
     Running,
+    /// The time ended as its listening thread received a message. It may have worked, or waited for that.
+    Listening,
 }
 
 impl From<OffCpu> for OffCpuCause {
@@ -175,6 +177,9 @@ pub struct Origin {
     pub gain_to: GainTo,
     /// Null unless the gain is under half of the excess, and the trace cannot show that slack took the rest.
     pub gain_doubt: Option<GainDoubt>,
+    /// A rank whose listening thread waited for it. If that rank worked meanwhile, the gain is less, or none.
+    #[serde(default)]
+    pub unless_worked: Option<RankId>,
     /// The arguments that make `ripplecast run` remove it.
     pub scenario: Vec<String>,
     /// Other ranks that stalled in the same way at the same time. `gain_ns` is for removing all.

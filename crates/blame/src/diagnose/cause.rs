@@ -83,6 +83,10 @@ impl Case<'_> {
             cells.extend(pairs.map(|(&rank, it)| ((rank, it.phase), Entry::Slowdown(it, None))));
         }
         let causes: Vec<_> = cells.into_iter().map(|cell| self.cause_of(cell)).try_collect()?;
+        // No other cause would be true of all.
+        if causes.iter().any(|&(cause, _)| cause == Some(OffCpuCause::Listening)) {
+            return Ok(Some(OffCpuCause::Listening));
+        }
         Ok(most(causes.into_iter(), if delays.is_empty() { OF_MOST_RANKS } else { ONE_CAUSE })
             .flatten())
     }

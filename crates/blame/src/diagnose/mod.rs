@@ -313,6 +313,7 @@ impl Case<'_> {
         let has_long_steps = lead.is_none() && self.has_long_steps()?;
         let opening = self.quick_opening();
         let readings = opening.as_ref().map(|it| &*it.readings);
+        crate::listening::widen_findings(self.plan, &mut diagnosis.findings);
         diagnosis.answer = words::answer(&diagnosis, (mended, lead), has_long_steps, readings);
         diagnosis.notes.extend(opening.map(|it| it.note));
         Ok(diagnosis)

@@ -220,6 +220,10 @@ pub(super) fn loss(case: &Case, finding: &Finding, is_unmodelled: bool) -> Strin
             let beside = crate::why::words::BESIDE_IO.replace("its", their);
             format!("{who} {beside}, and took {amount} longer {than}{place}{during}")
         }
+        TimeSpent::Compute if finding.cause == Some(OffCpuCause::Listening) => {
+            let either = crate::listening::WORKED_OR_WAITED.replace("its", their);
+            format!("{who} {either}, and took {amount} longer {than}{place}{during}")
+        }
         TimeSpent::Compute if finding.cause.is_some() => {
             format!("{who} {was} {state}, and took {amount} longer {than}{place}{during}")
         }

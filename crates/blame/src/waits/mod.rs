@@ -148,6 +148,7 @@ impl Summary {
                 time(Nanos(self.plan.clock_slack_ns))
             ));
         }
+        notes.extend(crate::listening::note(&self.plan, listed.clone().map(RankId)));
         let mut waits = Waits {
             first_step: steps.first().copied(),
             last_step: steps.last().copied(),

@@ -84,6 +84,9 @@ impl Run {
         let readings = opening.as_ref().map(|it| &*it.readings);
         why.answer = words::answer(&self.summary.plan, &why, readings);
         why.notes.extend(opening.map(|it| it.note));
+        let others = why.runners_up.iter().chain(&why.absorbed).map(|origin| origin.rank);
+        let named = why.causes.iter().map(|cause| cause.rank).chain(others);
+        crate::listening::widen(&self.summary.plan, named, &mut why.answer);
         if let Some(rank) = rank {
             notes::own_delay(&mut why, losses, (rank, phase));
         }

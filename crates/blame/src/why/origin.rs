@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ripplecast_sim::loss::thresholds::FEWEST;
 use ripplecast_tile::Phase;
-use ripplecast_trace::{Nanos, Op};
+use ripplecast_trace::{Nanos, Op, RankId};
 
 use super::finding::Finding;
 use super::search::Search;
@@ -13,6 +13,7 @@ use crate::answer::{
 };
 use crate::bounds::OTHER_KIND;
 use crate::incident::Entry;
+use crate::path::Piece;
 use crate::stats::period;
 use crate::{Removal, Result};
 
@@ -108,6 +109,7 @@ impl Search<'_> {
             gain_ns: Nanos(finding.gain_ns),
             gain_to: finding.gain_to,
             gain_doubt: self.doubt(finding),
+            unless_worked: self.listener_behind(finding),
             scenario: if finding.removal.is_empty() { Vec::new() } else { scenario.words() },
             companions: finding.companions.len() as u32,
             companion_ranks: finding.companions.iter().copied().take(MOST_RANKS).collect(),
@@ -125,6 +127,14 @@ impl Search<'_> {
             file_bytes: None,
             work: None,
         }
+    }
+
+    /// A rank on the critical path whose wait beside the finding may be only its listening thread's.
+    fn listener_behind(&self, finding: &Finding) -> Option<RankId> {
+        let plan = &self.run.summary.plan;
+        let waits = self.path.iter().filter(|piece| piece.is_loop && piece.hop.is_some());
+        let later = waits.filter(|piece| piece.end_ns >= finding.piece.end_ns).map(Piece::rank);
+        later.filter(|&rank| plan.listened_by(rank).waiting_ns > 0).min()
     }
 
     /// Whether a recording shows that its rank spent most of the excess on its processor.

@@ -11,13 +11,13 @@ use crate::answer::{
     Cause, CauseKind, ChainEntry, Evidence, GainDoubt, GainTo, OffCpuCause, Origin, OriginKind,
     Reach, Reference, Unexplained, Verdict, WaitKind, Why,
 };
+use crate::listening::WORKED_OR_WAITED;
 
 /// The most ranks that a sentence names.
 const NAMED_RANKS: usize = 8;
 
 /// What is true both of a rank that worked on, and of one that spun until its thread was done.
 pub(crate) const BESIDE_IO: &str = "worked or spun while another of its threads waited for I/O";
-
 pub(crate) fn step(step: Option<Step>) -> String {
     step.map_or_else(|| "outside the steps".to_owned(), |step| format!("step {step}"))
 }
@@ -57,7 +57,9 @@ pub(crate) fn not_running(cause: Option<OffCpuCause>) -> &'static str {
         Some(OffCpuCause::PageFaults) => "taking page faults",
         Some(OffCpuCause::Io) => "waiting for I/O",
         Some(OffCpuCause::Tracer) => "held up by the recorder",
-        Some(OffCpuCause::Running | OffCpuCause::ThreadIo) | None => "not running",
+        Some(OffCpuCause::Running | OffCpuCause::ThreadIo | OffCpuCause::Listening) | None => {
+            "not running"
+        }
     }
 }
 
@@ -109,14 +111,25 @@ fn verdict(plan: &GraphPlan, why: &Why, healthy: &str) -> String {
         .and_then(|origin| origin.recurrence)
         .map(|again| format!(" It happens {again}."))
         .unwrap_or_default();
+    let listens = |rank| plan.listened_by(rank).is_any();
+    let waiter = |rank| match listens(rank) {
+        true => format!("Rank {rank}, or only its listening thread,"),
+        false => format!("Rank {rank}"),
+    };
     let subject = match why.rank {
+        Some(rank) if why.duration_ns.0 == 0 && listens(rank) => {
+            return format!(
+                "Rank {rank} waited for nobody in step {step}, or only for its listening thread, in time \
+                 that counts as compute."
+            );
+        }
         Some(rank) if why.duration_ns.0 == 0 => {
             return format!("Rank {rank} waited for nobody in step {step}.");
         }
         Some(rank) if why.usual_step.is_some() => {
-            format!("Rank {rank} waited {duration} in step {step} against the usual {usual}")
+            format!("{} waited {duration} in step {step} against the usual {usual}", waiter(rank))
         }
-        Some(rank) => format!("Rank {rank} waited {duration} in step {step}"),
+        Some(rank) => format!("{} waited {duration} in step {step}", waiter(rank)),
         None if why.usual_step.is_none() && why.excess_ns.0 == 0 => {
             format!("Step {step} took {duration}")
         }
@@ -289,6 +302,9 @@ fn blame(plan: &GraphPlan, origin: &Origin, asked: Step) -> String {
         OriginKind::Compute if origin.cause == Some(OffCpuCause::ThreadIo) => {
             format!("{who} {BESIDE_IO}, and took {excess} longer than {}", reference(origin))
         }
+        OriginKind::Compute if origin.cause == Some(OffCpuCause::Listening) => {
+            format!("{who} {WORKED_OR_WAITED}, and took {excess} longer than {}", reference(origin))
+        }
         OriginKind::Compute if origin.cause.is_some() => {
             format!("{who} was {} for {excess}", not_running(origin.cause))
         }
@@ -345,7 +361,10 @@ fn blame(plan: &GraphPlan, origin: &Origin, asked: Step) -> String {
         (_, GainTo::Run, gain) => format!("; removing {it} gives the run back {gain}"),
         (_, _, gain) => format!("; removing {it} gives back {gain}"),
     };
-    format!("{what}{over}{}{when}{with}{gain}", in_region(&origin.region))
+    let unless = origin.unless_worked.map_or(String::new(), |rank| {
+        format!(", unless rank {rank} worked all the while that its listening thread waited")
+    });
+    format!("{what}{over}{}{when}{with}{gain}{unless}", in_region(&origin.region))
 }
 
 fn cause(cause: &Cause) -> String {

@@ -16,6 +16,7 @@ mod in_memory;
 mod job;
 mod judged;
 mod layout;
+mod listening;
 mod losses;
 mod moving;
 mod overlapping;

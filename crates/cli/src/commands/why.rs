@@ -343,6 +343,11 @@ fn place(origin: &Origin) -> String {
         format!(" ({host})")
     };
     let what = match origin.kind {
+        OriginKind::Compute
+            if matches!(origin.cause, Some(OffCpuCause::Listening | OffCpuCause::ThreadIo)) =>
+        {
+            "compute or a wait for its own thread".into()
+        }
         OriginKind::Compute if origin.cause.is_some_and(|cause| cause != OffCpuCause::Running) => {
             "not running".into()
         }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use ripplecast_trace::{Nanos, Op, RegionKey, Step};
 use serde::{Deserialize, Serialize};
 
-use super::{Doubt, Route};
+use super::{Doubt, Route, Vain};
 use crate::table::{Keyed, Table, op_key};
 
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +20,15 @@ pub(crate) struct Half {
     pub(super) claimed: bool,
     /// A receive that the rank let go of, perhaps after trying to cancel it.
     pub(super) freed: bool,
+    /// It changes nothing, and will be taken out of its batch.
+    pub(super) is_vain: bool,
+}
+
+impl Half {
+    #[inline(always)]
+    pub(super) fn new(route: u32) -> Self {
+        Self { route, number: 0, detached: false, claimed: false, freed: false, is_vain: false }
+    }
 }
 
 /// All of a call but its times and its step.
@@ -35,6 +44,7 @@ pub(crate) struct Kind {
     /// Whether any half that it closes is not a send.
     pub receives: bool,
     pub doubt: Doubt,
+    pub vain: Vain,
 }
 
 impl Keyed for Kind {
@@ -74,6 +84,8 @@ pub(crate) struct Batch {
     pub routes: Vec<Route>,
     pub first_ordinal: u32,
     pub begins_chunk: bool,
+    /// Whether any half is vain.
+    pub(super) has_vain: bool,
 }
 
 impl Batch {

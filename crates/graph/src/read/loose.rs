@@ -25,6 +25,14 @@ pub(crate) struct Nameless {
     last_ordinal: u32,
 }
 
+impl Nameless {
+    pub(super) fn renumber(&mut self, renumber: impl FnOnce(&mut u32)) {
+        if self.count > 0 {
+            renumber(&mut self.last_ordinal);
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Fates {
     /// By channel, how many of its first freed receives were cancelled in time.
@@ -105,7 +113,8 @@ impl Reader<'_> {
                 counter.freed += 1;
                 if fates.cancelled.get(&route.channel).is_some_and(|&first| counter.freed <= first)
                 {
-                    self.batch.halves[index].route = 0;
+                    self.batch.halves[index].cancel();
+                    self.batch.has_vain = true;
                 }
             }
         }

@@ -8,6 +8,7 @@ mod batch;
 mod buffered;
 mod files;
 mod keys;
+mod listening;
 mod loose;
 mod polling;
 mod remnant;
@@ -16,6 +17,7 @@ mod requests;
 mod resume;
 mod routes;
 mod source;
+mod vain;
 
 use std::ops::Range;
 
@@ -25,6 +27,7 @@ use rustc_hash::FxHashMap;
 pub(crate) use self::batch::{Batch, Call, Half, Kind};
 use self::files::FileCalls;
 pub(crate) use self::keys::{Keys, collective_channel, key, side_of};
+use self::listening::Listening;
 pub(crate) use self::loose::{Fates, Nameless};
 pub(crate) use self::polling::Doubt;
 use self::polling::Polling;
@@ -36,6 +39,8 @@ pub(crate) use self::routes::{Counter, Role, Route, SPARSE};
 use self::routes::{NAMELESS, VOID};
 pub use self::source::Chunks;
 pub(crate) use self::source::{Reading, Source};
+use self::vain::Cancelled;
+pub(crate) use self::vain::Vain;
 use crate::BuildError;
 use crate::health::Waits;
 use crate::survey::Series;
@@ -65,6 +70,8 @@ pub(crate) struct Reader<'a> {
     ahead: Lookahead,
     requests: Requests,
     polling: Polling,
+    cancelled: Vec<Cancelled>,
+    listening: Listening,
     files: FileCalls,
     pub counters: Vec<Counter>,
     /// By channel, with all bits flipped for the sending side.
@@ -81,6 +88,7 @@ pub(crate) struct Reader<'a> {
     forms: Vec<Form>,
     deeds: Vec<Deed>,
     has_polls: bool,
+    has_listener: bool,
     /// Whether any request has been freed, or any receive has had no peer.
     has_loose_receives: bool,
     /// The far call for which receives were last let go, and how many it has had.
@@ -101,6 +109,8 @@ impl<'a> Reader<'a> {
             ahead,
             requests,
             polling,
+            cancelled: Vec::new(),
+            listening: Listening::default(),
             files: FileCalls::default(),
             counters,
             counter_of,
@@ -112,6 +122,7 @@ impl<'a> Reader<'a> {
             forms,
             deeds,
             has_polls,
+            has_listener: false,
             has_loose_receives: false,
             let_go: (0, 0),
             most_let_go: 0,
@@ -181,7 +192,14 @@ impl<'a> Reader<'a> {
             self.settle_loose_receives()?;
         }
         self.number_halves();
-        if self.has_polls || self.polling.is_holding() {
+        let has_vain = std::mem::take(&mut self.batch.has_vain) || !self.cancelled.is_empty();
+        if has_vain {
+            self.drop_vain_halves();
+        }
+        if self.has_listener || self.listening.is_open() {
+            self.listening.mark(&mut self.batch);
+        }
+        if self.has_polls || has_vain || self.polling.is_holding() {
             self.polling.merge(&mut self.batch);
         }
         self.files.mark(&mut self.batch);
@@ -208,6 +226,7 @@ impl<'a> Reader<'a> {
         self.batch.kinds.clear();
         self.forms.clear();
         self.deeds.clear();
+        self.has_listener = false;
         let routes = body.shapes.len();
         self.batch.routes.reserve(routes);
         // Later chunks mostly use the channels of the first.
@@ -221,6 +240,8 @@ impl<'a> Reader<'a> {
             let op = if is_mpi(op) || first == self.deeds.len() as u32 { op } else { Op::Other };
             let deeds = first..self.deeds.len() as u32;
             let (opens, closes, receives) = Deed::likely_outcome(&self.deeds[first as usize..]);
+            let listens = parts.contains(&Part::LISTENING);
+            self.has_listener |= listens;
             let kind = Kind {
                 op,
                 region,
@@ -229,7 +250,8 @@ impl<'a> Reader<'a> {
                 closes,
                 off_cpu_us,
                 receives,
-                doubt: Doubt::default(),
+                doubt: if listens { Doubt::of_listening(op) } else { Doubt::default() },
+                vain: Vain::No,
             };
             let kind = self.batch.kinds.number(kind);
             self.forms.push(Form { deeds, kind, did: (opens, closes, receives) });
@@ -279,7 +301,11 @@ impl<'a> Reader<'a> {
     }
 
     pub fn has_idle_polls(&self) -> bool {
-        self.polling.has_idle
+        self.polling.has_idle || self.listening.total.compute_ns > 0
+    }
+
+    pub fn listened(&self) -> ripplecast_tile::Listened {
+        self.listening.total
     }
 
     pub fn polled_work(&self) -> Waits {
@@ -424,6 +450,8 @@ impl<'a> Reader<'a> {
                 }
                 (role, message) => {
                     half.number = counter.posted;
+                    half.is_vain = counter.probed && role == Role::Probe && message.is_none();
+                    self.batch.has_vain |= half.is_vain;
                     counter.probed = role == Role::Probe && !half.claimed;
                     counter.posted += u32::from(!counter.probed);
                     if let Some(message) = message.filter(|_| half.claimed) {
@@ -431,7 +459,7 @@ impl<'a> Reader<'a> {
                     }
                 }
             }
-            if half.number >= limit {
+            if half.number >= limit && !half.is_vain {
                 self.trail.ordinals.push(ordinal);
                 half.route = 0;
             }

@@ -1,7 +1,8 @@
 //! Merges a polling loop into one call, so that its waiting depends on what it waited for.
 //!
 //! A loop is a run of tests or probes of which only the last succeeds. Many tracers do not record
-//! that a probe did, so a blocking receive ends a run of probes as well. A trace cannot tell a sleep
+//! that a probe did, so a blocking receive ends a run of probes as well. A receive that is cancelled is
+//! one more poll, and a probe that finds a message again is a local call. A trace cannot tell a sleep
 //! from work, so a pause between two polls counts as waiting only if the run makes a habit of such
 //! pauses, or if the loop has already lasted long beside it. Any other pause is work: it stays
 //! compute, and the loop begins after it. Work that stops as soon as a poll succeeds may have been
@@ -12,7 +13,7 @@ use ripplecast_trace::{Op, RegionKey};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Call, Kind};
+use super::{Batch, Call, Kind, Vain};
 use crate::health::Waits;
 
 /// Time between two polls that is only the loop's own bookkeeping.
@@ -36,6 +37,17 @@ const NAPS: [&str; 7] =
 
 pub(super) fn polls(op: Op) -> bool {
     matches!(op, Op::Test | Op::Probe)
+}
+
+impl Kind {
+    /// Whether it opens and closes nothing.
+    pub(super) fn is_empty(&self) -> bool {
+        self.opens + self.closes == 0
+    }
+
+    pub(super) fn is_poll(&self) -> bool {
+        polls(self.op) && self.vain != Vain::Find || self.vain == Vain::Post
+    }
 }
 
 /// Whether a path ends in a nap, as in `main/usleep` or `std::this_thread::sleep_for(...)`.
@@ -99,6 +111,9 @@ struct Errand {
 pub(super) struct Polling {
     held: Vec<Call>,
     pauses: Vec<Pause>,
+    /// Whether the held polls have found a message again, and have posted a receive for the last time.
+    has_found: bool,
+    has_posted: bool,
     /// Where the latest tight pause computed.
     loop_regions: Vec<RegionKey>,
     /// For each region that the recorder calls "before X", X.
@@ -137,11 +152,11 @@ impl Polling {
     }
 
     pub fn merge(&mut self, batch: &mut Batch) {
-        let empty_poll = |kind: &Kind| polls(kind.op) && kind.opens + kind.closes == 0;
+        let empty_poll = |kind: &Kind| kind.is_poll() && kind.is_empty();
         let begins_loop = |&kind: &u32| empty_poll(&batch.kinds.items[kind as usize]);
         let kinds = batch.kind.iter().map(|&kind| &batch.kinds.items[kind as usize]);
         self.before_successes.successes +=
-            kinds.filter(|kind| polls(kind.op) && !empty_poll(kind)).count() as u64;
+            kinds.filter(|kind| polls(kind.op) && !kind.is_empty()).count() as u64;
         if !self.is_holding() && !batch.kind.iter().any(begins_loop) {
             return;
         }
@@ -198,7 +213,7 @@ impl Polling {
         out.append(&mut self.held);
         self.pauses.clear();
         self.loop_regions.clear();
-        self.errand = None;
+        (self.errand, self.has_found, self.has_posted) = (None, false, false);
     }
 
     fn last_poll(&self) -> usize {
@@ -215,8 +230,8 @@ impl Polling {
     }
 
     fn push(&mut self, call: Call, out: &mut Vec<Call>) {
-        let is_empty = call.kind.opens + call.kind.closes == 0;
-        if polls(call.kind.op) && is_empty {
+        let (is_empty, is_poll) = (call.kind.is_empty(), call.kind.is_poll());
+        if is_poll && is_empty {
             self.count_errand();
         } else if call.kind.op == Op::Compute {
             // A shorter block may be only the way out of the loop.
@@ -230,15 +245,20 @@ impl Polling {
         if let Some(first) = self.held.first() {
             let goes_on = call.step == first.step && first.kind.events < 1 << 30;
             if goes_on && is_empty && self.may_lie_in_pause(&call) {
+                self.has_found |= call.kind.vain == Vain::Find;
                 return self.held.push(call);
             }
+            if goes_on && call.kind.vain == Vain::LastPost && self.post_first(call, out) {
+                return;
+            }
             let receives = match (self.held[self.last_poll()].kind.op, call.kind.op) {
-                (Op::Probe, Op::Recv) => !is_empty,
+                // Its message may be one that had come long before.
+                (Op::Probe, Op::Recv) => !is_empty && !self.has_found,
                 // Work with tests in it usually ends in a wait too, so only a spin is joined to it.
-                (_, Op::Wait) => !is_empty && self.spins_until(call.start_ns),
+                (_, Op::Wait) => !is_empty && (self.has_posted || self.spins_until(call.start_ns)),
                 _ => false,
             };
-            if goes_on && (polls(call.kind.op) || receives) {
+            if goes_on && (is_poll || receives) {
                 self.end_pause(&call);
                 self.held.push(call);
                 if !is_empty {
@@ -257,16 +277,48 @@ impl Polling {
             }
             self.give_up(out);
         }
-        if polls(call.kind.op) && is_empty { &mut self.held } else { out }.push(call);
+        if is_poll && is_empty { &mut self.held } else { out }.push(call);
+    }
+
+    /// A receive that the held polls kept cancelling and posting again is one receive. So its `last`
+    /// post changes places with their first, and the loop goes on. Returns whether there is such a loop.
+    fn post_first(&mut self, last: Call, out: &mut Vec<Call>) -> bool {
+        let is_merged = self.held[0].kind.events > 1;
+        let is_first =
+            |call: &Call| call.kind.vain == Vain::Post && call.kind.region == last.kind.region;
+        let first = self.held.iter().position(|call| is_merged || is_first(call));
+        let Some(first) = first.filter(|_| is_merged || self.pauses.len() as i64 >= FEWEST_PAUSES)
+        else {
+            return false;
+        };
+        let mut rest = self.held.split_off(first);
+        self.flush(out);
+        let mut post = Call { kind: last.kind, ..rest[0] };
+        if is_merged {
+            (post.end_ns, rest[0].kind.events) = (post.start_ns, rest[0].kind.events - 1);
+        } else {
+            rest.remove(0);
+        }
+        out.push(post);
+        rest.push(Call { kind: Kind { opens: 0, vain: Vain::Post, ..last.kind }, ..last });
+        rest.into_iter().for_each(|call| self.push(call, out));
+        self.has_posted = true;
+        true
     }
 
     /// Takes a call that opens and closes nothing, as a wait for a null request does.
     fn may_lie_in_pause(&self, call: &Call) -> bool {
-        let Kind { op, region, .. } = call.kind;
+        let Kind { op, region, vain, doubt, .. } = call.kind;
         let is_loops_own =
             || call.end_ns - call.start_ns <= TIGHT_NS || self.loop_regions.contains(&region);
         let calls = self.held.len() - self.last_poll();
-        matches!(op, Op::Compute | Op::Other | Op::OffCpu(_) | Op::Resume | Op::Flush | Op::Wait)
+        let is_local = vain == Vain::Find
+            || matches!(
+                op,
+                Op::Compute | Op::Other | Op::OffCpu(_) | Op::Resume | Op::Flush | Op::Wait
+            );
+        is_local
+            && doubt.idle_ns.is_none()
             && (calls <= MAX_CALLS_IN_PAUSE || calls <= MAX_SHORT_CALLS_IN_PAUSE && is_loops_own())
     }
 
@@ -288,7 +340,11 @@ impl Polling {
         }
         let is_own = |region: RegionKey| {
             let region = *self.leads_to.get(&region).unwrap_or(&region);
-            [last.kind.region, poll.kind.region].contains(&region) || self.naps.contains(&region)
+            [last.kind.region, poll.kind.region].contains(&region)
+                || self.naps.contains(&region)
+                || between
+                    .iter()
+                    .any(|call| (call.kind.vain, call.kind.region) == (Vain::Find, region))
         };
         let stray = blocks().filter(|_| length_ns > 0).find(|block| {
             !is_own(block.kind.region) && !self.loop_regions.contains(&block.kind.region)

@@ -127,10 +127,13 @@ impl Open {
             _ if self.reserves => halves[0].claimed = ending == Verb::Claim,
             Verb::Complete => {}
             Verb::Match => halves[0].route = matched_route,
+            Verb::Cancel => {
+                halves.iter_mut().for_each(Half::cancel);
+                batch.has_vain = true;
+            }
             _ => halves.iter_mut().for_each(|half| {
                 half.detached = true;
                 half.freed = ending == Verb::Free && self.receives && self.halves == 1;
-                half.route = if ending == Verb::Cancel { 0 } else { half.route };
             }),
         }
     }
@@ -154,7 +157,7 @@ impl Requests {
     pub fn apply(&mut self, deed: &Deed, event: u64, batch: &mut Batch) -> bool {
         let Deed { request, route, verb, halves, receives } = *deed;
         let ordinal = batch.first_ordinal + batch.halves.len() as u32;
-        let half = Half { route, number: 0, detached: false, claimed: false, freed: false };
+        let half = Half::new(route);
         // Nearly all deeds are one of these three.
         match (verb, self.direct.get_mut(request as usize)) {
             (Verb::Open, Some(free @ None)) if halves == 1 => {
@@ -191,8 +194,7 @@ impl Requests {
             return waits && open.receives;
         }
         let ordinal = batch.first_ordinal + batch.halves.len() as u32;
-        let half = |route| Half { route, number: 0, detached: false, claimed: false, freed: false };
-        batch.halves.extend((route..route + halves).map(half));
+        batch.halves.extend((route..route + halves).map(Half::new));
         let (earlier, closes) = match verb {
             Verb::Block => (None, true),
             Verb::Detach => {
@@ -251,6 +253,16 @@ impl Requests {
         };
         self.open -= usize::from(open.is_some());
         open
+    }
+
+    /// Changes the ordinals of what is open, and forgets the requests for which `renumber` gives false.
+    pub fn renumber(&mut self, renumber: impl Fn(&mut u32) -> bool) {
+        for known in &mut self.direct {
+            known.take_if(|open| !renumber(&mut open.ordinal));
+        }
+        self.hashed.retain(|_, open| renumber(&mut open.ordinal));
+        self.open = self.direct.iter().flatten().count() + self.hashed.len();
+        self.buffered.awaited.retain_mut(renumber);
     }
 
     /// The open requests of the latest batch, which began with `first_ordinal`.

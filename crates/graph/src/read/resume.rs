@@ -91,7 +91,13 @@ impl Reader<'_> {
             posted += batch.kinds.items[kind as usize].opens;
             posted > first
         };
-        let call = batch.kind.iter().position(posts_it);
+        // If it is cancelled after all, it joins the polls before it.
+        let with_polls = |call: usize| {
+            let kind = |&index: &usize| &batch.kinds.items[batch.kind[index] as usize];
+            let before = (0..call).rev().take_while(|index| kind(index).is_empty());
+            before.filter(|index| kind(index).is_poll()).last().unwrap_or(call)
+        };
+        let call = batch.kind.iter().position(posts_it).map(with_polls);
         loose.push(LooseEnds {
             since_ns: call.map_or(i64::MIN, |call| batch.start[call].0),
             hash,
@@ -132,6 +138,7 @@ impl Reader<'_> {
         let ordinal = self.batch.first_ordinal + self.batch.halves.len() as u32;
         let state = (
             (&self.trail, &self.requests, &self.polling, &self.files),
+            (&self.cancelled, &self.listening),
             (&self.counters, &self.counter_of, &self.reserved, self.events, ordinal),
             (self.has_loose_receives, self.let_go, self.most_let_go, self.nameless),
             &self.source.labeller_before,
@@ -146,6 +153,7 @@ impl Reader<'_> {
         let labeller;
         (
             (self.trail, self.requests, self.polling, self.files),
+            (self.cancelled, self.listening),
             (self.counters, self.counter_of, self.reserved, self.events, self.batch.first_ordinal),
             (self.has_loose_receives, self.let_go, self.most_let_go, self.nameless),
             labeller,

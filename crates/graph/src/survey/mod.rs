@@ -100,6 +100,7 @@ pub(crate) struct RankSurvey {
     pub outside_mpi_ns: Option<i64>,
     pub owing: Owing,
     pub nameless: Nameless,
+    pub listened: ripplecast_tile::Listened,
     pub loose: Vec<LooseEnds>,
     /// In a forward survey, how many it has, whatever its trim.
     pub chunks: u32,

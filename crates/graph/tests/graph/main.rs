@@ -20,5 +20,6 @@ mod snapshots;
 mod steps;
 mod tables;
 mod true_clocks;
+mod vain;
 mod waits;
 mod warm_ups;

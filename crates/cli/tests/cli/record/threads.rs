@@ -1,7 +1,7 @@
 //! Threads that are in MPI at once keep their own messages, requests and communicators.
 
 use super::{MPIS, Recorded, build, launcher, record};
-use crate::support::Site;
+use crate::support::{Site, int};
 
 fn assert_messages(way: &str, messages: i64) {
     for mpi in MPIS {
@@ -52,6 +52,22 @@ fn synchronous_sends_that_race_make_no_cycle() {
         if build(&site, mpi, "crossing") {
             let job = format!("{} ./crossing {way}", launcher(mpi, 2));
             assert_eq!(record(&site, "t", &job), 6000, "{mpi} {way}");
+        }
+    }
+}
+
+#[test]
+fn a_rank_that_spins_or_sleeps_for_its_listener_may_have_waited_for_a_stall() {
+    for (mpi, how, steps) in
+        [("mpich", "spins", 30), ("openmpi", "spins", 3), ("mpich", "sleeps", 3)]
+    {
+        let site = Site::embedded();
+        if build(&site, mpi, "listening") {
+            record(&site, "t", &format!("{} ./listening {how} {steps}", launcher(mpi, 2)));
+            let run =
+                site.json(&format!("run t --trim rank=0,step={},over=500ms,to=5ms", steps - 1));
+            let [least, most] = [0, 1].map(|end| int(&run["range"]["total_ns"][end]));
+            assert!(most - least > 800_000_000, "{mpi} {how} {steps}: {run}");
         }
     }
 }
