@@ -31,7 +31,12 @@ fn pairs(ranges: Vec<RangeInclusive<u32>>) -> Vec<[u32; 2]> {
 }
 
 pub(crate) fn ranks_of(peers: &PeerGroup) -> Vec<[u32; 2]> {
-    pairs(runs(peers.ranks.iter().map(|rank| rank.0)))
+    runs_of(&peers.ranks)
+}
+
+/// Takes ascending ranks.
+pub(crate) fn runs_of(ranks: &[RankId]) -> Vec<[u32; 2]> {
+    pairs(runs(ranks.iter().map(|rank| rank.0)))
 }
 
 fn new(plan: &GraphPlan, peers: &PeerGroup, column: Column, reference: Reference) -> Evidence {

@@ -8,6 +8,7 @@ mod absence;
 mod account;
 mod bounds;
 mod call_paths;
+mod denial;
 mod diagnose;
 mod evidence;
 pub mod flights;

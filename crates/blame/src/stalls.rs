@@ -20,6 +20,7 @@ use crate::answer::{
     AlikeSteps, CauseKind, Interval, Stall, StallKind, Stalls, StallsQuery, Verdict, Why,
 };
 use crate::bounds::{Bounds, OTHER_KIND, routine_ns};
+use crate::denial::{Claim, Scope};
 use crate::diagnose::LEAST_PARTS;
 use crate::incident::{Entry, Incident};
 use crate::rhythm::notable_ns;
@@ -143,6 +144,7 @@ impl Summary {
             found: items.len() as u32,
             median_step_ns: Nanos(median_ns(lengths)),
             slow_ranks: Vec::new(),
+            doubt: None,
         })
     }
 
@@ -247,10 +249,10 @@ impl Run {
         let slow = words::always_slow(&summary.plan, &found.slow_ranks)
             .map(|text| format!("{when} the run, {text}."));
         found.notes.splice(..0, slow);
-        let opening = self.quick_opening(&table, query.steps)?;
-        let heavier = listing.heavier_note(opening.is_some());
-        found.notes.extend(opening.map(|it| it.note));
-        found.notes.extend(listing.few_steps_note());
+        let claim = if found.found == 0 { Claim::Healthy } else { Claim::Partial };
+        found.doubt = self.doubt(&table, &Scope::of_group(summary, query.steps)?, claim)?;
+        let heavier = listing.heavier_note(found.doubt.is_some());
+        found.notes.extend(found.doubt.iter().map(|doubt| doubt.text.clone()));
         if found.found == 0 && query.steps.is_none() {
             found.notes.extend(self.other_groups_note(&table)?);
         }
@@ -289,13 +291,39 @@ impl Run {
 
     /// What the entries of `stalls` come to in some steps that are longer than usual, if those are long by at
     /// least some time in all. Otherwise it is zero, and costs no replay.
-    pub(crate) fn stalled_ns(&self, steps: Option<Interval>, least_ns: i64) -> Result<i64> {
-        let (lengths, steps) = (&self.summary.lengths, self.summary.step_indices(steps)?);
-        let sum_ns = |all: &mut dyn Iterator<Item = usize>| {
-            all.filter(|&step| lengths.loses(step)).map(|step| lengths.excess_ns(step)).sum::<i64>()
-        };
-        if sum_ns(&mut steps.clone()) < least_ns {
+    fn stalled_ns(&self, steps: Option<Interval>, least_ns: i64) -> Result<i64> {
+        let long = self.long_stalled_steps(steps, least_ns)?;
+        Ok(long.into_iter().map(|step| self.summary.lengths.excess_ns(step)).sum())
+    }
+
+    /// What is left of that in a replay without the table's delays and slowdowns, and is not made up for by the
+    /// steps that follow. What the replay takes off is in the run's lost time, unless slack absorbed it.
+    pub(crate) fn unexplained_in_steps_ns(
+        &self,
+        steps: Option<Interval>,
+        least_ns: i64,
+    ) -> Result<i64> {
+        let long = self.long_stalled_steps(steps, least_ns)?;
+        if long.is_empty() {
             return Ok(0);
+        }
+        let (summary, lost_ns) = (&self.summary, self.lost_by_phase()?);
+        let end = summary.step_indices(steps)?.end;
+        let left_ns = |step: usize| {
+            summary.lengths.excess_ns(step) - lost_ns[summary.group().phase_at(step).index()]
+        };
+        let each_ns = long.into_iter().map(|step| {
+            let made_up_ns = (step + 1..end).map(left_ns).take_while(|&ns| ns < 0).sum::<i64>();
+            (left_ns(step) + made_up_ns).max(0)
+        });
+        Ok(each_ns.sum())
+    }
+
+    fn long_stalled_steps(&self, steps: Option<Interval>, least_ns: i64) -> Result<Vec<usize>> {
+        let (lengths, steps) = (&self.summary.lengths, self.summary.step_indices(steps)?);
+        let long = steps.clone().filter(|&step| lengths.loses(step));
+        if long.map(|step| lengths.excess_ns(step)).sum::<i64>() < least_ns {
+            return Ok(Vec::new());
         }
         let table = self.entries()?;
         let listed = Listing::new(self, &table, steps)?.listed_steps();
@@ -309,12 +337,10 @@ impl Run {
                     ns >= lengths.scatter_ns.max(crate::rhythm::least_ns(lengths.usual_ns))
                 })
         };
-        let unusual = listed.iter().copied().filter(is_unusual);
-        let longest =
-            unusual.clone().filter(|&it| lengths.loses(it)).max_by_key(|&it| lengths.value_ns(it));
-        match longest {
-            Some(step) if !self.waits_for_another_model(step)? => Ok(sum_ns(&mut unusual.clone())),
-            _ => Ok(0),
+        let unusual = listed.iter().copied().filter(|it| is_unusual(it) && lengths.loses(*it));
+        match unusual.clone().max_by_key(|&it| lengths.value_ns(it)) {
+            Some(step) if !self.waits_for_another_model(step)? => Ok(unusual.collect()),
+            _ => Ok(Vec::new()),
         }
     }
 
@@ -743,15 +769,6 @@ impl<'a> Listing<'a> {
             summary.group().steps[worst],
             time(Nanos(excess_ns(&worst)))
         ))
-    }
-
-    fn few_steps_note(&self) -> Option<String> {
-        let summary = &self.run.summary;
-        (summary.lengths.usual_step.is_none() && !summary.group().steps.is_empty()).then(|| {
-            "So few steps have no usual one. What most ranks lost together is not seen, nor what a \
-             rank without peers lost."
-                .to_owned()
-        })
     }
 
     /// `is_doubted` says that the work may have turned slow after its first times.

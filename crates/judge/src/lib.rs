@@ -33,6 +33,7 @@ mod score;
 mod size;
 mod table;
 pub mod trial;
+mod uneven;
 
 pub use answers::Answers;
 pub use case::Case;

@@ -12,7 +12,8 @@ use serde_json::Value;
 
 use crate::check::RANK_FAULTS;
 use crate::execute::execute_changed;
-use crate::json::{int, list, numbers, words};
+use crate::json::{int, list, numbers, ranges, words};
+use crate::uneven::add_travelling_load;
 use crate::{Answers, Case, Checker, Execution, Family, Fault, Shape, execute};
 
 /// A fault must be found, and a finding be priced, if it costs one part in so many of the run.
@@ -111,6 +112,18 @@ fn is_of_majority(finding: &Value) -> bool {
         && finding["text"].as_str().is_some_and(|text| text.contains("peers"))
 }
 
+/// The findings. One of a bottleneck gets the diagnosis's doubt, if that says that just its ranks were quicker at times.
+/// They have then turned slow or had less to do, and the rows of both are the same.
+fn with_doubts(diagnosis: &Value) -> Vec<Value> {
+    let (doubt, mut findings) = (&diagnosis["doubt"], list(&diagnosis["findings"]).to_vec());
+    for finding in findings.iter_mut().filter(|it| it["kind"] == "bottleneck") {
+        if doubt["kind"] == "work" && ranges(&doubt["ranks"]) == numbers(&finding["ranks"]) {
+            finding["doubt"] = doubt.clone();
+        }
+    }
+    findings
+}
+
 fn denies_a_loss(diagnosis: &Value) -> bool {
     let answer = diagnosis["answer"].as_str().unwrap_or("");
     answer.contains("No fault")
@@ -147,6 +160,10 @@ impl Mixed {
         let mut faults: Vec<_> = (0..count).map(|_| case.draw_any_fault(rng)).collect();
         if let Some(family) = case.family {
             faults[0] = family.draw(rng, &case);
+        }
+        let load = case.family.is_none().then(|| add_travelling_load(seed, &mut case.program));
+        if let Some(fault) = load.flatten().filter(|_| count > 0) {
+            faults = vec![fault];
         }
         let mut execution = execute(&case.program, &case.machine, &faults);
         // Only a host with a name can be excluded.
@@ -189,12 +206,13 @@ impl Mixed {
             Fault::FileSystem { .. } => finding["kind"] == "io",
             // The rows cannot show that such writes are a fault, but they show who holds the others up.
             _ if finding["kind"] == "bottleneck" => {
-                let calls_it_ordinary =
-                    finding["text"].as_str().is_some_and(|text| text.contains("ordinary"));
+                let may_be_stall =
+                    finding["text"].as_str().is_some_and(|text| text.contains("or a stall"));
                 names_one
                     && slowed == ranks.len()
                     && (self.slows_every_write(fault)
-                        || self.slows_one_of_two_writes(fault) && !calls_it_ordinary)
+                        || self.slows_one_of_two_writes(fault) && may_be_stall
+                        || finding["doubt"].is_object())
             }
             _ if is_of_majority(finding) => names_one && slowed == ranks.len(),
             // More work is rightly called uneven, if that does not name many ranks besides.
@@ -226,7 +244,7 @@ impl Mixed {
         checker: &Checker,
         diagnosis: &Value,
     ) -> Result<Vec<Marked>> {
-        let findings = list(&diagnosis["findings"]);
+        let findings = &with_doubts(diagnosis)[..];
         let mut marks =
             Vec::from_iter((0..self.faults.len()).flat_map(|bit| self.of_fault(bit, findings)));
         let has_costly = !marks.is_empty();

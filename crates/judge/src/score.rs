@@ -236,15 +236,22 @@ impl Truth {
         if self.trouble == Trouble::None { Outcome::Right } else { Outcome::FalseHealthy }
     }
 
-    /// Its notes may name another group's ranks, or say that the job may have turned slow early. That is true only
-    /// of a fault of those ranks, or of one that slows all.
+    /// Its notes may name another group's ranks, or its doubt may give time that was perhaps lost. That is true only
+    /// of a fault of those ranks, or of one that slows all. A doubt about a sound job is no right answer either.
     fn all_clear_but_for_notes(&self, answer: &Value) -> Outcome {
         if let Some(note) = note(answer, "In another step group") {
             let is_theirs = ranks_in(note).iter().all(|rank| self.culprits.contains(rank));
             return if is_theirs { Outcome::CannotTell } else { Outcome::WrongRank };
         }
-        match (note(answer, "turned slow"), self.trouble) {
-            (Some(_), Trouble::AllRanks | Trouble::Network | Trouble::None) => Outcome::CannotTell,
+        let doubted = ranges(&answer["doubt"]["ranks"]);
+        let guilty = doubted.iter().filter(|rank| self.culprits.contains(rank)).count();
+        match (answer["doubt"]["kind"].as_str(), self.trouble) {
+            // The rows show that most ranks take longer, as they do for the verdict `imbalance`.
+            (None, _) | (Some("majority"), Trouble::None) => self.all_clear(),
+            (Some("few_steps"), _) => Outcome::CannotTell,
+            (Some("majority"), Trouble::Network) => self.all_clear(),
+            (_, Trouble::Network | Trouble::None) => Outcome::CannotTell,
+            _ if 2 * guilty >= doubted.len() => Outcome::CannotTell,
             _ => self.all_clear(),
         }
     }
@@ -327,6 +334,7 @@ impl Truth {
             _ if self.leads_with_innocent(why) => Outcome::WrongRank,
             "origin" => self.of_origin(&why["origin"]),
             "healthy" | "imbalance" => self.all_clear_but_for_notes(why),
+            "undecided" if why["doubt"].is_object() => self.all_clear_but_for_notes(why),
             "always_slow" => self.of_slow(causes).unwrap_or(match self.trouble {
                 Trouble::Stall | Trouble::Slow => Outcome::WrongRank,
                 _ => self.all_clear(),

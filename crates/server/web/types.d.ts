@@ -107,7 +107,7 @@ interface ChainEntry {
 }
 interface Cause { kind: string; region_path: string; rank: number; node: number; ranks: number; excess_ns: number }
 interface Why {
-  step: number; group: number; rank: number | null; verdict: string; answer: string; origin: Origin | null; runners_up: Origin[];
+  step: number; group: number; rank: number | null; verdict: string; answer: string; doubt?: { text: string } | null; origin: Origin | null; runners_up: Origin[];
   causes: Cause[]; chain: ChainEntry[]; chain_length: number; chain_summary: string; notes: string[];
   reach: { text: string; spread_ns: number; last_hit_step: number | null } | null;
 }

@@ -6,7 +6,7 @@ use ripplecast_trace::{CallSite, Nanos, NodeId, RankId, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Evidence, Hang, Interval, OffCpuCause};
+use super::{Doubt, Evidence, Hang, Interval, OffCpuCause};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -27,7 +27,8 @@ pub enum FindingKind {
     Recurring,
     /// Ranks computed longer than their peers, throughout or for a stretch of steps.
     Slow,
-    /// Most ranks wait for the ordinary work of a few, such as an output server or a serial section.
+    /// Most ranks wait for the work of a few, such as an output server or a serial section. That is their
+    /// load, or they run slowly.
     Bottleneck,
     /// Many ranks lie above their peers, steadily or in turn, and none stands out.
     Imbalance,
@@ -207,6 +208,9 @@ pub struct Diagnosis {
     pub without_steps: Vec<[u32; 2]>,
     /// Null unless a twentieth of the time went to more pieces of work than the usual step has.
     pub more_work: Option<MoreWork>,
+    /// Time that may have been lost beside the findings. Unless it is null, the answer denies no loss.
+    #[serde(default)]
+    pub doubt: Option<Doubt>,
     /// Largest gain first.
     pub findings: Vec<Finding>,
     /// What mending all findings but ordinary communication and file calls gives back, and the arguments

@@ -4,6 +4,7 @@
 
 mod diagnosis;
 mod diff;
+mod doubt;
 mod evidence;
 mod hang;
 mod interval;
@@ -17,6 +18,7 @@ pub use diagnosis::{
     Bound, Diagnosis, DiagnosisQuery, Finding, FindingKind, LeastEvidence, MoreWork,
 };
 pub use diff::{Diff, DiffCause, DiffFinding, DiffQuery, DiffSide, Route, RouteClass, RouteKind};
+pub use doubt::{Doubt, DoubtKind};
 pub use evidence::{Evidence, Outside, Reference, TimeSpent};
 pub use hang::{Hang, HangLink, RankPlace, RankState};
 pub use interval::{Interval, Intervals};
@@ -28,8 +30,8 @@ pub use views::{
     StepsQuery, Timelines, TimelinesQuery,
 };
 pub use waits::{
-    CriticalPath, Efficiency, NodeWaits, PathRank, PathRegion, RankWaits, RegionWaits, Waiting,
-    Waits, WaitsQuery,
+    CriticalPath, Efficiency, EfficiencyScope, NodeWaits, PathRank, PathRegion, RankWaits,
+    RegionWaits, Waiting, Waits, WaitsQuery,
 };
 pub use why::{
     AlikeSteps, Cause, CauseKind, ChainEntry, GainDoubt, GainTo, OffCpuCause, Origin, OriginKind,

@@ -82,6 +82,17 @@ pub struct Efficiency {
     pub serialisation: f64,
     /// The time with free communication over the elapsed time.
     pub transfer: f64,
+    /// What the shares are about.
+    #[serde(default)]
+    pub scope: EfficiencyScope,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum EfficiencyScope {
+    /// Any time outside MPI counts as useful work, even if a rank's threads are idle or share a core.
+    #[default]
+    MpiAlone,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -7,7 +7,7 @@ use ripplecast_trace::{CallSite, Nanos, NodeId, OffCpu, RankId, Step, Work};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Evidence, Interval};
+use super::{Doubt, Evidence, Interval};
 use crate::Removal;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, IntoParams)]
@@ -30,7 +30,7 @@ pub struct WhyQuery {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
-    /// It is within `bound_ns` of the usual length, and no delay costs it `least_gain_ns`.
+    /// It is within `bound_ns` of the usual length, no delay costs it `least_gain_ns`, and there is no `doubt`.
     #[default]
     Healthy,
     /// One rank's work explains the lost time. See the origin.
@@ -39,9 +39,11 @@ pub enum Verdict {
     NoSingleOrigin,
     /// The step or wait is as long as usual, because the same ranks hold it up every time.
     AlwaysSlow,
-    /// It is as long as usual, but one rank has much more to do in it than its peers.
+    /// It is as long as usual, but one rank has much more to do in it than its peers, or most ranks take longer
+    /// than a few. See the causes, or the doubt.
     Imbalance,
-    /// Time was lost inside calls, and the trace cannot tell by whom. See the candidates.
+    /// Time was lost inside calls, and the trace cannot tell by whom: see the candidates. Or it cannot
+    /// tell whether the usual length is itself too long: see the doubt.
     Undecided,
 }
 
@@ -271,7 +273,8 @@ pub enum CauseKind {
     AlwaysSlow,
     /// The rank has more to do than its peers in this step.
     Imbalance,
-    /// The ordinary work of a few ranks with another role, such as an output server or a slower model.
+    /// The work of a few ranks with another role, such as an output server or a slower model. That is their
+    /// load, or they run slowly.
     Bottleneck,
     /// The same work took longer on most ranks alike.
     AllRanks,
@@ -381,6 +384,9 @@ pub struct Why {
     pub runners_up: Vec<Origin>,
     /// Without an origin: the largest delay in the step whose removal gives the run little back.
     pub absorbed: Option<Origin>,
+    /// Without an origin: time that may have been lost though it is usual. A step that has one is never `healthy`.
+    #[serde(default)]
+    pub doubt: Option<Doubt>,
     /// Where the time went that no origin explains, largest first.
     pub causes: Vec<Cause>,
     /// The victim first and the origin last, from `chain_offset` on.
@@ -469,6 +475,9 @@ pub struct Stalls {
     pub median_step_ns: Nanos,
     /// The ranks that are always slow, slowest first.
     pub slow_ranks: Vec<Cause>,
+    /// Time that may have been lost though no step stands out for it. Its sentence is among the notes.
+    #[serde(default)]
+    pub doubt: Option<Doubt>,
     /// Sentences on those, and on long steps that are listed as one or not at all.
     pub notes: Vec<String>,
 }

@@ -6,7 +6,7 @@ use ripplecast_sim::loss::LossTable;
 use ripplecast_tile::{GraphPlan, Phase};
 use ripplecast_trace::Step;
 
-use crate::answer::Interval;
+use crate::answer::{Finding, Interval};
 use crate::{Result, Run};
 
 /// A run, its table, and the steps that are judged.
@@ -52,6 +52,18 @@ impl<'a> Case<'a> {
         let all = all.as_ref()?;
         Some(phases.start().max(all.start()).0..=phases.end().min(all.end()).0)
             .filter(|it| !it.is_empty())
+    }
+
+    /// What a finding's calls lost if the other step groups, for which they are usual, met the same slower network.
+    pub fn usual_elsewhere_ns(&self, finding: &Finding) -> i64 {
+        let surpluses = self.table.surpluses(self.plan, |phase| self.judges(phase.0));
+        let theirs = surpluses.iter().filter(|it| {
+            it.column.kind.is_call()
+                && self.table.peers[it.peers as usize].group != finding.group as usize
+                && finding.region_path.as_deref()
+                    == Some(self.run.summary.region_path(it.column.region))
+        });
+        theirs.map(|it| it.excess_ns).max().unwrap_or(0)
     }
 
     pub fn judges(&self, phase: u32) -> bool {

@@ -8,12 +8,12 @@ mod calls;
 mod candidate;
 mod case;
 mod cause;
+mod ceiling;
 mod exclude;
 mod farm;
 mod judged;
 mod lines;
 mod majority;
-mod opening;
 mod overheads;
 mod paces;
 mod price;
@@ -31,8 +31,8 @@ use std::cmp::Reverse;
 
 use itertools::Itertools;
 use ripplecast_sim::Scenario;
-use ripplecast_sim::loss::Stage;
 use ripplecast_sim::loss::thresholds::RARE_STEPS;
+use ripplecast_sim::loss::{LossTable, Stage};
 use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::Nanos;
 use ripplecast_trace::words::time;
@@ -43,7 +43,8 @@ use self::price::{Priced, Pricer, together};
 use self::suspects::{Entries, Suspect, Suspects};
 pub(crate) use self::thresholds::LEAST_PARTS;
 use self::thresholds::{FEWEST, LATE_PARTS, MORE_WORK_PARTS};
-use crate::answer::{Bound, Diagnosis, Finding, Interval, MoreWork};
+use crate::answer::{Bound, Diagnosis, Finding, FindingKind, Interval, MoreWork};
+use crate::denial::{Claim, Scope};
 use crate::{Mend, Result, Run, evidence};
 
 /// So many suspects are priced one by one. The smaller delays of ranks are priced as one.
@@ -189,6 +190,12 @@ impl Case<'_> {
         Ok(all.into_iter().partition(|it| reaches(it, add_up)))
     }
 
+    fn majorities(&self) -> Result<Vec<Candidate>> {
+        let slow = self.table.peers.iter().filter_map(|it| self.slow_majority(it).transpose());
+        let heavy = self.uneven_roles().filter_map(|roles| self.heavy_majority(&roles));
+        slow.chain(heavy.map(Ok)).collect()
+    }
+
     /// The findings that are worth a line, with their prices. What the others lost is in the imbalance.
     fn listed(
         &self,
@@ -214,10 +221,7 @@ impl Case<'_> {
         let mends = candidates.iter().map(|it| it.mend.clone()).collect_vec();
         candidates.extend(bottlenecks.into_iter().chain(self.tracer()).chain(self.file_calls()));
         candidates.push(self.communication());
-        for peers in &self.table.peers {
-            candidates.extend(self.slow_majority(peers)?);
-        }
-        candidates.extend(self.uneven_roles().filter_map(|roles| self.heavy_majority(&roles)));
+        candidates.extend(self.majorities()?);
         let mut listed = pricer.add_listed(Vec::new(), candidates)?;
 
         let is_listed =
@@ -278,6 +282,12 @@ impl Case<'_> {
         }
         let (exclude, spells) = self.hosts_to_exclude(&listed)?;
         notes.extend(spells);
+        let has_fault = findings.iter().any(|finding| finding.kind.is_fault());
+        let is_denial =
+            lead.is_none_or(|lead| findings[lead].kind == FindingKind::Imbalance && !has_fault);
+        let scope = Scope::of_job(&self.run.summary, self.steps, self.judged_ns);
+        let claim = if is_denial { Claim::NoFault } else { Claim::Partial };
+        let doubt = self.run.doubt(self.table, &scope, claim)?;
         let mut diagnosis = Diagnosis {
             answer: String::new(),
             total_ns: self.run.summary.outline.total(),
@@ -293,6 +303,7 @@ impl Case<'_> {
             scenario: self.arguments(&mend),
             exclude,
             more_work: self.more_work(),
+            doubt,
             findings,
             peers: self.table.peers.iter().map(evidence::ranks_of).collect(),
             bound: Bound {
@@ -310,17 +321,23 @@ impl Case<'_> {
             notes,
             hang: None,
         };
-        let has_long_steps = lead.is_none() && self.has_long_steps()?;
-        let opening = self.quick_opening();
-        let readings = opening.as_ref().map(|it| &*it.readings);
         crate::listening::widen_findings(self.plan, &mut diagnosis.findings);
-        diagnosis.answer = words::answer(&diagnosis, (mended, lead), has_long_steps, readings);
-        diagnosis.notes.extend(opening.map(|it| it.note));
+        diagnosis.answer = words::answer(&diagnosis, (mended, lead));
         Ok(diagnosis)
     }
 }
 
 impl Run {
+    /// The findings, without their prices, that most ranks take longer than a few others.
+    pub(crate) fn majorities(
+        &self,
+        table: &LossTable,
+        steps: Option<Interval>,
+    ) -> Result<Vec<Finding>> {
+        let majorities = Case::new(self, table, steps)?.majorities()?;
+        Ok(majorities.into_iter().map(|candidate| candidate.finding).collect())
+    }
+
     pub fn diagnose(&self) -> Result<Diagnosis> {
         self.diagnose_steps(None)
     }

@@ -14,6 +14,7 @@ use ripplecast_trace::RankId;
 
 use super::calls::Calls;
 use super::case::Case;
+use super::ceiling::within;
 use super::lines::{Line, Span, divide, sum};
 use super::paces::Paces;
 use super::stretches;
@@ -461,6 +462,33 @@ impl Case<'_> {
         found
     }
 
+    /// The ranks that pass the [ceiling](super::ceiling) of an uneven load. Their other lines lose those steps.
+    fn above_the_load(&self, lines: &mut Vec<Suspect>) -> Vec<Suspect> {
+        let entries = Entries::Delays(Some(Stage::Steps));
+        let suspect = |(rank, line): (RankId, Line)| Suspect {
+            is_stretch: true,
+            has_calls: false,
+            ..Suspect::new(entries, vec![rank], line)
+        };
+        let all = self.above_ceilings().into_iter();
+        let all = all.map(|each| Suspect::joined(each.into_iter().map(suspect).collect()));
+        let all = all.collect_vec();
+        lines.retain_mut(|other| {
+            let has_rank = |it: &&Suspect| it.ranks.binary_search(&other.ranks[0]).is_ok();
+            let Some(above) = all.iter().find(has_rank).filter(|_| other.entries == entries) else {
+                return true;
+            };
+            let (first, last) = above.line.extent().into_inner();
+            let rest =
+                [0..=first - 1, last + 1..=u32::MAX].map(|it| within(&other.line.spans, &it));
+            let Some(rest) = Some(rest.concat()).filter(|it| !it.is_empty()) else { return false };
+            other.line = Line::new(rest);
+            other.sizes_ns = other.line.sizes_ns();
+            true
+        });
+        all
+    }
+
     fn of_slowdowns(&self) -> Vec<Suspect> {
         let key = |it: &&Slowdown| {
             let is_rare = 2 * it.ranks as usize <= self.table.peers[it.peers as usize].ranks.len();
@@ -494,7 +522,9 @@ impl Case<'_> {
         let mut lines = self.lines_of_ranks(&mut calls, &paces);
         let (mut echoes, unowned) = calls.rest(self);
         echoes.retain(|echo| !self.is_in_polls(std::slice::from_ref(&echo.span)));
+        let above_the_load = self.above_the_load(&mut lines);
         let mut apart = self.of_levels(&mut lines);
+        apart.extend(above_the_load);
         for suspect in &mut apart {
             suspect.has_calls = suspect.ranks.iter().all(|&rank| calls.are_own(rank));
         }

@@ -93,13 +93,6 @@ impl Case<'_> {
         Ok(found)
     }
 
-    /// Whether the steps that `stalls` lists lost enough to count, by their own lengths.
-    pub fn has_long_steps(&self) -> Result<bool> {
-        let least_ns = (self.judged_ns / LEAST_PARTS).max(1);
-        let each_ns = self.judged_groups().map(|run| run.stalled_ns(self.steps, least_ns));
-        each_ns.process_results(|mut all| all.any(|ns| ns >= least_ns))
-    }
-
     /// The run, as each step group that has a usual step sees it.
     pub fn judged_groups(&self) -> impl Iterator<Item = Run> {
         let groups = self.plan.groups.iter().zip(&self.phases);

@@ -240,7 +240,7 @@ pub(super) fn slow_transfers(case: &Case, finding: &Finding) -> String {
     )
 }
 
-/// `is_seldom` says that it has too few pieces to know their ordinary length.
+/// `is_seldom` says that it has too few pieces to know their usual length.
 pub(super) fn bottleneck(
     case: &Case,
     finding: &Finding,
@@ -250,12 +250,12 @@ pub(super) fn bottleneck(
     let (who, place) = (who(case, finding).0, place(finding));
     let work = match is_seldom {
         true => format!("work or a stall of {who}{place}, which runs too seldom to tell"),
-        false => format!("the ordinary work of {who}{place}"),
+        false => format!("the work of {who}{place}, which is heavy or runs slowly"),
     };
     match waiter {
-        Waiter::EachOther => format!(
-            "ranks wait for each other's ordinary work{place}, which few of them do at a time"
-        ),
+        Waiter::EachOther => {
+            format!("ranks wait for each other's work{place}, which few of them do at a time")
+        }
         Waiter::Others => format!("the others wait for {work}"),
         Waiter::Run => format!("the run's length is set by {work}"),
     }
@@ -307,12 +307,7 @@ fn capitalised(text: &str) -> String {
 }
 
 /// `mended` counts the findings that make up the diagnosis's gain, and `lead` is the one to begin with.
-pub(super) fn answer(
-    diagnosis: &Diagnosis,
-    (mended, lead): (usize, Option<usize>),
-    has_long_steps: bool,
-    opening: Option<&str>,
-) -> String {
+pub(super) fn answer(diagnosis: &Diagnosis, (mended, lead): (usize, Option<usize>)) -> String {
     let Diagnosis { total_ns, judged_ns, lost_ns, gain_ns, unexplained_ns, findings, .. } =
         diagnosis;
     let share = |part: Nanos| {
@@ -323,6 +318,7 @@ pub(super) fn answer(
         None => format!("The run took {}", time(*total_ns)),
     };
     let lead = lead.map(|at| &findings[at]);
+    let doubt = diagnosis.doubt.as_ref().map_or(String::new(), |doubt| format!(" {}", doubt.text));
     let is_left = unexplained_ns.0 * LEAST_PARTS >= judged_ns.0.max(1);
     let more = diagnosis.more_work.as_ref().map_or(String::new(), |more| {
         let place = more.region_path.as_ref().and_then(|path| path.rsplit('/').next());
@@ -357,26 +353,19 @@ pub(super) fn answer(
         let largest = largest.map_or(String::new(), unmended);
         return match is_left {
             true => format!(
-                "{took}, and lost {} to small delays that no one finding explains.{more}{largest}",
+                "{took}, and lost {} to small delays that no one finding explains.{more}{largest}{doubt}",
                 share(*lost_ns)
             ),
-            false if has_long_steps => format!(
-                "{took}, and lost time in steps that were longer than usual. No finding explains that, and \
-                 `stalls` lists them.{more}{largest}"
-            ),
-            false if let Some(readings) = opening => {
-                format!(
-                    "{took}.{more}{largest} {readings} Beyond that, under 1% was lost{scatter}."
-                )
-            }
+            false if diagnosis.doubt.is_some() => format!("{took}.{doubt}{more}{largest}"),
             false => format!(
                 "{took}.{more}{largest} No {other}fault was found, and under 1% of it was lost to ranks that \
                  were slower than their peers or to steps that were slower than usual{scatter}."
             ),
         };
     };
-    let is_uneven =
-        lead.kind == FindingKind::Imbalance && !findings.iter().any(|it| it.kind.is_fault());
+    let is_uneven = lead.kind == FindingKind::Imbalance
+        && !findings.iter().any(|it| it.kind.is_fault())
+        && diagnosis.doubt.is_none();
     let no_fault = if is_uneven { "No rank stands out as a fault. " } else { "" };
     let which = if mended == 1 { "that".to_owned() } else { format!("{mended} findings") };
     let left = if is_left {
@@ -405,5 +394,5 @@ pub(super) fn answer(
         format!(" {job} would gain {} to {}{from}.", time(least), time(most))
     });
     let larger = majority.filter(|it| it.gain_ns > *gain_ns).map_or(String::new(), unmended);
-    format!("{no_fault}{}. {sums}{left}.{range}{more}{larger}", capitalised(&lead.text))
+    format!("{no_fault}{}. {sums}{left}.{range}{more}{larger}{doubt}", capitalised(&lead.text))
 }

@@ -13,7 +13,7 @@ use ripplecast_tile::{Phase, RegionId, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 use serde::{Deserialize, Serialize};
 
-use crate::answer::{CriticalPath, Efficiency, PathRank, PathRegion, Waits};
+use crate::answer::{CriticalPath, Efficiency, EfficiencyScope, PathRank, PathRegion, Waits};
 use crate::path::{Leg, Piece};
 use crate::tasks::MOST_AT_ONCE;
 use crate::{Pending, Result, Run, Summary};
@@ -192,6 +192,7 @@ impl Followed {
                 load_balance: mean_ns / busiest.0 as f64,
                 serialisation: busiest.0 as f64 / free_ns,
                 transfer: free_ns / elapsed_ns,
+                scope: EfficiencyScope::MpiAlone,
             });
         }
         let rank =

@@ -5,7 +5,7 @@
 //! the rest of the time went.
 //!
 //! A step is healthy only by measurement: it is within its bound of the usual one, and no delay that
-//! touches it has a cost, or a cost that a replay could have missed. A wait is held to its rank's
+//! touches it has a cost, or a cost that a replay could have missed. Nor is there a [doubt](crate::denial). A wait is held to its rank's
 //! longest in the usual step. The wire crate describes each field, and [`crate::bounds`] each bound.
 
 mod causes;
@@ -32,8 +32,9 @@ use self::finding::Finding;
 use self::ledger::Heading;
 use self::search::Search;
 use self::target::Target;
-use crate::answer::{Cause, CauseKind, GainTo, OriginKind, Verdict, Why};
+use crate::answer::{Cause, CauseKind, DoubtKind, GainTo, Interval, OriginKind, Verdict, Why};
 use crate::bounds::Bounds;
+use crate::denial::{Claim, Scope};
 use crate::incident::{Entry, Incident};
 use crate::rhythm::notable_ns;
 use crate::{Result, Run};
@@ -80,10 +81,7 @@ impl Run {
         why.excess_ns = (why.duration_ns - why.usual_ns).max(Nanos::ZERO);
         why.chain_length = why.chain.len() as u32;
         why.chain_summary = words::chain(&why.chain, why.reach.as_ref());
-        let opening = self.quick_opening_behind(losses.0, &why)?;
-        let readings = opening.as_ref().map(|it| &*it.readings);
-        why.answer = words::answer(&self.summary.plan, &why, readings);
-        why.notes.extend(opening.map(|it| it.note));
+        why.answer = words::answer(&self.summary.plan, &why);
         let others = why.runners_up.iter().chain(&why.absorbed).map(|origin| origin.rank);
         let named = why.causes.iter().map(|cause| cause.rank).chain(others);
         crate::listening::widen(&self.summary.plan, named, &mut why.answer);
@@ -301,6 +299,26 @@ impl<'a> Search<'a> {
         Ok(())
     }
 
+    /// What the ranks on the path may have lost though it is usual. A step that has such time is not healthy.
+    fn add_doubt(&self, why: &mut Why) -> Result<()> {
+        let is_work = |cause: &Cause| !causes::is_loss(cause.kind);
+        let claim = match why.verdict {
+            Verdict::Healthy | Verdict::AlwaysSlow | Verdict::Imbalance => Claim::Healthy,
+            _ if why.causes.first().is_some_and(is_work) => Claim::Partial,
+            _ => return Ok(()),
+        };
+        let step = Interval { first: why.step.0, last: why.step.0 };
+        let scope = Scope::of_group(&self.run.summary, Some(step))?;
+        let path = self.path.iter().filter(|piece| piece.within_ns(&self.target.span_ns) > 0);
+        why.doubt = self.run.doubt(self.table, &scope.along(path.map(|it| it.rank())), claim)?;
+        if let (Verdict::Healthy, Some(doubt)) = (why.verdict, &why.doubt) {
+            let is_uneven = doubt.kind == DoubtKind::Majority;
+            why.verdict = if is_uneven { Verdict::Imbalance } else { Verdict::Undecided };
+            why.causes.clear();
+        }
+        Ok(())
+    }
+
     fn answer(mut self, why: &mut Why, whole: bool) -> Result<()> {
         let (run, target) = (self.run, self.target);
         let (origin, causes) = self.search()?;
@@ -327,6 +345,7 @@ impl<'a> Search<'a> {
             if let (Some(wait), Verdict::Healthy) = (target.wait, why.verdict) {
                 self.measure_wait(why, wait.rank)?;
             }
+            self.add_doubt(why)?;
             if why.verdict == Verdict::Healthy {
                 // A delay that nearly every step has is no origin, and may gain more than the usual least.
                 why.least_gain_ns = why.least_gain_ns.max(Nanos(self.best_gain_ns() + 1));

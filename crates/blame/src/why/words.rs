@@ -63,8 +63,7 @@ pub(crate) fn not_running(cause: Option<OffCpuCause>) -> &'static str {
     }
 }
 
-/// `opening` has both readings of first steps, or first times of some work, that were quicker than the usual ones.
-pub(crate) fn answer(plan: &GraphPlan, why: &Why, opening: Option<&str>) -> String {
+pub(crate) fn answer(plan: &GraphPlan, why: &Why) -> String {
     let absorbed = why.absorbed.as_ref().map(|delay| {
         let lead = if why.verdict == Verdict::Healthy
             && delay.gain_doubt.is_none()
@@ -77,9 +76,8 @@ pub(crate) fn answer(plan: &GraphPlan, why: &Why, opening: Option<&str>) -> Stri
         format!(" {lead} {}.", blame(plan, delay, why.step))
     });
     let further = further_stalls(plan, why).map(|stall| format!(" In that step, too, {stall}."));
-    let readings = opening.map(|readings| format!(" {readings}"));
-    verdict(plan, why, if opening.is_some() { "as usual" } else { "healthy" })
-        + &String::from_iter(further.chain(absorbed).chain(readings))
+    let doubt = why.doubt.as_ref().map(|doubt| format!(" {}", doubt.text));
+    verdict(plan, why) + &String::from_iter(further.chain(absorbed).chain(doubt))
 }
 
 /// The stalls that made a step longer on top of the origin's, or of what all ranks lost, so that each has a part
@@ -104,7 +102,7 @@ pub(crate) fn further_stalls(plan: &GraphPlan, why: &Why) -> impl Iterator<Item 
     further.map(|origin| blame(plan, origin, why.step))
 }
 
-fn verdict(plan: &GraphPlan, why: &Why, healthy: &str) -> String {
+fn verdict(plan: &GraphPlan, why: &Why) -> String {
     let (step, duration, usual) = (why.step, time(why.duration_ns), time(why.usual_ns));
     let origin = why.origin.as_ref();
     let again = origin
@@ -167,6 +165,9 @@ fn verdict(plan: &GraphPlan, why: &Why, healthy: &str) -> String {
             format!("{subject}, and meanwhile {}.{again}", blame(plan, origin, step))
         }
         (_, Some(origin), _) => format!("{subject} because {}.{again}", blame(plan, origin, step)),
+        (Verdict::Undecided | Verdict::Imbalance, _, []) if why.doubt.is_some() => {
+            format!("{subject}.")
+        }
         (Verdict::Undecided, ..) => format!("{subject}: {}.", finding(plan, why)),
         (Verdict::AlwaysSlow, _, all) => {
             let (slow, rest) = all
@@ -195,7 +196,7 @@ fn verdict(plan: &GraphPlan, why: &Why, healthy: &str) -> String {
                 .unwrap_or_default();
             let within = why.usual_step.map(|_| format!("it is less than {bound} longer, and "));
             format!(
-                "{subject}, and {}is {healthy}: {}no delay beyond the ranks' scatter of {:.0}% cost it {least} or more.{always}",
+                "{subject}, and {}is healthy: {}no delay beyond the ranks' scatter of {:.0}% cost it {least} or more.{always}",
                 if why.rank.is_some() { "that " } else { "" },
                 within.unwrap_or_default(),
                 100. * why.scatter_share
@@ -407,7 +408,7 @@ fn cause(cause: &Cause) -> String {
         }
         CauseKind::AllRanks => format!("{excess} was lost{region} on most ranks alike"),
         CauseKind::Bottleneck => {
-            format!("{excess} went to the ordinary work of rank {}{region}", cause.rank)
+            format!("{excess} went to the work of rank {}{region}", cause.rank)
         }
         CauseKind::Polling => format!(
             "{excess} went to polling{region} after a message was sent, in pauses or while it travelled"
@@ -419,7 +420,7 @@ fn cause(cause: &Cause) -> String {
         }
         CauseKind::SlowTransfers => format!("{excess} went to slow transfers{region}"),
         CauseKind::OneAfterAnother if cause.ranks == 1 => {
-            format!("{excess} went to ordinary work{region} that is usually done beside other work")
+            format!("{excess} went to work{region} that is usually done beside other work")
         }
         CauseKind::OneAfterAnother => format!(
             "{excess} went to {} working one after another{region}, as while a pipeline fills",

@@ -1,6 +1,10 @@
 //! No answer denies a loss or a wait that the run has, or puts it in other steps.
 
-use ripplecast_blame::answer::{Diagnosis, FindingKind, Interval, StallsQuery, Verdict};
+use std::ops::Range;
+
+use ripplecast_blame::answer::{
+    Diagnosis, Doubt, DoubtKind, FindingKind, Interval, StallsQuery, Verdict,
+};
 use ripplecast_trace::{Op, RankId, Step, Unmodelled};
 
 use crate::diagnosed::diagnosis;
@@ -114,6 +118,16 @@ fn a_slowdown_does_not_become_usual_by_lasting() {
     }
 }
 
+/// That an answer gives both readings of some time above the pace of some steps, and denies nothing.
+#[track_caller]
+fn assert_doubted(answer: &str, doubt: Option<Doubt>, kind: DoubtKind, quick: Range<u32>, ns: i64) {
+    let doubt = doubt.unwrap_or_else(|| panic!("{answer}"));
+    assert!(answer.contains(&doubt.text), "{answer}");
+    assert!(!answer.contains("No fault") && !answer.contains("healthy"), "{answer}");
+    assert!(doubt.kind == kind && quick.contains(&doubt.quickest_step.unwrap().0), "{doubt:?}");
+    assert_near(doubt.excess_ns.0, ns, ns / 20);
+}
+
 #[test]
 fn a_light_opening_and_a_very_early_slowdown_get_one_answer_that_is_true_of_both() {
     let light = loaded([8, 200], |_, step| if step < 6 { 1. } else { 2. });
@@ -121,11 +135,7 @@ fn a_light_opening_and_a_very_early_slowdown_get_one_answer_that_is_true_of_both
     for found in
         [light, sound.under(&[("slow-compute", "step=6..,by=100%")]).run.diagnose().unwrap()]
     {
-        assert!(
-            found.answer.contains("less work, or it turned slow")
-                && !found.answer.contains("No fault")
-        );
-        assert!(found.notes[0].starts_with("Step 5 took 10."), "{found:?}");
+        assert_doubted(&found.answer, found.doubt, DoubtKind::Work, 0..6, 194 * 10 * MS);
     }
 }
 
@@ -134,9 +144,10 @@ fn stalls_and_why_give_both_readings_of_a_light_opening_too() {
     let light = lockstep([8, 200], |_, step| vec![("work", if step < 6 { 10. } else { 20. })]);
     let sound = lockstep([8, 200], |_, _| vec![("work", 10.)]);
     for built in [&light, &sound.under(&[("slow-compute", "step=6..,by=100%")])] {
-        let answer = built.why(50).answer;
-        assert!(answer.contains("less work, or it turned slow") && !answer.contains("healthy"));
-        assert!(built.stalls().notes.iter().any(|it| it.contains("or the job turned slow")));
+        let (why, stalls) = (built.why(50), built.stalls());
+        assert_eq!(why.verdict, Verdict::Undecided);
+        assert_doubted(&why.answer, why.doubt, DoubtKind::Work, 0..6, 10 * MS);
+        assert_doubted(&stalls.notes[0], stalls.doubt, DoubtKind::Work, 0..6, 194 * 10 * MS);
         assert!(built.why(3).answer.contains("is healthy"));
     }
     assert!(sound.why(50).answer.contains("is healthy") && sound.stalls().notes.is_empty());
@@ -151,11 +162,11 @@ fn quick_steps_after_a_warm_up_get_both_readings_unless_they_are_a_rhythm() {
             100 => 1.4,
             _ => 2.,
         });
-        assert!(!found.answer.contains("No fault"), "{found:?}");
-        assert!(found.notes[0].starts_with("Step 6 took 10."), "{found:?}");
+        let lost_ns = i64::from(192 + warm_up) * 10 * MS;
+        assert_doubted(&found.answer, found.doubt, DoubtKind::Work, warm_up..7, lost_ns);
     }
     let periodic = loaded([8, 200], |_, step| if step % 20 == 4 { 1. } else { 2. });
-    assert!(periodic.notes.is_empty(), "{periodic:?}");
+    assert!(periodic.notes.is_empty() && periodic.doubt.is_none(), "{periodic:?}");
 }
 
 #[test]
@@ -174,23 +185,19 @@ fn a_rare_call_that_turns_slower_early_gets_one_answer_that_is_true_of_more_data
         let sound = coupled(every, &|_| MS);
         let slower = sound.under(&[("slow-comm", &format!("step={}..,by=400%", quick * every))]);
         for built in [&grown, &slower] {
-            let why = built.why(20 * every + 1).answer;
-            assert!(why.contains("more to do later, or something turned slow"), "{why}");
+            let why = built.why(20 * every + 1);
+            assert_doubted(&why.answer, why.doubt, DoubtKind::Calls, 0..quick * every, 4 * MS);
             assert!(built.stalls().notes.iter().all(|it| !it.contains("have more work")));
         }
-        assert!(!sound.why(20 * every + 1).answer.contains("turned slow"));
+        assert_eq!(sound.why(20 * every + 1).doubt, None);
         for found in [diagnosis(&grown), slower.run.diagnose().unwrap()] {
-            let step = (quick - 1) * every + 1;
-            let said = format!("in couple took longer after step {step}: there was more to do, or");
-            assert!(
-                found.answer.contains(&said) && !found.answer.contains("No fault"),
-                "{found:?}"
-            );
+            let lost_ns = i64::from(200 / every - quick) * 4 * MS;
+            assert_doubted(&found.answer, found.doubt, DoubtKind::Calls, 0..quick * every, lost_ns);
         }
         assert!(diagnosis(&sound).answer.contains("No fault"));
     }
     let periodic = diagnosis(&coupled(2, &|time| if time % 4 == 3 { 5 * MS } else { MS }));
-    assert!(periodic.notes.is_empty(), "{periodic:?}");
+    assert!(periodic.notes.is_empty() && periodic.doubt.is_none(), "{periodic:?}");
 }
 
 #[test]
@@ -218,15 +225,18 @@ fn a_rank_that_turns_slow_early_is_not_slow_throughout() {
 }
 
 #[test]
-fn a_few_light_steps_do_not_make_the_others_slow() {
+fn a_few_light_steps_make_no_fault_of_the_others_but_get_both_readings() {
     for (steps, light) in
         [(400, 200..208), (400, 200..230), (2_000, 200..210), (2_000, 1_990..2_000)]
     {
         let built = lockstep([4, steps], |_, step| {
             vec![("work", if light.contains(&step) { 6. } else { 10. })]
         });
-        assert_eq!(diagnosis(&built).findings, []);
-        assert_eq!(built.why(100).verdict, Verdict::Healthy);
+        let (found, why) = (diagnosis(&built), built.why(100));
+        assert_eq!(found.findings, []);
+        assert_eq!((why.origin, why.causes), (None, vec![]));
+        assert_doubted(&why.answer, why.doubt, DoubtKind::Work, light.clone(), 4 * MS);
+        assert_eq!(built.why(light.start + 1).verdict, Verdict::Healthy);
     }
 }
 

@@ -280,10 +280,13 @@ fn a_model_loses_time_in_its_own_steps_beside_a_slower_one_that_it_never_meets()
     });
 }
 
+/// Without marks, the first is one step. The network of the second turns slow in its second, and all ranks of the
+/// third do in its third.
 #[test]
-#[should_panic(expected = "the loss is denied")]
-fn few_found_steps_hide_a_loss() {
-    assert_ne!(score(130001261).0, Outcome::FalseHealthy, "the loss is denied");
+fn few_found_steps_hide_no_loss() {
+    assert_outcomes("130001261,130000253,132001573", |all| {
+        all.iter().all(|it| it.1 <= Outcome::CannotTell)
+    });
 }
 
 #[test]
@@ -294,10 +297,14 @@ fn calls_behind_a_stall_are_a_finding() {
 }
 
 #[test]
-#[should_panic(expected = "the slow writes are ordinary")]
-fn servers_slow_from_second_write() {
-    let answer = diagnosis_of(130002430)["answer"].to_string();
-    assert!(!answer.contains("ordinary work of ranks 0..1"), "the slow writes are ordinary");
+fn servers_that_are_slow_from_their_second_write_get_both_readings() {
+    for_each_seed("130002430,130002635,132001275,132002077,132004292", |seed| {
+        let (diagnosis, marks, false_claims) = diagnosed(&Mixed::draw(seed));
+        assert_eq!(diagnosis["doubt"]["region_path"], "write", "{diagnosis}");
+        assert!(!diagnosis.to_string().contains("ordinary"), "{diagnosis}");
+        assert!(marks.iter().all(|it| it.mark != Mark::Missed), "seed {seed}: {marks:?}");
+        assert!(false_claims.is_empty(), "{false_claims:?}");
+    });
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod decoys;
 mod denials;
 mod diagnosed;
 mod doctored;
+mod doubts;
 mod flights;
 mod frequent;
 mod growing;

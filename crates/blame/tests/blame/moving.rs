@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::f64::consts::TAU;
 
 use ripplecast_blame::answer::{CauseKind, FindingKind};
+use ripplecast_trace::Step;
 
 use crate::books::scatter_ns;
 use crate::job::Job;
@@ -34,6 +35,33 @@ fn a_fault_on_one_of_two_ranks_hides_no_smaller_one_on_the_other() {
     });
     let slow = |rank, steps| (FindingKind::Slow, vec![rank], steps);
     assert_eq!(faults(&built.run.diagnose().unwrap()), [slow(0, [10, 44]), slow(1, [70, 99])]);
+}
+
+#[test]
+fn ranks_that_pass_the_crest_of_a_moving_load_are_named_and_priced() {
+    type Load = fn(u32, u32) -> f64;
+    let loads: [Load; 3] = [
+        |rank, step| 0.8 + 0.2 * (TAU * (f64::from(rank) / 128. + f64::from(step) / 40.)).sin(),
+        |rank, step| 0.8 + 0.2 * (TAU * (f64::from(rank) / 128. + f64::from(step) / 400.)).sin(),
+        |rank, step| 0.8 + 0.2 * drawn([13, rank, step / 30]),
+    ];
+    for (load, scatter_us) in itertools::iproduct!(loads, [50, 500]) {
+        let [sound, slowed] = [1., 1.55].map(|pace| {
+            loaded([128, 120], scatter_us * US, |rank, step| match rank {
+                26..42 => 0.8 * if step >= 110 { pace } else { 1. },
+                _ => load(rank, step),
+            })
+        });
+        let (found, lost_ns) =
+            (slowed.run.diagnose().unwrap(), slowed.total_ns() - sound.total_ns());
+        let planted = (FindingKind::Slow, Vec::from_iter(26..42), [110, 119]);
+        let mut others = faults(&found);
+        assert_eq!(others.extract_if(.., |it| *it == planted).count(), 1, "{found:?}");
+        assert!(others.len() <= faults(&sound.run.diagnose().unwrap()).len(), "{others:?}");
+        let named = found.findings.iter().find(|it| it.first_step == Some(Step(110))).unwrap();
+        assert_near(named.gain_ns.0, lost_ns, lost_ns / 10);
+        assert!(!found.answer.contains("No rank stands out"));
+    }
 }
 
 #[test]

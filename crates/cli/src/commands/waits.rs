@@ -92,9 +92,9 @@ fn describe(text: &mut Text, waits: &queries::Waits, some_steps: bool, top: usiz
         ];
         let [parallel, balance, serialisation, transfer] = factors.map(|factor| factor * 100.);
         text.paragraph(&format!(
-            "Parallel efficiency is {parallel:.1}%: load balance {balance:.1}% x serialisation \
-             {serialisation:.1}% x transfer {transfer:.1}%. That is of MPI alone: \
-             idle threads count as work."
+            "Parallel efficiency of MPI alone is {parallel:.1}%: load balance {balance:.1}% x serialisation \
+             {serialisation:.1}% x transfer {transfer:.1}%. Any time outside MPI counts as useful work, \
+             even if a rank's threads are idle or share a core."
         ));
     }
 

@@ -58,8 +58,12 @@ pub fn describe_stalls(
     (run, group): (&str, Option<u32>),
     offset: u32,
 ) {
-    let queries::Stalls { stalls, found, median_step_ns, notes, slow_ranks } = &reply.body;
-    let how_many = if *found == 0 { "No stalls".into() } else { counted(*found, "stall") };
+    let queries::Stalls { stalls, found, median_step_ns, notes, slow_ranks, doubt } = &reply.body;
+    let how_many = match (found, doubt) {
+        (0, None) => "No stalls".into(),
+        (0, Some(_)) => "No step stands out from the others".into(),
+        _ => counted(*found, "stall"),
+    };
     text.line(format!("{how_many}. The median step takes {}.", time(*median_step_ns)));
     if let Some(worst) = stalls.first() {
         let mut table = Table::new(&[">step", "what", ">took", ">excess", "origin"]);

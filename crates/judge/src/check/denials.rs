@@ -15,12 +15,58 @@ use crate::json::{int, list, number, words};
 const OPENING_STEPS: usize = 10;
 const KEEPING_STEPS: usize = 8;
 
+/// The sentences that say that nothing was lost.
+const DENIALS: [&str; 4] = ["No fault", "No other fault", "No rank stands out", "is healthy"];
+/// Work has turned slow if all its pieces after the first quarter take this share longer than any of its first two.
+const TURNED_SLOW: f64 = 1.25;
+
 impl Checker<'_> {
+    /// An answer that has a doubt states it, and denies nothing.
+    pub(super) fn doubt(&mut self, answer: &Value) {
+        let (doubt, text) = (&answer["doubt"], answer["answer"].as_str().unwrap_or(""));
+        let Some(readings) = doubt["text"].as_str() else { return };
+        let denies = answer["verdict"] == "healthy" || DENIALS.iter().any(|it| text.contains(it));
+        self.hold(Claim::Denial, text.contains(readings) && !denies, || {
+            format!("it has the doubt {doubt}: {text}")
+        });
+        let times_ns = [0, int(&doubt["excess_ns"]), int(&doubt["spent_ns"])];
+        self.hold(Claim::Spent, times_ns.is_sorted(), || format!("it exceeds all of it: {doubt}"));
+    }
+
+    /// "No fault" is false if most ranks' work turned slow. This goes piece by piece, and knows no steps.
+    pub(super) fn no_fault(&mut self, diagnosis: &Value) {
+        let answer = diagnosis["answer"].as_str().unwrap_or("");
+        if !answer.contains("No fault") {
+            return;
+        }
+        let lost_ns = |rank: u32| {
+            let mut regions = BTreeMap::<_, Vec<i64>>::new();
+            for row in self.rows.of(rank).iter().filter(|row| self.rows.is_compute(row)) {
+                regions.entry(self.rows.text(row.region)).or_default().push(row.length_ns());
+            }
+            regions.retain(|region, pieces_ns| !region.is_empty() && pieces_ns.len() >= 8);
+            let each_ns = regions.values().map(|pieces_ns| {
+                let (first_ns, later_ns) =
+                    (pieces_ns[0].max(pieces_ns[1]), &pieces_ns[pieces_ns.len() / 4..]);
+                let least_ns = later_ns.iter().copied().min().unwrap_or(0);
+                let is_slow = least_ns as f64 > TURNED_SLOW * first_ns as f64;
+                if is_slow { (least_ns - first_ns) * later_ns.len() as i64 } else { 0 }
+            });
+            each_ns.sum::<i64>()
+        };
+        let ranks = self.rows.ranks.len() as u32;
+        let slowed = (0..ranks).filter(|&rank| 50 * lost_ns(rank) > self.rows.total_ns()).count();
+        self.hold(Claim::Denial, 2 * slowed <= ranks as usize, || {
+            format!("the work of {slowed} ranks turned slow: {answer}")
+        });
+    }
+
     /// The claims of `diagnose --steps` about what those steps took and lost.
     pub fn judged_steps(&mut self, diagnosis: &Value) -> Result<()> {
         let (answer, [first, last]) =
             (&diagnosis["answer"], [0, 1].map(|at| number(&diagnosis["steps"][at])));
         self.sentence(diagnosis, "answer");
+        self.doubt(diagnosis);
         let mut groups = Vec::new();
         for stated in list(&self.answers.steps(0)?["groups"]) {
             let Some(group) = self.group(number(&stated["group"]))? else { return Ok(()) };

@@ -33,6 +33,8 @@ impl Checker<'_> {
             format!("the run took {total_ns}, not {said_ns}")
         });
         self.sentence(diagnosis, "answer");
+        self.doubt(diagnosis);
+        self.no_fault(diagnosis);
         let findings = list(&diagnosis["findings"]);
         for finding in findings.iter().filter(|it| it["kind"] != "hang") {
             self.finding(finding, findings, int(&diagnosis["lost_ns"]))?;

@@ -73,6 +73,7 @@ impl Checker<'_> {
     pub fn why(&mut self, why: &Value) -> Result<()> {
         let group = self.group(number(&why["group"]))?;
         self.sentence(why, "answer");
+        self.doubt(why);
         self.chain(why);
         let (answer, excess_ns) = (&why["answer"], int(&why["excess_ns"]));
         let adds_up = excess_ns == (int(&why["duration_ns"]) - int(&why["usual_ns"])).max(0);

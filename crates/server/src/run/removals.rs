@@ -71,9 +71,9 @@ impl Removals {
         let why = query::ask(server, recorded, question).await?.body;
         match why.verdict {
             _ if !why.removal.is_empty() => Ok(why.removal),
-            Verdict::Origin | Verdict::Undecided => Err(ApiError::invalid(format!(
-                "too many ranks stalled in step {step} to remove them all"
-            ))
+            Verdict::Origin | Verdict::Undecided if why.doubt.is_none() => Err(ApiError::invalid(
+                format!("too many ranks stalled in step {step} to remove them all"),
+            )
             .cure("try --slow-comm or --slow-compute with that step and a negative share")),
             _ => Err(ApiError::invalid(format!("step {step} has no single origin to remove"))
                 .cure("`ripplecast stalls` lists the stalls that have one")),

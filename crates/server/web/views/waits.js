@@ -68,6 +68,7 @@ function pathCard({ efficiency, critical_path: path, notes: sentences }) {
       ['Serialisation', share(efficiency.serialisation)], ['Transfer', share(efficiency.transfer)],
       ['Compute on the path', share(path.compute_ns, path.length_ns)], ['Hops on the path', count(path.hops)],
     ]),
+    faint('These are of MPI alone. Any time outside MPI counts as useful work, even if threads are idle or share a core.'),
     h('div', { class: 'halves wide-gap' },
       parts('Region', path.regions, ({ region }) => region || faint(OUTSIDE)),
       parts('Rank', path.ranks, ({ rank, node }) => [`${rank} `, faint(`on node ${node}`)]))),

@@ -64,9 +64,9 @@ function questionCard(visit) {
 }
 
 /** @param {RunVisit} visit @param {Why} why */
-function removeButton(visit, { origin, verdict, step, rank, group }) {
+function removeButton(visit, { origin, verdict, doubt, step, rank, group }) {
   // The server would take a rank's longest wait, and not the one that was chosen.
   const isChosen = visit.query.has('at');
-  if (flags(visit.run.scenario) || !(isChosen ? origin?.scenario.length : origin || verdict === 'undecided')) return null;
+  if (flags(visit.run.scenario) || !(isChosen ? origin?.scenario.length : origin || (verdict === 'undecided' && !doubt))) return null;
   return actionButton('Run without this stall', () => submit(visit, origin && isChosen ? { flags: origin.scenario } : { remove_stalls: [{ step, rank, group }] }));
 }

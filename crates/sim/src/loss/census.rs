@@ -29,6 +29,8 @@ pub(super) struct Pieces {
     pub longest_ns: [i64; LONGEST_KEPT],
     /// The longest of each run of pieces, in order. A run has two to the power of `run_bits`.
     pub peaks_ns: Vec<i64>,
+    /// The sum of each of those runs.
+    pub runs: Vec<Amount>,
     run_bits: u32,
 }
 
@@ -49,6 +51,7 @@ impl Pieces {
     fn join_runs(&mut self) {
         self.peaks_ns =
             self.peaks_ns.chunks(2).map(|pair| pair[0].max(pair[pair.len() - 1])).collect();
+        self.runs = self.runs.chunks(2).map(|pair| pair.iter().copied().sum()).collect();
         self.run_bits += 1;
     }
 
@@ -67,10 +70,13 @@ impl Pieces {
         if self.amount.pieces >> self.run_bits == MOST_RUNS as u64 {
             self.join_runs();
         }
-        match self.peaks_ns.get_mut((self.amount.pieces >> self.run_bits) as usize) {
-            Some(peak_ns) => *peak_ns = ns.max(*peak_ns),
-            None => self.peaks_ns.push(ns),
+        let run = (self.amount.pieces >> self.run_bits) as usize;
+        if run == self.runs.len() {
+            self.peaks_ns.push(ns);
+            self.runs.push(Amount::default());
         }
+        self.peaks_ns[run] = ns.max(self.peaks_ns[run]);
+        self.runs[run] += Amount { ns, pieces: 1 };
         self.amount += Amount { ns, pieces: 1 };
         self.squares += u128::from(ns.unsigned_abs()).pow(2);
         self.rank(ns);
@@ -80,6 +86,7 @@ impl Pieces {
         self.amount += other.amount;
         self.squares += other.squares;
         self.peaks_ns.extend(&other.peaks_ns);
+        self.runs.extend(&other.runs);
         other.longest_ns.iter().for_each(|&ns| self.rank(ns));
     }
 

@@ -318,6 +318,8 @@ impl<E> Maker<'_, E> {
         let (peers, references) = ((groups, pass.rank_peers), (medians, &pass.scatters));
         let mut table = LossTable::new(plan, peers, references, (totals, found));
         (table.polled, table.shape, table.most_over_ns) = (polled, shape, most_over_ns);
+        table.unstepped_surpluses =
+            super::quickest::without_steps(plan, (&table.peers, &whole), &table.delays);
         table.hints = Hints { uneven: pass.judged, ..hints };
         Ok(Some(table))
     }

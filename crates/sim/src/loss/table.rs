@@ -23,6 +23,7 @@ use super::mend::kept;
 use super::outliers::slow_ranks;
 use super::packing::numbers;
 use super::peers::{OtherGroup, PeerGroup};
+use super::quickest::{QuickPace, Surplus, quick_paces};
 use super::rank_sums::RankSums;
 use super::references::{Median, Medians, SeriesKey, in_steps, is_rare, median_in, packed_medians};
 use super::thresholds::{DEVIATIONS, LEAST_SHARE, RARE_STEPS, SPIKE, USUAL_PARTS};
@@ -66,7 +67,9 @@ pub struct LossTable {
     #[serde(with = "packed_medians")]
     pub(super) medians: Medians,
     /// Like `medians`, for steps alone: the rows of the usual step of its like, and of all.
-    usual_rows: BTreeMap<SeriesKey, Vec<[u32; 2]>>,
+    pub(super) usual_rows: BTreeMap<SeriesKey, Vec<[u32; 2]>>,
+    pub(super) quick_paces: Vec<QuickPace>,
+    pub(super) unstepped_surpluses: Vec<Surplus>,
     /// The places of the delays by first phase, each with the last phase of any up to it.
     by_phase: Vec<(u32, Phase)>,
 }
@@ -251,6 +254,8 @@ impl LossTable {
             scatters: self.scatters.clone(),
             medians,
             usual_rows: BTreeMap::new(),
+            quick_paces: Vec::new(),
+            unstepped_surpluses: self.unstepped_surpluses.clone(),
             by_phase: self.by_phase.clone(),
         };
         table.levels.retain(|level| !most_over_ns.contains_key(&level.column));
@@ -420,6 +425,7 @@ impl LossTable {
             let rows =
                 compared.iter().map(|found| [found.usual, found.base].map(|at| steps[at].row));
             self.usual_rows.insert((peers, column), rows.collect());
+            self.quick_paces.extend(quick_paces((peers, column), steps, &compared));
         }
         for it in slowdowns.iter_mut().filter(|it| it.column.kind == TimeKind::Compute) {
             let rise_ns = |peers| {

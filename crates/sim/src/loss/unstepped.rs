@@ -102,7 +102,7 @@ fn bar(kind: TimeKind, pieces: &Pieces, peers: Option<&[f64; 2]>, are_tasks: boo
 }
 
 /// Whether the marked runs of pieces come in spells at about one distance, from the start to the end.
-fn is_rhythm(marks: &[bool], are_single: bool) -> bool {
+pub(super) fn is_rhythm(marks: &[bool], are_single: bool) -> bool {
     let starts =
         Vec::from_iter((0..marks.len()).filter(|&at| marks[at] && (at == 0 || !marks[at - 1])));
     let [first, _, .., last] = starts[..] else { return false };

@@ -1,0 +1,43 @@
+//! A doubt as a sentence that is true under both of its readings.
+
+use ripplecast_trace::words::{ranks, time};
+
+use crate::answer::{Doubt, DoubtKind};
+
+pub(super) fn readings(doubt: &Doubt) -> String {
+    let who = ranks(doubt.ranks.iter().flat_map(|&[first, last]| first..=last));
+    let excess = time(doubt.excess_ns);
+    let name = doubt.region_path.as_ref().and_then(|path| path.rsplit('/').next());
+    let place = name.map_or(String::new(), |name| format!(" in {name}"));
+    let what = if doubt.kind == DoubtKind::Calls { "calls" } else { "work" };
+    match (doubt.kind, doubt.quickest_step) {
+        (DoubtKind::Work | DoubtKind::Calls, Some(step)) => format!(
+            "The {what} of {who}{place} took {excess} longer than at the quickest pace, seen around step {step}: \
+             there was less to do then, or something was slow at other times."
+        ),
+        (DoubtKind::Work | DoubtKind::Calls, None) => format!(
+            "Over the run, the {what} of {who}{place} took {excess} longer than at the pace of the quickest \
+             pieces: those had less to do, or the others were slow."
+        ),
+        (DoubtKind::Network, _) => format!(
+            "Messages held up {who} for {excess} longer than like ones did at other times or on other links: \
+             the network was slow for them, or it always is on their routes."
+        ),
+        (DoubtKind::Majority, _) => format!(
+            "The work of {who} took at least {excess} longer than that of the few others: they are slow, or \
+             they have more to do."
+        ),
+        (DoubtKind::Member, _) => format!(
+            "The steps of {who} took {excess} longer than those of other ranks with the same work: they are \
+             slow, or they are another model."
+        ),
+        (DoubtKind::LongSteps, _) => format!(
+            "The steps that `stalls` lists took {excess} longer than usual, and no finding explains that."
+        ),
+        (DoubtKind::FewSteps, _) => {
+            "So few steps have no usual one, so what most ranks lost together is not seen, nor what a rank \
+             without peers lost. `ripplecast restep` can choose other steps."
+                .to_owned()
+        }
+    }
+}
