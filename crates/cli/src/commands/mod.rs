@@ -1,6 +1,7 @@
 //! The commands. Each parses its flags, makes calls to a server, and words the reply.
 
 mod access;
+mod alerts;
 mod backup;
 mod catalogue;
 mod cluster;

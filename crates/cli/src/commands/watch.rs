@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use clap::Args;
-use ripplecast_api::queries::FindingKind;
+use ripplecast_api::queries::{Finding, FindingKind};
 use ripplecast_api::watch::{JobState, JobStatus, Standstill};
 use ripplecast_api::{ApiError, ErrorKind, TraceId, Wait, segment};
 use ripplecast_trace::RankId;
 
+use super::alerts::{AlertFlags, Alerts};
 use super::diagnose::{list_findings, say_exclude};
 use crate::output::units::time;
 use crate::output::{Output, Text, note, progress};
@@ -26,6 +27,7 @@ const FIRST_WAIT_MS: u64 = 20_000;
 #[derive(Debug, Args)]
 #[command(after_help = "Examples:
   ripplecast watch ocean
+  ripplecast watch ocean --on stuck --exec 'jq -r .answer | mail -s stuck $USER'
   ripplecast watch ocean --once --json | jq -e '.state == \"stuck\"' && scancel $JOB")]
 pub struct Watch {
     /// The trace that the job is uploading
@@ -33,6 +35,8 @@ pub struct Watch {
     /// Look once, and exit
     #[arg(long)]
     once: bool,
+    #[command(flatten)]
+    alerts: AlertFlags,
 }
 
 impl Watch {
@@ -61,8 +65,8 @@ impl Watch {
         let mut status =
             progress::while_busy(&format!("watch {}: catching up", self.trace), first_look)?;
         output.show(&status, describe)?;
-        let mut shown = Shown::default();
-        shown.add(&status);
+        let (mut shown, mut alerts) = (Shown::default(), Alerts::new(self.alerts));
+        alerts.take(&status, any_but_hang(&shown.add(&status)));
         while !self.once && (status.state != JobState::Ended || status.is_preparing) {
             std::thread::sleep(LOOK_EVERY);
             let next = match look(None) {
@@ -81,7 +85,9 @@ impl Watch {
                 status.is_preparing = true;
                 continue;
             }
-            if shown.add(&next) || outline(&next) != outline(&status) {
+            let new_faults = shown.add(&next);
+            alerts.take(&next, any_but_hang(&new_faults));
+            if !new_faults.is_empty() || outline(&next) != outline(&status) {
                 output.show(&next, |text, next| {
                     text.line("");
                     describe(text, next);
@@ -107,15 +113,20 @@ fn outline(status: &JobStatus) -> impl PartialEq + use<> {
 struct Shown(BTreeMap<(u8, Vec<RankId>), Instant>);
 
 impl Shown {
-    /// Returns whether any of them is new.
-    fn add(&mut self, status: &JobStatus) -> bool {
+    /// Returns the kinds of those that are new.
+    fn add(&mut self, status: &JobStatus) -> Vec<FindingKind> {
         self.0.retain(|_, seen| seen.elapsed() < REMEMBER_FOR);
-        let (before, faults) =
-            (self.0.len(), status.findings.iter().filter(|it| it.kind.is_fault()));
-        self.0
-            .extend(faults.map(|fault| ((fault.kind as u8, fault.ranks.clone()), Instant::now())));
-        self.0.len() > before
+        let faults = status.findings.iter().filter(|finding| finding.kind.is_fault());
+        let is_new = |fault: &&Finding| {
+            self.0.insert((fault.kind as u8, fault.ranks.clone()), Instant::now()).is_none()
+        };
+        faults.filter(is_new).map(|fault| fault.kind).collect()
     }
+}
+
+/// A hang is told by the job's state.
+fn any_but_hang(faults: &[FindingKind]) -> bool {
+    faults.iter().any(|&kind| kind != FindingKind::Hang)
 }
 
 /// One of the whole job.

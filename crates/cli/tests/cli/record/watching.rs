@@ -177,3 +177,22 @@ fn the_end_of_a_scripts_first_launch_is_not_called_the_end_of_the_job() {
     let said = fs::read_to_string(site.path("between")).unwrap();
     assert!(said.contains("later launch") && !said.contains("The job has ended"), "{said}");
 }
+
+#[test]
+fn a_command_gets_the_first_look_as_data_and_its_failure_ends_nothing() {
+    let site = Site::embedded();
+    site.text("generate ring --name t --ranks 8 --steps 12 --stall rank=3,step=8,for=300ms");
+    let watch = |on: &str| {
+        let mut command = site.command(&format!("--json watch t --on {on} --exec"));
+        let output = command.arg("cat >> alerts; echo mailed; exit 3").output().unwrap();
+        let warned = String::from_utf8_lossy(&output.stderr).contains("--exec failed");
+        let printed = succeeded("watch", output);
+        (printed, fs::read_to_string(site.path("alerts")).unwrap_or_default(), warned)
+    };
+    let (_, alerts, warned) = watch("stuck,silent");
+    assert_eq!((alerts.as_str(), warned), ("", false));
+    let (printed, alerts, warned) = watch("fault,ended");
+    assert_eq!((&alerts, warned), (&printed, true));
+    assert_eq!(serde_json::from_str::<Value>(&alerts).unwrap()["findings"][0]["ranks"], json!([3]));
+    assert!(site.error("watch t --on stuck").contains("--exec"));
+}
