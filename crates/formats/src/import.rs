@@ -126,10 +126,10 @@ pub fn import(
     }
     let mut start = Vec::new();
     if kind.is_file() {
-        let read = File::open(path).and_then(|file| file.take(8).read_to_end(&mut start));
+        let read = File::open(path).and_then(|file| file.take(64).read_to_end(&mut start));
         read.map_err(ImportError::io(path))?;
     }
-    let is_paraver = start == paraver::MAGIC || paraver::stem(path).is_some();
+    let is_paraver = start.starts_with(paraver::MAGIC) || paraver::stem(path).is_some();
     match start[..] {
         _ if options.size_unit_bytes > Some(1) && !is_paraver => {
             refuse!("{name} is no Paraver trace, so its sizes are bytes; leave --size-unit out")
@@ -142,8 +142,30 @@ pub fn import(
             refuse!("{name} is compressed; unpack it first")
         }
         [b'P', b'K', 3, 4, ..] => refuse!("{name} is a workbook or a zip file; save it as CSV"),
-        [b'P', b'A', b'R', b'1', ..] => refuse!("{name} is Parquet; save the table as CSV"),
-        _ => table::import(path, &job),
+        _ if start.starts_with(table::parquet::MAGIC) => table::import_parquet(path, &job),
+        _ => table::import(path, &job).map_err(|error| match other_format(&start) {
+            Some(format) => ImportError::Refused(format!(
+                "{name} is {format}, which cannot be imported; \
+                 give an OTF2 archive, a Paraver trace, or an event table as CSV or Parquet"
+            )),
+            None => error,
+        }),
+    }
+}
+
+/// What a file that is no table is instead, going by its first bytes.
+fn other_format(start: &[u8]) -> Option<&'static str> {
+    let text = start.strip_prefix(b"\xef\xbb\xbf").unwrap_or(start).trim_ascii_start();
+    match (start, text) {
+        _ if start.starts_with(b"SQLite format") => {
+            Some("an SQLite database, as from Nsight Systems or rocprof")
+        }
+        // A length, and then the version in a protobuf message.
+        ([_, 0x0a, 5..=9, b'0'..=b'9', b'.', ..], _) => Some("a Chakra execution trace"),
+        (_, [b'{' | b'[', rest @ ..]) if matches!(rest.trim_ascii_start(), [b'"' | b'{', ..]) => {
+            Some("JSON, such as a Kineto or Chrome trace")
+        }
+        _ => None,
     }
 }
 

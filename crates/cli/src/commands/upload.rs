@@ -34,7 +34,7 @@ use crate::session::Session;
   ripplecast import events.csv --name mine
   srun -n 16 sh -c 'ripplecast import traces.otf2 --name big --part $SLURM_PROCID/16'")]
 pub struct Import {
-    /// An OTF2 anchor file or its folder, a .prv or .prv.gz, an event table, or the spool of a recording
+    /// An OTF2 anchor file or its folder, a .prv or .prv.gz, an event table as CSV or Parquet, or the spool of a recording
     path: PathBuf,
     /// The name to give the trace
     #[arg(long)]

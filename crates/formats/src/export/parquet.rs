@@ -13,10 +13,9 @@ use ripplecast_trace::{Event, Nanos, RankId, Step};
 use rustc_hash::FxHashMap;
 
 use super::{Context, Output, TimelineWriter};
-use crate::table::cells::{self, COLUMNS, Column, Envelope};
+use crate::table::cells::{self, COLUMNS, Column, Envelope, WAIT_COLUMNS};
 
 const GROUP_ROWS: usize = 1 << 18;
-const WAIT_COLUMNS: [&str; 2] = ["waited_ns", "waited_for"];
 const TEXTS: [Column; 4] = [Column::Node, Column::Op, Column::Region, Column::Request];
 
 /// One column of the open row group. A text is held as its index.

@@ -178,6 +178,9 @@ fn looks_like_formula(text: &str) -> bool {
     text.trim_start_matches('\'').starts_with(['=', '+', '-', '@', '\t', '\r'])
 }
 
+/// A Parquet export has these too. They follow from the others, so an import skips them.
+pub(crate) const WAIT_COLUMNS: [&str; 2] = ["waited_ns", "waited_for"];
+
 /// Text as a cell that a spreadsheet shows as text. [`unguard`] gives it back.
 pub(crate) fn guard(text: &str) -> Cow<'_, str> {
     if looks_like_formula(text) { format!("'{text}").into() } else { text.into() }

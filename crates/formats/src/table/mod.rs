@@ -13,6 +13,7 @@ mod header;
 mod lines;
 mod mentions;
 mod number;
+pub(crate) mod parquet;
 mod probes;
 mod rank;
 pub(crate) mod row;
@@ -103,7 +104,25 @@ impl<'a> Table<'a> {
 }
 
 pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError> {
-    let table = read(path, job)?;
+    let file = File::open(path).map_err(ImportError::io(path))?;
+    let bytes = file.metadata().map_err(ImportError::io(path))?.len();
+    let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file);
+    import_text(path, text, bytes, job)
+}
+
+pub(crate) fn import_parquet(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError> {
+    let text = File::open(path).and_then(parquet::Text::new).map_err(ImportError::io(path))?;
+    let bytes = text.likely_bytes();
+    import_text(path, text, bytes, job)
+}
+
+fn import_text(
+    path: &Path,
+    text: impl Read,
+    bytes: u64,
+    job: &Job<'_>,
+) -> Result<Imported, ImportError> {
+    let table = read(path, text, bytes, job)?;
     if table.rows == 0 {
         refuse!("{} has a header and no rows", path.display());
     }
@@ -111,10 +130,12 @@ pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError
     table.send(job)
 }
 
-fn read<'a>(path: &'a Path, job: &Job<'_>) -> Result<Table<'a>, ImportError> {
-    let file = File::open(path).map_err(ImportError::io(path))?;
-    let bytes = file.metadata().map_err(ImportError::io(path))?.len();
-    let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file);
+fn read<'a>(
+    path: &'a Path,
+    text: impl Read,
+    bytes: u64,
+    job: &Job<'_>,
+) -> Result<Table<'a>, ImportError> {
     let mut blocks = Blocks { path, text, rest: Vec::new(), line: 1 };
     let Some(mut first) = blocks.next()? else {
         refuse!("{} is empty; an event table starts with a header", path.display());

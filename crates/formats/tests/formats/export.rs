@@ -170,3 +170,36 @@ fn a_goal_scan_goes_in_its_communicators_order() {
     let heard = run_goal(&table(text).unwrap().text(Format::Goal));
     assert_eq!(heard, [0, 1, 2].map(|rank| BTreeSet::from_iter(rank..3)));
 }
+
+#[test]
+fn parquet_imports_as_the_events_that_were_exported() {
+    let row = |at: u32| {
+        format!(
+            "{},0,{},compute,=work {},{},{},,,,,\n",
+            at % 3,
+            at / 300,
+            at % 7,
+            10 * at,
+            10 * at + 9
+        )
+    };
+    let header = CLEAN.split_once('\n').unwrap().0;
+    // This fills more than one row group.
+    let long = format!("{header}\n{}", String::from_iter((0..300_000).map(row)));
+    for text in [CLEAN, &long] {
+        let trace = table(text).unwrap();
+        let file = trace.export(Format::Parquet, Vec::new());
+        let again = read(file.path(), &Default::default()).unwrap();
+        assert!(again.csv() == trace.csv() && again.counters() == trace.counters());
+        let bytes = std::fs::read(file.path()).unwrap();
+        assert_refused(table(&bytes[..bytes.len() / 2]), &["Parquet"]);
+    }
+}
+
+#[test]
+fn a_trace_of_another_tool_is_refused_by_the_name_of_its_format() {
+    assert_refused(table(b"SQLite format 3\0\x10\0"), &["SQLite"]);
+    assert_refused(table("{\n  \"schemaVersion\": 1,\n  \"traceEvents\": []\n}"), &["Kineto"]);
+    assert_refused(table(b"\x07\x0a\x050.0.4\x1c\x08"), &["Chakra"]);
+    assert!(table(format!("[{{a title}}]\n{CLEAN}")).is_ok());
+}
