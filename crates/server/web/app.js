@@ -74,6 +74,7 @@ async function show(event) {
   if (signal.aborted) return;
   if (moved && shownPlace) main.focus();
   replace(main, content);
+  document.getElementById('token')?.focus();
   if (moved) scrollTo(0, 0);
   main.ariaBusy = null;
   keepInSight();

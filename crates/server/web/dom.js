@@ -84,5 +84,9 @@ export function meter(part, whole) {
   return h('span', { class: 'meter', 'aria-hidden': 'true' }, bar);
 }
 
+/** Sets commands, flags and their settings as code. Any other backtick may be part of a name. @param {string} text */
+export const withCode = (text) =>
+  text.split(/(?<![^\s(])`((?:ripplecast|--[a-z]|[a-z-]+(?=[ =`]))[^`]*)`/).map((part, at) => (at % 2 ? h('code', {}, part) : part));
+
 /** @param {string[] | undefined} sentences */
-export const notes = (sentences) => sentences?.map((text) => h('p', { class: 'faint' }, text));
+export const notes = (sentences) => sentences?.map((text) => h('p', { class: 'faint' }, withCode(text)));

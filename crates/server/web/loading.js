@@ -2,7 +2,7 @@
 
 import { showAgain } from './address.js';
 import { Failure, get, needsSignIn, pause } from './api.js';
-import { button, fill, h, link } from './dom.js';
+import { button, fill, h, link, withCode } from './dom.js';
 import { keepingPlace } from './place.js';
 import { capitalized } from './words.js';
 
@@ -40,11 +40,8 @@ export function keepInSight() {
   if (main && bottom < innerHeight / 4 && !document.querySelector('[aria-busy]')) main.style.minHeight = '';
 }
 
-/** Sets commands as code. Any other backtick may be part of a name. @param {string} clause */
-function sentence(clause) {
-  const text = `${capitalized(clause)}${clause.endsWith('.') ? '' : '.'}`;
-  return text.split(/`(ripplecast[^`]*)`/).map((part, at) => (at % 2 ? h('code', {}, part) : part));
-}
+/** @param {string} clause */
+const sentence = (clause) => withCode(`${capitalized(clause)}${clause.endsWith('.') ? '' : '.'}`);
 
 /** @param {ApiFailure} failure @param {() => void} retry */
 export function failureNotice({ kind, cause, cure }, retry = showAgain) {

@@ -29,7 +29,7 @@ test('a finding of a prediction is mended on top of that prediction', async () =
   const { findings: [first] } = await command(`diagnose ${run}`);
   await open(`/runs/${run}?judge=all`);
   await page.getByRole('button', { name: 'Predict without it' }).first().click();
-  await page.waitForURL(/run-\d+$/);
+  await page.waitForURL(/run-\d+~[0-9a-f]{8}$/);
   assert.equal(total_ns - (await command(`wait ${/run-\d+/.exec(page.url())}`)).total_ns, first.gain_ns);
 });
 

@@ -25,11 +25,12 @@ test('a tab never shows the answers of an earlier home under a new name', async 
     await own.stop();
     own = await startUi({ port: new URL(own.url).port, env: envs[1] });
     await tab.goto(own.url.replace('#/', '#/runs/run-1'));
-    for (const shown of [tab, other]) {
-      await shown.getByRole('heading', { name: 'two run-1' }).waitFor();
-      await settled(shown);
-      assert.match(await text(shown.getByRole('region', { name: 'Stalls' })), /Step 21.*rank 5/s);
-    }
+    await tab.getByRole('heading', { name: 'two run-1' }).waitFor();
+    await settled(tab);
+    assert.match(await text(tab.getByRole('region', { name: 'Stalls' })), /Step 21.*rank 5/s);
+    // Its address names the first home's run for good.
+    await other.getByRole('alert').getByText(/There is no run-1~/).waitFor();
+    assert.doesNotMatch(await text(other.locator('main')), /Step (12|21)/);
   } finally {
     await own.stop();
   }

@@ -50,6 +50,10 @@ test('the nodes that hurt jobs come first, and lead to those jobs', async () => 
   await page.getByRole('link', { name: 'All 8 hosts' }).click();
   await arrive(/all=true/);
   assert.deepEqual(await page.locator('td:first-child').allInnerTexts(), nodes.map(({ host }) => host));
+  await page.getByRole('link', { name: 'Sort by jobs hurt' }).click();
+  await page.getByRole('link', { name: 'Sort by time lost' }).waitFor();
+  const byJobs = nodes.toSorted((one, other) => other.jobs_hurt - one.jobs_hurt);
+  assert.deepEqual(await page.locator('td:first-child').allInnerTexts(), byJobs.map(({ host }) => host));
   await page.getByLabel('Only jobs').fill('soon');
   await page.keyboard.press('Enter');
   assert.match(await text(page.getByRole('alert')), /soon/);

@@ -305,7 +305,8 @@ test('what is wrong is named', async () => {
 
 test('a server serves the pages itself, to those with a token', async () => {
   const direct = await newPage(`${process.env.RIPPLECAST_URL.split(',')[1]}/#/runs`);
-  await direct.getByLabel('Token').fill('wrong');
+  await direct.locator('#token:focus').waitFor();
+  await direct.keyboard.type('wrong');
   await direct.keyboard.press('Enter');
   assert.match(await text(direct.getByRole('alert')), /not known/);
   await direct.getByLabel('Token').fill(process.env.RIPPLECAST_TOKEN);

@@ -82,7 +82,10 @@ impl Trace {
             return ApiError::conflict(format!("the trace {name:?} is not ready yet"))
                 .cure(format!("`ripplecast wait {name}` waits for it"));
         }
-        ApiError::conflict(format!("the trace {name:?} is not ready: it is still being uploaded")).cure(format!(
+        ApiError::conflict(format!(
+            "the trace {name:?} is not ready: it is still being uploaded, or its job was killed"
+        ))
+        .cure(format!(
             "`ripplecast snapshot {name}` keeps its complete steps for any question, `ripplecast \
              watch {name}` follows the job, and `ripplecast wait {name}` waits for its end"
         ))

@@ -68,7 +68,11 @@ function headline(against, spread, group) {
   const [subject, figure] = against.mean_step.base_ns ? /** @type {const} */ ([step, 'mean_step']) : /** @type {const} */ (['The run', 'total']);
   const { base_ns, other_ns, change_percent } = against[figure];
   const means = spread.map((own) => own[figure].mean_ns);
-  if (spread.length > 1) return `${subject} would take ${time(Math.min(...means))} to ${time(Math.max(...means))} instead of ${time(base_ns)}.`;
+  if (spread.length > 1) {
+    const [least, most] = [Math.min(...means), Math.max(...means)].map(time);
+    if (least !== most) return `${subject} would take ${least} to ${most} instead of ${time(base_ns)}.`;
+    return `With every value, ${subject.charAt(0).toLowerCase()}${subject.slice(1)} would take ${least}${least === time(base_ns) ? ', as recorded' : ` instead of ${time(base_ns)}`}.`;
+  }
   const percent = spread.length ? spread[0][figure].change_percent : change_percent;
   const ns = means[0] ?? other_ns;
   if (ns === base_ns) return `${subject} would stay at ${time(base_ns)}.`;

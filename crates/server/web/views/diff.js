@@ -3,7 +3,7 @@
 import { go, hereWith, runAddress } from '../address.js';
 import { get } from '../api.js';
 import { diffCards, diffCharts } from '../cards/diff.js';
-import { faint, form, h, link } from '../dom.js';
+import { faint, fill, form, h, link } from '../dom.js';
 import { later } from '../loading.js';
 import { reportButton } from './actions.js';
 
@@ -25,13 +25,18 @@ export async function diffView(visit) {
   const { traces } = await get(visit, 'traces');
   const fields = [['old', old], ['new', now]].map(([id, value]) => h('input', { id, value, list: 'trace-names', required: true, autocomplete: 'off' }));
   const compare = () => go(hereWith({ old: fields[0].value.trim(), new: fields[1].value.trim() }));
+  const report = h('div', { class: 'row end' });
+  const compared = async (/** @type {string} */ one, /** @type {string} */ other) => {
+    const cards = await answer(visit, one, other);
+    fill(report, reportButton(visit, other, `${other}-against-${one}`, { against: one }));
+    return cards;
+  };
   return [
-    h('div', { class: 'row' }, h('h1', {}, old && now ? `${now} against ${old}` : 'Compare two recordings'),
-      old && now && h('div', { class: 'row end' }, reportButton(visit, now, `${now}-against-${old}`, { against: old }))),
+    h('div', { class: 'row' }, h('h1', {}, old && now ? `${now} against ${old}` : 'Compare two recordings'), report),
     form({ class: 'row' }, compare, h('label', {}, 'Old', fields[0]), h('label', {}, 'New', fields[1]), h('button', { id: 'compare', class: 'primary' }, 'Compare'),
       h('datalist', { id: 'trace-names' }, traces.map(({ trace }) => h('option', { value: trace })))),
     old && now
-      ? later(visit, 'Pricing each change by a replay', () => answer(visit, old, now), 'stack')
+      ? later(visit, 'Pricing each change by a replay', () => compared(old, now), 'stack')
       : faint('Name two traces of one program, to see what made its steps slower or faster.'),
   ];
 }

@@ -21,10 +21,12 @@ const row = ({ host, jobs_seen, jobs_hurt, lost_ns, excluded, reason, worst_jobs
 /** @param {Visit} visit @param {Nodes} reply */
 function hostsCard({ query }, { answer, nodes, exclude, notes: sentences }) {
   const [isAll, offset] = [query.has('all'), range(query.get('offset'))?.[0] ?? 0];
-  const shown = isAll ? nodes : nodes.filter((harm) => harm.jobs_hurt > 0);
+  const isByJobs = query.get('by') === 'jobs';
+  const shown = nodes.filter((harm) => isAll || harm.jobs_hurt > 0).sort((one, other) => (isByJobs ? other.jobs_hurt - one.jobs_hurt : 0));
+  const order = shown.length > 1 && link(hereWith({ by: isByJobs ? null : 'jobs', offset: null }), isByJobs ? 'Sort by time lost' : 'Sort by jobs hurt');
   const other = (isAll || shown.length < nodes.length)
     && link(hereWith({ all: isAll ? null : true, offset: null }), isAll ? 'Only those that hurt a job' : `All ${counted(nodes.length, 'host')}`);
-  return card('Hosts, worst first', other,
+  return card('Hosts, worst first', h('span', { class: 'row' }, order, other),
     h('p', { class: 'answer' }, unbroken(answer)),
     excludeList(exclude),
     shown.length > 0 && table(['Host', '>Time lost', '>Jobs hurt', 'Verdict', 'Worst jobs'], shown.slice(offset, offset + HOSTS_A_PAGE).map(row)),

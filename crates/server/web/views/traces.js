@@ -3,7 +3,7 @@
 import { runAddress, search, traceAddress } from '../address.js';
 import { Failure, get } from '../api.js';
 import { partialNotice } from '../cards/run.js';
-import { card, faint, h, link, notes, table, terms } from '../dom.js';
+import { card, faint, h, link, notes, table, terms, withCode } from '../dom.js';
 import { failureNotice, live } from '../loading.js';
 import { bytes, count, counted, moment, time } from '../words.js';
 import { badge, endedCard, inQueueOrder, pageLinks, pageOf, progressBar, queueCard } from './runs.js';
@@ -73,7 +73,7 @@ export function tracesView(visit) {
 /** @param {Trace} trace */
 function healthCard({ health, steps_from }) {
   if (!health) return null;
-  const findings = health.findings.map(({ text, affects_answers }) => h('li', {}, affects_answers && [badge('Bears on the answers:', 'alarm'), ' '], text));
+  const findings = health.findings.map(({ text, affects_answers }) => h('li', {}, affects_answers && [badge('Bears on the answers:', 'alarm'), ' '], withCode(text)));
   return card('Health', null,
     terms('figures', [['Messages', count(health.messages)], ['Unmatched', count(health.unmatched)], ['Repaired', count(health.repaired)]]),
     findings.length ? h('ul', {}, findings) : h('p', {}, 'Nothing was repaired, left out or not modelled.'),

@@ -43,7 +43,7 @@ export function watchView(visit, name) {
       const drawn = new AbortController();
       chart = { of: run, drawn, card: trend && historyChart({ ...visit, signal: AbortSignal.any([visit.signal, drawn.signal]) }, trend.history) };
     }
-    const further = state === 'ended' ? run && status.snapshot === trace && h('a', { class: 'button primary', href: runAddress(run) }, 'Open the recording') : run && keep;
+    const further = run && (status.snapshot === trace ? h('a', { class: 'button primary', href: runAddress(run) }, 'Open the recording') : keep);
     return [
       h('div', { class: 'row' }, h('h1', {}, trace), badge(state, LOOKS[state]), h('div', { class: 'row end' }, link(traceAddress(trace), 'About the trace'), further)),
       card('Diagnosis', null, h('p', { class: 'answer' }, unbroken(status.answer)), findingList(status.findings, status.judged_ns, () => null),
