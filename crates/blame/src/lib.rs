@@ -8,6 +8,7 @@ mod absence;
 mod account;
 mod bounds;
 mod call_paths;
+mod clock_doubt;
 mod denial;
 mod diagnose;
 mod evidence;

@@ -230,6 +230,7 @@ pub(crate) fn assemble(
         window.end = window.end.max(before);
         before = window.end;
     }
+    plan.possible_jumps.clone_from(&findings.possible_jumps);
     let report = findings.report(&plan, &tally);
     Built { plan, recipe, seams, hashes, report, repeated, progress: None }
 }

@@ -128,6 +128,8 @@ pub(crate) struct Findings {
     pub partial: Option<String>,
     /// Whether nothing follows the last marked step on any rank.
     pub ends_within_a_step: bool,
+    /// As in the plan.
+    pub possible_jumps: Vec<(ripplecast_trace::RankId, ripplecast_trace::Nanos)>,
     vain_probing: Waits,
     /// Of all ranks.
     recording_ns: u128,
@@ -291,6 +293,10 @@ impl Findings {
                 if largest.by_ns > 0 { "forward" } else { "back" },
                 duration(largest.by_ns.unsigned_abs().into()),
             );
+            if !largest.is_proven {
+                text += " No order of calls proves it: the same rows come from an event that really was so much \
+                         longer or shorter, if its partners' waits then changed by as much for good.";
+            }
         }
         if moved > 0 {
             text += &format!(

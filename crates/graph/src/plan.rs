@@ -93,6 +93,7 @@ pub(crate) fn recipe(
         steps_are_found: spec.reading.rule.is_some(),
         clocks_are_estimated: spec.reading.clock_slack_ns.is_some(),
         clock_slack_ns: spec.reading.clock_slack_ns.unwrap_or(0),
+        possible_jumps: Vec::new(),
         tasks_each: tasks_each(survey),
         file_pauses_ns: survey.counters.get(PAUSES_NS).copied().unwrap_or(0),
         unsure_waits_ns: survey.counters.get(UNSURE_NS).copied().unwrap_or(0),

@@ -15,6 +15,8 @@ pub enum Disguise {
     ClockOffsets,
     /// The same, and it drifts by up to 50 parts in a million.
     ClockDrift,
+    /// The same, and in the middle half of the run one node's clock is set forward by ten times the run's length.
+    ClockJump,
     Renumbered,
     /// One more rank, which does nothing.
     IdleRank,
@@ -25,6 +27,9 @@ pub enum Disguise {
 }
 
 impl Disguise {
+    /// From this seed on, [`Self::ClockJump`] stands for the drift in programs whose nodes all wait for each other.
+    pub const FIRST_JUMP_SEED: u64 = 139_000_000;
+    /// Those that seeds take in turn.
     pub const ALL: [Self; 8] = [
         Self::CoarseTimer,
         Self::ClockOffsets,
@@ -41,14 +46,21 @@ impl Disguise {
         let rng = &mut Rng::with_seed(seed);
         match self {
             Self::CoarseTimer => retime(table, |_, time_ns| time_ns / 1000 * 1000),
-            Self::ClockOffsets | Self::ClockDrift => {
+            Self::ClockOffsets | Self::ClockDrift | Self::ClockJump => {
                 table.has_wrong_clocks = true;
-                let most_ppm = if self == Self::ClockDrift { 50 } else { 0 };
+                let most_ppm = if self == Self::ClockOffsets { 0 } else { 50 };
                 let clock = |_| (rng.i64(0..1_000_000_000), rng.i64(-most_ppm..=most_ppm));
                 let clocks: Vec<_> = table.ranks.iter().map(clock).collect();
+                let total_ns = rows(table).map(|row| row.end_ns).max().unwrap_or(0);
+                let last_node = table.ranks.iter().map(|rank| rank.node).max().unwrap_or(0);
+                let (jumper, at_ns) =
+                    (rng.u32(..=last_node), rng.i64(total_ns / 4..=total_ns * 3 / 4));
+                let by_ns =
+                    if self == Self::ClockJump && last_node > 0 { 10 * total_ns } else { 0 };
                 retime(table, |node, time_ns| {
                     let (offset_ns, ppm) = clocks[node as usize];
-                    time_ns + offset_ns + time_ns * ppm / 1_000_000
+                    let jump_ns = if node == jumper && time_ns > at_ns { by_ns } else { 0 };
+                    time_ns + offset_ns + time_ns * ppm / 1_000_000 + jump_ns
                 });
             }
             Self::Renumbered => {

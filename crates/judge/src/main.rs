@@ -168,7 +168,7 @@ fn show(seed: u64, folder: PathBuf) -> Result<()> {
 }
 
 fn print_details(trials: &[Trial]) {
-    for disguise in Disguise::ALL {
+    for disguise in Disguise::ALL.into_iter().chain([Disguise::ClockJump]) {
         let tried = trials.iter().filter_map(|trial| trial.disguise.filter(|it| it.0 == disguise));
         let (changed, all) = (tried.clone().filter(|it| it.1).count(), tried.count());
         if all > 0 {

@@ -148,7 +148,12 @@ impl fmt::Display for Trial {
 }
 
 pub fn disguise_of(seed: u64) -> Disguise {
-    Disguise::ALL[seed as usize % Disguise::ALL.len()]
+    let may_jump =
+        seed >= Disguise::FIRST_JUMP_SEED && matches!(Shape::of(seed), Shape::Halo | Shape::Solver);
+    match Disguise::ALL[seed as usize % Disguise::ALL.len()] {
+        Disguise::ClockDrift if may_jump => Disguise::ClockJump,
+        disguise => disguise,
+    }
 }
 
 /// A seed's table in its disguise. If that keeps the marks, the same steps are asked about.
@@ -200,7 +205,9 @@ pub fn simulated(product: &Product, seed: u64) -> Trial {
             execute(&case.program, &case.machine, Some(&throughout)).total_ns() - clean_ns;
         product.import(&case.undisturbed.table, undisturbed)?;
         trial.predict(product, (undisturbed, kind), &throughout.scenario(), true_ns)?;
-        if let disguise @ (Disguise::ClockOffsets | Disguise::ClockDrift) = disguise_of(seed) {
+        if let disguise @ (Disguise::ClockOffsets | Disguise::ClockDrift | Disguise::ClockJump) =
+            disguise_of(seed)
+        {
             let (mut table, kind) =
                 (case.undisturbed.table.clone(), JobKind::of(&case.program, true));
             disguise.apply(seed, &mut table, &mut case.truth(true));

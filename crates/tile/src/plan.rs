@@ -223,6 +223,8 @@ pub struct GraphPlan {
     pub clocks_are_estimated: bool,
     /// How far those may still be off from each other.
     pub clock_slack_ns: i64,
+    /// A rank whose whole node lost so much time at once, unless its clock was set forward. No other node's calls tell which.
+    pub possible_jumps: Vec<(RankId, Nanos)>,
     /// If one rank may deal out tasks to whoever is free, how many each of those did on average.
     pub tasks_each: Option<u64>,
     /// All ranks' time in waits that may be for a file or for messages.

@@ -110,6 +110,7 @@ impl Case<'_> {
             let place = |at: u32| order.iter().position(|&other| other == at as usize);
             finding.behind = finding.behind.and_then(place).map(|place| place as u32);
             finding.scenario = self.arguments(&listed[at].scenario);
+            crate::clock_doubt::add_to_finding(self.plan, &mut finding);
             if let Some(cost_ns) = finding.judged_cost_ns {
                 finding.text += &format!(", which cost these steps {}", time(cost_ns));
             }

@@ -85,6 +85,7 @@ impl Run {
         let others = why.runners_up.iter().chain(&why.absorbed).map(|origin| origin.rank);
         let named = why.causes.iter().map(|cause| cause.rank).chain(others);
         crate::listening::widen(&self.summary.plan, named, &mut why.answer);
+        crate::clock_doubt::add_to_why(&self.summary.plan, &mut why);
         if let Some(rank) = rank {
             notes::own_delay(&mut why, losses, (rank, phase));
         }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use ripplecast_blame::answer::{CauseKind, Stall};
 use ripplecast_judge::{Answers, Case, Checker, Counts, FalseClaim, Mark, Marked, Mixed, Outcome};
-use ripplecast_judge::{Price, Report, Size, examine, trial};
+use ripplecast_judge::{Disguise, Price, Report, Size, examine, trial};
 use serde_json::{Value, json};
 
 use crate::in_memory::InMemory;
@@ -342,17 +342,27 @@ fn servers_whose_writes_cannot_be_compared_must_still_be_named() {
     }
 }
 
-/// This and the next are open parts of estimated-clocks-told-as-fact. The repair finds jumps in clocks that have none.
+/// All stages of a pipeline stall in the first, which is no jump. In the second only collective writes tie two
+/// nodes. In the third a piece within the scatter gains nothing.
 #[test]
-#[should_panic(expected = "a wrong rank leads")]
-fn a_stall_of_all_stages_is_no_jump_of_clocks() {
-    assert_ne!(score(130001921).0, Outcome::WrongRank, "a wrong rank leads");
+fn estimated_clocks_make_up_no_stall() {
+    assert_outcomes("130001921,130004402,132002770", |all| {
+        all.iter().all(|it| it.1 == Outcome::Right)
+    });
 }
 
 #[test]
-#[should_panic(expected = "a wrong rank leads")]
-fn wrong_clocks_that_only_fences_and_writes_tie_are_seen() {
-    assert_ne!(score(130004402).0, Outcome::WrongRank, "a wrong rank leads");
+fn faults_are_named_across_a_jump_of_a_clock() {
+    let seeds = (Disguise::FIRST_JUMP_SEED..)
+        .filter(|&seed| trial::disguise_of(seed) == Disguise::ClockJump);
+    let seeds = Vec::from_iter(seeds.take(6).map(|seed| seed.to_string())).join(",");
+    assert_outcomes(&seeds, |all| all.iter().all(|it| it.1 == Outcome::Right));
+}
+
+/// A member that fell behind passes a broadcast on long after the root sent it.
+#[test]
+fn a_late_inner_rank_of_a_broadcast_is_no_wrong_clock() {
+    assert!(diagnosed(&Mixed::draw(132002763)).1.iter().all(|it| !it.mark.is_miss()));
 }
 
 /// It is slower from its seventh time, which only one of the two models takes for unusual.

@@ -4,6 +4,7 @@ mod absences;
 mod apart;
 mod books;
 mod carriers;
+mod clock_doubt;
 mod couplers;
 mod decoys;
 mod denials;

@@ -6,8 +6,11 @@
 use std::collections::BTreeSet;
 
 use ripplecast_trace::setup::{KEEP_CLOCKS, NO_NODE, REPAIR_CLOCKS};
+use ripplecast_trace::{Nanos, RankId};
 
 use super::Evidence;
+use super::nodes::Joined;
+use super::ties::Ties;
 use crate::health::{Findings, duration};
 use crate::{BuildError, Survey};
 
@@ -26,7 +29,8 @@ pub(crate) fn needs_repair(
     if breaks_causality(survey) {
         return Ok(true);
     }
-    let Some(doubt) = Doubt::of(survey, is_partial) else { return Ok(false) };
+    let doubt = Doubt::of(survey, is_partial).or_else(|| Doubt::of_a_jump(survey));
+    let Some(doubt) = doubt else { return Ok(false) };
     if survey.counters.contains_key(REPAIR_CLOCKS) {
         return Ok(true);
     }
@@ -39,17 +43,35 @@ pub(crate) fn needs_repair(
         return Err(BuildError::refused(doubt.readings, CURE));
     }
     let text = format!("The times are kept as they are, but {}.", doubt.readings);
+    findings.possible_jumps = doubt.possible_jumps;
     findings.add("clocks_unchecked", doubt.receivers, true, text);
     Ok(false)
 }
 
 /// Whether [`needs_repair`] may have anything to say.
 pub(crate) fn is_in_doubt(survey: &Survey, is_partial: bool) -> bool {
-    breaks_causality(survey) || Doubt::of(survey, is_partial).is_some()
+    breaks_causality(survey)
+        || Doubt::of(survey, is_partial).or_else(|| Doubt::of_a_jump(survey)).is_some()
 }
 
 pub(crate) fn breaks_causality(survey: &Survey) -> bool {
-    breaks_a_meeting(survey) || Evidence::of(&survey.samples).violations(&[]).0 > 0
+    if breaks_a_meeting(survey) {
+        return true;
+    }
+    let evidence = Evidence::of(&survey.samples);
+    evidence.violations(&[]).0 > 0 || breaks_a_file_call(survey, &evidence)
+}
+
+/// Whether ranks that nothing else ties leave their collective file calls together, but far apart by their clocks.
+fn breaks_a_file_call(survey: &Survey, evidence: &Evidence) -> bool {
+    if survey.file_samples.is_empty() {
+        return false;
+    }
+    let group = evidence.groups_with_quick_messages();
+    let calls = survey.file_samples.chunk_by(|a, b| a.key == b.key);
+    let untied =
+        calls.filter(|members| members.iter().any(|it| group(it.rank) != group(members[0].rank)));
+    Evidence::of(&Vec::from_iter(untied.flatten().copied())).violations(&[]).0 > 0
 }
 
 pub(super) fn breaks_a_meeting(survey: &Survey) -> bool {
@@ -64,9 +86,35 @@ struct Doubt {
     was_repaired: bool,
     /// False if the trace itself speaks for its times.
     is_open: bool,
+    possible_jumps: Vec<(RankId, Nanos)>,
 }
 
 impl Doubt {
+    /// A jump that breaks no order shows only in the messages that were waited for, and in the exits from meetings.
+    fn of_a_jump(survey: &Survey) -> Option<Self> {
+        let hosts = survey.hosts();
+        // One host has one clock.
+        (survey.counters.contains_key(NO_NODE) || hosts.iter().any(|host| *host != hosts[0]))
+            .then_some(())?;
+        let evidence = Evidence::of(&survey.samples);
+        let clock_of = Joined::clocks(&evidence, &hosts);
+        let ties = Ties::of(&Joined::of(&evidence, &clock_of).evidence());
+        let step = ties.of_clocks().max_by_key(|step| step.ns.abs())?;
+        let [first, second] =
+            step.clocks.map(|clock| clock_of.iter().position(|&it| it == clock).unwrap_or(0));
+        let readings = format!(
+            "from {} into the run, rank {second} ends its waits for rank {first} about {} {} than before: either \
+             their messages changed by as much, or a clock jumped, and then a stall of that size is not real \
+             and --repair-clocks takes it out",
+            duration(step.within[0][0].abs_diff(survey.ranks[first].start_ns).into()),
+            duration(step.ns.unsigned_abs().into()),
+            if step.ns > 0 { "later" } else { "sooner" },
+        );
+        let ahead = if step.ns > 0 { second } else { first };
+        let possible_jumps = vec![(RankId(ahead as u32), Nanos(step.ns.abs()))];
+        Some(Self { readings, receivers: 1, was_repaired: false, is_open: false, possible_jumps })
+    }
+
     fn of(survey: &Survey, is_partial: bool) -> Option<Self> {
         if !survey.meetings.is_empty() {
             return None;
@@ -85,7 +133,13 @@ impl Doubt {
             );
             let receivers = count(awaited.iter().map(|pair| pair.1));
             let was_repaired = evidence.meetings.is_empty();
-            return Some(Self { readings, receivers, was_repaired, is_open: !has_comparisons });
+            return Some(Self {
+                readings,
+                receivers,
+                was_repaired,
+                is_open: !has_comparisons,
+                possible_jumps: Vec::new(),
+            });
         }
 
         let rank = |rank: u32| &survey.ranks[rank as usize];
@@ -116,6 +170,7 @@ impl Doubt {
             receivers,
             was_repaired: false,
             is_open: may_be_apart && !is_excerpt,
+            possible_jumps: Vec::new(),
         })
     }
 }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use petgraph::unionfind::UnionFind;
 use ripplecast_trace::{Collective, RankId};
 
+use super::slack::SLOW_NS_PER_BYTE;
 use super::{DRIFT_BITS, Line, MAX_DRIFT};
 use crate::read::{Role, SPARSE};
 use crate::survey::{Sample, binds, synchronises};
@@ -34,7 +35,7 @@ pub(super) struct Message {
     /// Of its receive.
     role: Role,
     /// The length of the receiving call, and whether it closed nothing else.
-    call_ns: i64,
+    pub call_ns: i64,
     alone: bool,
     /// When the call that closed its send ended.
     released_ns: i64,
@@ -146,8 +147,17 @@ fn one_way_messages(members: &[Sample]) -> Vec<Message> {
     let has_one_source =
         matches!(kind, Collective::Bcast | Collective::Scatter) || members.len() == 2;
     let transfers = pairs.len() as u32;
+    // Nor does it if a member that found the data there came just before its end. That one may have passed it on.
+    let late = pairs.iter().map(|pair| pair.1).filter(|it| it.end_ns - it.start_ns <= BLOCKED_NS);
+    let mut late_ns = Vec::from_iter(late.map(|member| member.start_ns));
+    late_ns.sort_unstable();
+    let may_be_relayed = |to: &Sample| {
+        let before = late_ns[..late_ns.partition_point(|&ns| ns < to.end_ns)].last();
+        to.end_ns - to.start_ns > BLOCKED_NS
+            && before.is_some_and(|&ns| to.end_ns - ns < IMPLAUSIBLE_NS)
+    };
     let message = |(from, to)| match Message::between(from, to) {
-        message if has_one_source => Message { transfers, ..message },
+        message if has_one_source && !may_be_relayed(to) => Message { transfers, ..message },
         message => Message { call_ns: 0, transfers, ..message },
     };
     pairs.into_iter().map(message).collect()
@@ -392,7 +402,9 @@ impl Message {
 
     /// Whether its receive did more than copy it.
     pub fn has_waited(&self) -> bool {
-        self.awaited || self.alone && self.is_too_long(self.call_ns)
+        let copy_ns = (self.bytes as f64 * SLOW_NS_PER_BYTE) as i64;
+        self.awaited && self.call_ns > copy_ns.saturating_add(BLOCKED_NS)
+            || self.alone && self.is_too_long(self.call_ns)
     }
 
     /// Whether no network needs so long for it.

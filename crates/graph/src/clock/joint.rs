@@ -87,6 +87,11 @@ fn is_steep(clock: &Clock) -> bool {
     clock.trend().drift_ppm().abs() > 3e6 * USUAL_DRIFT
 }
 
+/// Whether its rate changes by more than an oscillator's does.
+pub(super) fn bends(clock: &Clock) -> bool {
+    (clock.steepest().drift_ppm() - clock.trend().drift_ppm()).abs() > 3e6 * USUAL_DRIFT
+}
+
 /// Divides the spans in which bounds are broken most, and says whether there was room for that.
 fn add_knots(knots: &mut Vec<i64>, broken: &[EarlyEnd]) -> bool {
     let count = knots.len();

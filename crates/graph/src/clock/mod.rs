@@ -2,15 +2,20 @@
 //!
 //! Comparisons that the tracer recorded come first, and an estimated offset and drift go on top.
 
+mod closer;
+mod dial;
 mod doubt;
 mod estimate;
 mod evidence;
 mod joint;
 mod jumps;
+mod least_change;
 mod least_squares;
 mod nodes;
+mod possible;
 mod repair;
 mod slack;
+mod tension;
 mod ties;
 
 use ripplecast_trace::{ClockSample, Nanos};
@@ -135,7 +140,21 @@ impl Clock {
     fn local_at(&self, job_ns: i64) -> i64 {
         // Each turn divides the error by at least 512, at any drift that is believed.
         let closer = |ns: i64, _| ns.saturating_add(job_ns.saturating_sub(self.converted(ns)));
-        (0..8).fold(job_ns, closer)
+        let local_ns = (0..8).fold(job_ns, closer);
+        if self.converted(local_ns).abs_diff(job_ns) <= 2 {
+            return local_ns;
+        }
+        // Where a jump is taken out, the offset changes too fast for that.
+        let next = self.samples.partition_point(|it| self.converted(it.local.0) <= job_ns);
+        match self.samples.get(next.saturating_sub(1)..=next) {
+            Some([from, to]) => {
+                let [from_ns, to_ns] = [from, to].map(|it| i128::from(self.converted(it.local.0)));
+                let run_ns = i128::from(to.local.0 - from.local.0);
+                from.local.0
+                    + ((i128::from(job_ns) - from_ns) * run_ns / (to_ns - from_ns).max(1)) as i64
+            }
+            _ => local_ns,
+        }
     }
 
     pub fn is_exact(&self) -> bool {

@@ -11,7 +11,7 @@ use super::Clock;
 use super::evidence::{Evidence, Message};
 
 const SLOW_LATENCY_NS: f64 = 50_000.;
-const SLOW_NS_PER_BYTE: f64 = 2.;
+pub(super) const SLOW_NS_PER_BYTE: f64 = 2.;
 
 /// The width of the range in which the difference between any clock and the first of its group lies.
 pub(crate) fn slack_ns(evidence: &Evidence, hosts: &[Option<String>], clocks: &[Clock]) -> i64 {

@@ -1,62 +1,201 @@
 //! The readings of two clocks at moments that belong together, and where their difference steps.
+//!
+//! Causality gives only the least that a clock jumped, since a jump may first use up some slack. A message
+//! that was waited for has none, and neither have the exits from a meeting.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use super::evidence::Evidence;
+use super::least_change::{Change, Order};
 
-/// A level is the median of so many readings, or at an end of the trace of at least the second many.
+/// A level is the median of so many readings. One that no causality confirms needs at least the second many.
 const LEVEL_READINGS: (usize, usize) = (5, 3);
 /// A smaller step may be one of a transfer's time.
 pub(super) const LEAST_STEP_NS: i64 = 200_000;
 /// A step is so many times the scatter on either side of it.
-pub(super) const CLEAR: i64 = 8;
-/// A clock's rate does not change by more than one part in so many.
-const RATE_PARTS: i64 = 2_000;
+const CLEAR: i64 = 8;
+/// A clock's rate is not off by more than one part in so many.
+pub(super) const RATE_PARTS: i64 = 2_000;
 
 #[derive(Clone, Copy)]
-pub(super) struct Reading {
+struct Reading {
     /// On each of the two clocks.
-    pub local_ns: [i64; 2],
+    local_ns: [i64; 2],
     /// The second less the first, without their steady drift.
     apart_ns: i64,
-    /// Of a meeting, its shortest call.
-    pub call_ns: i64,
-    /// Of a message that was waited for, the longest that any network takes for it.
-    pub waited_for_ns: Option<i64>,
+    /// Of a meeting, its shortest call. Of a message, the longest that any network takes for it.
+    call_ns: i64,
 }
 
-/// The messages from one rank to another, or the exits of two ranks from their meetings.
-pub(super) struct Tie {
-    pub ranks: [u32; 2],
-    pub is_of_meetings: bool,
-    /// In the order of the first clock.
-    pub readings: Vec<Reading>,
-}
-
-/// How the difference of two clocks changes across some readings.
-pub(super) struct Shift<'a> {
+/// The difference of two clocks goes from one level to another.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Step {
+    /// For messages, the sender's and the receiver's.
+    pub clocks: [u32; 2],
+    is_of_meetings: bool,
+    /// What the second gained on the first.
     pub ns: i64,
-    pub scatter_ns: i64,
-    /// The readings before and after.
-    pub sides: [&'a [Reading]; 2],
+    scatter_ns: i64,
+    /// On each clock, the last reading before it and the first after it.
+    pub within: [[i64; 2]; 2],
+    /// The levels of [`Reading::call_ns`], before and after.
+    calls_ns: [i64; 2],
+    is_lasting: bool,
 }
 
-impl Shift<'_> {
-    /// If a message was waited for at each of its levels, the longest that any network takes for one.
-    pub fn slowest_ns(&self) -> Option<i64> {
-        let [before, after] = self.sides.map(|side| {
-            let (level_ns, near_ns) =
-                (level(side, |it| it.apart_ns).0, (self.ns / CLEAR).unsigned_abs());
-            let at_level = side.iter().filter(|it| it.apart_ns.abs_diff(level_ns) <= near_ns);
-            at_level.filter_map(|it| it.waited_for_ns).max()
-        });
-        Some(before?.max(after?))
+pub(super) struct Ties {
+    steps: Vec<Step>,
+    /// By clock, the steps that it has a side in, and which.
+    sides: BTreeMap<u32, Vec<(usize, usize)>>,
+    /// How many pairs of clocks have messages that were waited for.
+    links: usize,
+    /// By clock, the readings between which some tie keeps one level.
+    steady: BTreeMap<u32, Vec<[i64; 2]>>,
+}
+
+impl Step {
+    /// What the clock on one side gained, if the other stayed.
+    fn gain_ns(&self, side: usize) -> i64 {
+        [-self.ns, self.ns][side]
+    }
+
+    /// Holds its readings together, on both sides of it, so that only a jump can explain it.
+    pub fn orders(&self) -> impl Iterator<Item = Order> {
+        (0..2).flat_map(move |at| {
+            let [first, second] = [0, 1].map(|side| (self.clocks[side], self.within[side][at]));
+            let ways = [[second, first], [first, second]].into_iter();
+            ways.take(1 + usize::from(self.is_of_meetings)).map(|ends| (ends, self.ns.abs() / 4))
+        })
+    }
+}
+
+fn are_alike(a_ns: i64, b_ns: i64) -> bool {
+    a_ns.abs_diff(b_ns) < a_ns.unsigned_abs() / 4
+}
+
+fn overlap(a: [i64; 2], b: [i64; 2]) -> Option<[i64; 2]> {
+    Some([a[0].max(b[0]), a[1].min(b[1])]).filter(|[from_ns, to_ns]| from_ns < to_ns)
+}
+
+impl Ties {
+    pub fn of(evidence: &Evidence) -> Self {
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        let mut add = |key, local_ns: [i64; 2], call_ns| {
+            let apart_ns = local_ns[1] - local_ns[0];
+            all.entry(key).or_default().push(Reading { local_ns, apart_ns, call_ns });
+        };
+        for it in evidence.messages.iter().filter(|message| message.has_waited()) {
+            add(([it.from, it.to], false), [it.sent_ns, it.received_ns], it.slowest_ns());
+        }
+        // A request may have been complete long before it was closed.
+        for members in evidence.meetings.iter().filter(|all| !all.iter().any(|it| it.has_request)) {
+            let call_ns = members.iter().map(|it| it.end_ns - it.posted_ns).min().unwrap_or(0);
+            let first = &members[0];
+            for it in &members[1..] {
+                add(([first.rank, it.rank], true), [first.end_ns, it.end_ns], call_ns);
+            }
+        }
+        let is_link = |(key, readings): &(&(_, bool), &Vec<_>)| {
+            !key.1 && readings.len() >= 2 * LEVEL_READINGS.1
+        };
+        let (links, mut steps) = (all.iter().filter(is_link).count(), Vec::new());
+        let mut steady = BTreeMap::<_, Vec<_>>::new();
+        for (key, mut readings) in all {
+            readings.sort_by_key(|reading| reading.local_ns);
+            take_out_drift(&mut readings);
+            let mut first = 0;
+            for end in 1..=readings.len() {
+                let step = step(key, readings.split_at(end));
+                if step.is_some() || end == readings.len() {
+                    for (side, clock) in key.0.into_iter().enumerate() {
+                        let ends = [first, end - 1].map(|at| readings[at].local_ns[side]);
+                        steady.entry(clock).or_default().push(ends);
+                    }
+                    first = end;
+                }
+                steps.extend(step);
+            }
+        }
+        let mut sides = BTreeMap::<_, Vec<_>>::new();
+        for (at, step) in steps.iter().enumerate() {
+            (0..2).for_each(|side| sides.entry(step.clocks[side]).or_default().push((at, side)));
+        }
+        Self { steps, sides, links, steady }
+    }
+
+    /// Whether some tie shows that a clock kept its pace between two of its readings.
+    pub fn hold(&self, clock: u32, within: [i64; 2]) -> bool {
+        let mut steady = self.steady.get(&clock).into_iter().flatten();
+        steady.any(|ends| ends[0] <= within[0] && within[1] <= ends[1])
+    }
+
+    fn of_clock(&self, clock: u32) -> impl Iterator<Item = (&Step, usize)> + Clone {
+        self.sides.get(&clock).into_iter().flatten().map(|&(at, side)| (&self.steps[at], side))
+    }
+
+    /// The steps that a slower network or call does not explain. That lengthens the calls of a meeting, makes
+    /// no other message quicker, and is seldom on one link alone. Nor is a link slow from the start.
+    pub fn of_clocks(&self) -> impl Iterator<Item = &Step> {
+        self.steps.iter().filter(|step| match step.is_of_meetings {
+            _ if !step.is_lasting => false,
+            true => step.calls_ns[0].abs_diff(step.calls_ns[1]) < step.ns.unsigned_abs() / 4,
+            false => {
+                self.is_undone(step)
+                    || (-step.ns).max(step.ns / CLEAR) > step.calls_ns[0] && self.is_lone(step)
+            }
+        })
+    }
+
+    /// The largest step of a link that is left, and that may be a clock's.
+    pub fn largest_lone_step(&self) -> Option<&Step> {
+        let lone =
+            self.steps.iter().filter(|it| it.is_lasting && !it.is_of_meetings && self.is_lone(it));
+        lone.max_by_key(|step| step.ns.abs())
+    }
+
+    /// Whether the messages on the other side of one of its clocks step back by as much.
+    fn is_undone(&self, step: &Step) -> bool {
+        (0..2).any(|side| {
+            self.of_clock(step.clocks[side]).any(|(other, other_side)| {
+                other_side != side
+                    && other.is_lasting
+                    && !other.is_of_meetings
+                    && are_alike(step.ns, -other.ns)
+                    && overlap(step.within[side], other.within[other_side]).is_some()
+            })
+        })
+    }
+
+    /// Whether all like steps are of one of its clocks, and either half of the links have none or it is the only link.
+    fn is_lone(&self, step: &Step) -> bool {
+        let is_like = |it: &&Step| {
+            it.is_lasting && !it.is_of_meetings && are_alike(step.ns.abs(), it.ns.abs())
+        };
+        let like = self.steps.iter().filter(is_like);
+        (0..2).any(|side| like.clone().all(|it| it.clocks[side] == step.clocks[side]))
+            && like.count() <= (self.links / 2).max(1)
+    }
+
+    /// With the size and the moment that the clearest step beside it gives, if any does.
+    pub fn measure(&self, change: Change) -> Change {
+        let fits = |&(step, side): &(&Step, usize)| {
+            step.gain_ns(side).saturating_mul(change.by_ns.signum()) >= change.by_ns.abs() / 8 * 7
+                && overlap(step.within[side], change.within).is_some()
+        };
+        let all = self.of_clock(change.clock).filter(fits);
+        let clearest = all.clone().min_by_key(|(step, _)| (!step.is_lasting, step.scatter_ns));
+        let Some((step, side)) = clearest else { return change };
+        let by_ns = step.gain_ns(side);
+        let like = all.filter(|(step, side)| are_alike(by_ns, step.gain_ns(*side)));
+        let others = like.map(|(step, side)| step.within[side]).chain([change.within]);
+        let within =
+            others.fold(step.within[side], |own, other| overlap(own, other).unwrap_or(own));
+        Change { by_ns, within, ..change }
     }
 }
 
 /// Their median, and the width of their middle half.
-pub(super) fn level(readings: &[Reading], of: fn(&Reading) -> i64) -> (i64, i64) {
+fn level(readings: &[Reading], of: fn(&Reading) -> i64) -> (i64, i64) {
     let mut all = [i64::MAX; LEVEL_READINGS.0];
     all.iter_mut().zip(readings).for_each(|(ns, reading)| *ns = of(reading));
     all.sort_unstable();
@@ -64,75 +203,28 @@ pub(super) fn level(readings: &[Reading], of: fn(&Reading) -> i64) -> (i64, i64)
     (all[count / 2], all[count - 1 - count / 4].saturating_sub(all[count / 4]))
 }
 
-impl Tie {
-    pub fn all(evidence: &Evidence) -> Vec<Self> {
-        let mut all = BTreeMap::<_, Vec<_>>::new();
-        let mut add = |key, local_ns: [i64; 2], call_ns, waited_for_ns| {
-            let apart_ns = local_ns[1] - local_ns[0];
-            all.entry(key).or_default().push(Reading {
-                local_ns,
-                apart_ns,
-                call_ns,
-                waited_for_ns,
-            });
-        };
-        for it in &evidence.messages {
-            let (key, local_ns) = (([it.from, it.to], false), [it.sent_ns, it.received_ns]);
-            add(key, local_ns, 0, it.has_waited().then(|| it.slowest_ns()));
-        }
-        for members in &evidence.meetings {
-            let call_ns = members.iter().map(|it| it.end_ns - it.start_ns).min().unwrap_or(0);
-            let first = &members[0];
-            for it in &members[1..] {
-                if !first.has_request && !it.has_request {
-                    add(([first.rank, it.rank], true), [first.end_ns, it.end_ns], call_ns, None);
-                    continue;
-                }
-                // A request may have been complete long before it was closed, so this is only a message each way.
-                for (from, to) in [(first, it), (it, first)] {
-                    add(([from.rank, to.rank], false), [from.posted_ns, to.end_ns], 0, None);
-                }
-            }
-        }
-        let tie = |((ranks, is_of_meetings), mut readings): (_, Vec<Reading>)| {
-            readings.sort_by_key(|it| it.local_ns);
-            take_out_drift(&mut readings);
-            Self { ranks, is_of_meetings, readings }
-        };
-        all.into_iter().map(tie).collect()
-    }
-
-    /// Those from after one time to before another, on the clock of one side.
-    pub fn between(&self, side: usize, [from_ns, to_ns]: [i64; 2]) -> Range<usize> {
-        let first = self.readings.partition_point(|it| it.local_ns[side] <= from_ns);
-        first..first + self.readings[first..].partition_point(|it| it.local_ns[side] < to_ns)
-    }
-
-    pub fn shift(&self, across: Range<usize>) -> Option<Shift<'_>> {
-        let (before, after) = (&self.readings[..across.start], &self.readings[across.end..]);
-        let (most, least) = LEVEL_READINGS;
-        let sides = [&before[before.len().saturating_sub(most)..], &after[..most.min(after.len())]];
-        sides.iter().all(|side| side.len() >= least).then(|| {
-            let [before, after] = sides.map(|side| level(side, |it| it.apart_ns));
-            Shift { ns: after.0.saturating_sub(before.0), scatter_ns: before.1.max(after.1), sides }
-        })
-    }
-
-    /// Where the difference goes from one level to another, between two readings.
-    pub fn steps(&self) -> impl Iterator<Item = Shift<'_>> {
-        (1..self.readings.len()).filter_map(|at| {
-            let (last, next) = (&self.readings[at - 1], &self.readings[at]);
-            let least_ns = LEAST_STEP_NS.max((next.local_ns[0] - last.local_ns[0]) / RATE_PARTS);
-            let here_ns = next.apart_ns.saturating_sub(last.apart_ns);
-            (here_ns.saturating_abs() > least_ns / 2).then_some(())?;
-            self.shift(at..at).filter(|shift| {
-                let size_ns = shift.ns.saturating_abs();
-                size_ns > least_ns
-                    && size_ns / CLEAR > shift.scatter_ns
-                    && here_ns.saturating_mul(shift.ns.signum()) > size_ns / 2
-            })
-        })
-    }
+/// The step between two runs of readings, if there is one.
+fn step(
+    (clocks, is_of_meetings): ([u32; 2], bool),
+    (before, after): (&[Reading], &[Reading]),
+) -> Option<Step> {
+    let (last, next, (most, least)) = (before.last()?, after.first()?, LEVEL_READINGS);
+    let since_ns = (0..2).map(|side| next.local_ns[side] - last.local_ns[side]).min()?;
+    let least_ns = LEAST_STEP_NS.max(since_ns / RATE_PARTS);
+    let here_ns = next.apart_ns.saturating_sub(last.apart_ns);
+    (here_ns.saturating_abs() > least_ns / 2).then_some(())?;
+    let sides = [&before[before.len().saturating_sub(most)..], &after[..most.min(after.len())]];
+    let [from, to] = sides.map(|side| level(side, |reading| reading.apart_ns));
+    let (ns, scatter_ns) = (to.0.saturating_sub(from.0).max(-i64::MAX), from.1.max(to.1));
+    (ns.abs() > least_ns && ns.abs() / CLEAR > scatter_ns && are_alike(ns, here_ns)).then(|| Step {
+        clocks,
+        is_of_meetings,
+        ns,
+        scatter_ns,
+        within: [0, 1].map(|side| [last.local_ns[side], next.local_ns[side]]),
+        calls_ns: sides.map(|side| level(side, |reading| reading.call_ns).0),
+        is_lasting: sides.iter().all(|side| side.len() >= least),
+    })
 }
 
 fn take_out_drift(readings: &mut [Reading]) {

@@ -147,7 +147,8 @@ impl Survey {
     /// Moves all that costs, habits and clocks are judged by into a survey of its own.
     pub(crate) fn take_samples(&mut self) -> Self {
         let until_ns = self.sampled_until_ns();
-        let [samples, fit_samples] = [&mut self.samples, &mut self.fit_samples].map(|list| {
+        let lists = [&mut self.samples, &mut self.fit_samples, &mut self.file_samples];
+        let [samples, fit_samples, file_samples] = lists.map(|list| {
             list.retain(|half| half.end_ns < until_ns);
             std::mem::take(list)
         });
@@ -165,6 +166,7 @@ impl Survey {
             unsampled_from_ns: self.unsampled_from_ns,
             samples,
             fit_samples,
+            file_samples,
             meetings,
             ..Self::default()
         }

@@ -49,6 +49,8 @@ pub struct SurveySpec {
     pub(crate) sample_below: u64,
     /// Whether probes, file calls and sends that no call waits for are sampled too. They only bound clocks.
     pub(crate) samples_untimed: bool,
+    /// By rank, the only times at which it is sampled. Empty for all times.
+    pub(crate) sampled_spans: Vec<Vec<[i64; 2]>>,
     /// One call in this many leaves a mark.
     pub(crate) mark_calls: u64,
     pub(crate) max_meetings: u64,
@@ -198,6 +200,8 @@ pub struct Survey {
     pub(crate) samples: Vec<Sample>,
     /// The halves that the spec's `sampling` wants.
     pub(crate) fit_samples: Vec<Sample>,
+    /// Those of collective file calls, unless they are among `samples`. They only bound clocks.
+    pub(crate) file_samples: Vec<Sample>,
     /// Their other sides, which are found while slicing.
     pub(crate) partners: Vec<Sample>,
     /// The kinds of collective on each communicator, apart from sparse ones.
@@ -329,6 +333,7 @@ impl Survey {
         self.marks.extend(other.marks);
         self.samples.extend(other.samples);
         self.fit_samples.extend(other.fit_samples);
+        self.file_samples.extend(other.file_samples);
         self.collectives.extend(other.collectives);
         for (comm, (members, hash)) in other.orders {
             let own = self.orders.entry(comm).or_default();
@@ -358,7 +363,12 @@ impl Survey {
         self.marks.sort_unstable();
         sort(&mut self.samples);
         sort(&mut self.fit_samples);
+        sort(&mut self.file_samples);
         self
+    }
+
+    pub(crate) fn hosts(&self) -> Vec<Option<String>> {
+        self.ranks.iter().map(|rank| rank.host.clone()).collect()
     }
 
     pub fn events(&self) -> u64 {

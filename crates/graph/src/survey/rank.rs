@@ -414,7 +414,12 @@ impl<'a> Surveyor<'a> {
                 self.awaited.insert((route.channel, route.role.sends()), half.number + 1);
             }
         }
-        if key <= self.spec.sample_below && self.is_sampled {
+        let is_within =
+            |spans: &Vec<[i64; 2]>| spans.iter().any(|it| (it[0]..it[1]).contains(&call.start_ns));
+        if key <= self.spec.sample_below
+            && self.is_sampled
+            && self.spec.sampled_spans.get(self.rank.rank as usize).is_none_or(is_within)
+        {
             self.samples.want(index);
         }
     }

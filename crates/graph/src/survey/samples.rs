@@ -136,7 +136,7 @@ impl Samples {
             self.wanted.sort_unstable();
             self.wanted.dedup();
         }
-        let (mut call, mut detached) = (0, Vec::new());
+        let (mut call, mut detached, mut files) = (0, Vec::new(), Vec::new());
         for index in self.wanted.drain(..) {
             call = posting_call(ends, call, index);
             let (half, post) = (batch.halves[index as usize], batch.call(call));
@@ -145,6 +145,10 @@ impl Samples {
             let is_untimed =
                 half.detached || sample.role == Role::Probe || post.kind.op.is_file_call();
             if is_untimed && !spec.samples_untimed {
+                let is_of_file = post.kind.op.is_file_call() && sample.role.is_of_collective();
+                if is_of_file && !sample.has_request && sample.key <= spec.sample_below {
+                    files.push(Sample { start_ns: post.start_ns, end_ns: post.end_ns, ..sample });
+                }
                 continue;
             }
             if half.detached {
@@ -163,6 +167,7 @@ impl Samples {
             }
         }
         found.samples.append(&mut detached);
+        found.file_samples.append(&mut files);
     }
 }
 

@@ -3,6 +3,7 @@
 use ripplecast_formats::Clocks;
 use ripplecast_graph::{MemoryGraph, build_in_memory};
 use ripplecast_judge::{Case, Disguise};
+use ripplecast_synth::{Pattern, Spec};
 use ripplecast_trace::{MemoryTrace, TraceBuilder};
 
 use crate::replay::{as_recorded, build, recorded, rewritten_by_rank};
@@ -87,10 +88,84 @@ fn two_jumps_of_drifting_nodes_leave_the_rest_of_a_random_program_as_it_was() {
 }
 
 #[test]
-fn a_jump_that_is_not_found_is_within_the_slack_and_is_told() {
-    let misread = |rank, ns| ns + 300 * MS * i64::from(rank == 1 && ns > 35 * MS);
-    let graph = build(&rewritten_by_rank(&exchange(0), misread), None);
-    let error_ns = (graph.plan.windows.last().unwrap().end.0 - 600 * MS).abs();
-    assert!(error_ns < 2 * graph.plan.clock_slack_ns, "{error_ns} ns");
-    assert!(graph.report.findings.iter().any(|it| it.text.contains("No clocks were found")));
+fn a_jump_within_the_first_or_last_exchanges_is_taken_out() {
+    let truth = exchange(0);
+    for at_ms in [20, 35, 575] {
+        let graph = build(
+            &rewritten_by_rank(&truth, |rank, ns| {
+                ns + 300 * MS * i64::from(rank == 1 && ns > at_ms * MS)
+            }),
+            None,
+        );
+        assert_eq!(most_wrong_lengths(&graph, &truth, 5_000), 0, "at {at_ms}");
+    }
+}
+
+/// Its ranks take turns at waiting, so no link keeps one level.
+#[test]
+fn a_jump_in_a_ring_takes_no_time_from_later_compute() {
+    let (mut job, mut rng) = (TraceBuilder::new(8).ranks_per_node(2), fastrand::Rng::with_seed(1));
+    for step in 0..80 {
+        let sent_ns = Vec::from_iter((0..8).map(|rank| {
+            let own = job.rank(rank).step(step);
+            let sent_ns = own.compute(10 * MS + rng.i64(-150_000..150_000)).now_ns() + 1_000;
+            own.send((rank + 1) % 8, sent_ns);
+            sent_ns
+        }));
+        for (rank, left) in (0..8).map(|rank| (rank, (rank + 7) % 8)) {
+            let end_ns = (sent_ns[rank] + 1_000).max(sent_ns[left] + 3_000);
+            job.rank(rank as u32).recv(left as u32, end_ns);
+        }
+    }
+    let truth = job.finish();
+    let misread = |rank: u32, ns| {
+        ns + i64::from(rank / 2) * 50 * MS + 5 * MS * i64::from(rank / 2 == 1 && ns > 218 * MS)
+    };
+    let graph = build(&rewritten_by_rank(&truth, misread), None);
+    assert!(has_jumps(&graph) && most_wrong_lengths(&graph, &truth, 100_000) <= 1);
+}
+
+/// One that is not found makes one length wrong, and one that is taken out of another event makes two.
+#[test]
+fn a_jump_changes_no_length_by_more_than_its_size_and_only_once() {
+    for seed in 139_000_000..139_000_040 {
+        let (case, mut rng) = (Case::simulated(seed), fastrand::Rng::with_seed(seed));
+        let nodes = case.program.ranks().div_ceil(case.machine.ranks_per_node);
+        if nodes < 2 || case.program.ranks() > 40 {
+            continue;
+        }
+        let truth = case.disturbed.table.import_with(Some(Clocks::Differ)).unwrap();
+        let clocks =
+            Vec::from_iter((0..nodes).map(|_| (rng.i64(0..1_000 * MS), rng.i64(-20..=20))));
+        let (jumper, at_ns) = (rng.u32(..nodes), rng.i64(0..case.disturbed.total_ns()));
+        let by_ns = [2, 20, 300][seed as usize % 3] * MS;
+        let misread = |rank: u32, ns: i64| {
+            let node = rank / case.machine.ranks_per_node;
+            let (offset_ns, ppm) = clocks[node as usize];
+            ns + offset_ns + ns * ppm / 1_000_000 + by_ns * i64::from(node == jumper && ns > at_ns)
+        };
+        let graph = build_in_memory(&rewritten_by_rank(&truth, misread)).unwrap();
+        assert!(most_wrong_lengths(&graph, &truth, by_ns / 10) <= 2, "seed {seed}");
+        assert_eq!(most_wrong_lengths(&graph, &truth, by_ns + by_ns / 10), 0, "seed {seed}");
+    }
+}
+
+/// The first sample holds a fifth of its events, and few of those of the node that jumps.
+#[test]
+fn a_jump_in_a_long_trace_is_measured_from_a_second_sample() {
+    let truth = Spec { ranks_per_node: 2, ..Spec::new(Pattern::Ocean, 1024, 40, 5) }.in_memory();
+    let total_ns = |graph: &MemoryGraph| graph.plan.windows.last().unwrap().end.0;
+    let true_ns = total_ns(&build_in_memory(&truth).unwrap());
+    let misread = |rank: u32, ns| ns + 20 * MS * i64::from(rank / 2 == 1 && ns > true_ns / 2);
+    let graph = build_in_memory(&rewritten_by_rank(&truth, misread)).unwrap();
+    assert!(
+        has_jumps(&graph) && (total_ns(&graph) - true_ns).abs() < MS / 10,
+        "{:?}",
+        graph.report
+    );
+    assert!(
+        !graph.report.findings.iter().any(|it| it.name == "calls_shifted" && it.affects_answers),
+        "{:?}",
+        graph.report
+    );
 }

@@ -1,0 +1,46 @@
+//! A stall that no other node waits for, and its twin, in which a clock is set forward.
+
+use ripplecast_trace::{MemoryTrace, TraceBuilder};
+
+use crate::support::{Built, MS, assert_near};
+
+/// Ranks 0 to 2 each send a message a step to the slower rank 3, whose clock is 2 s behind theirs. In step 20, one
+/// rank's work takes `stall_ns` longer, and its clock gains `jump_ns`.
+fn gather(hit: u32, stall_ns: i64, jump_ns: i64) -> MemoryTrace {
+    let mut job = TraceBuilder::new(4).ranks_per_node(1);
+    (0..4).for_each(|rank| _ = job.rank(rank).compute(if rank < 3 { 2_001 * MS } else { MS }));
+    for step in 0..40 {
+        let longer_ns = |rank| (stall_ns + jump_ns) * i64::from((rank, step) == (hit, 20));
+        let ahead_ns = |rank| jump_ns * i64::from(rank == hit && step >= 20);
+        job.rank(3).step(step).compute(12 * MS + longer_ns(3));
+        for rank in 0..3 {
+            let sent_ns = job.rank(rank).step(step).compute(10 * MS + longer_ns(rank)).now_ns();
+            job.rank(rank).send(3, sent_ns + 500);
+            let arrived_ns = sent_ns + 2_000 - 2_000 * MS - ahead_ns(rank) + ahead_ns(3);
+            let end_ns = arrived_ns.max(job.rank(3).now_ns() + 500);
+            job.rank(3).recv(rank, end_ns);
+        }
+    }
+    job.finish()
+}
+
+#[test]
+fn a_stall_gets_both_readings_unless_another_node_waited_for_it() {
+    for (hit, stall_ms, jump_ms, is_in_doubt) in
+        [(3, 400, 0, true), (3, 0, 400, true), (1, 400, 0, false)]
+    {
+        let built = Built::new(&gather(hit, stall_ms * MS, jump_ms * MS));
+        let (why, diagnosis) = (built.why(20), built.run.diagnose().unwrap());
+        let origin = why.origin.as_ref().unwrap();
+        assert_eq!(origin.rank.0, hit);
+        assert!(
+            diagnosis.findings.iter().any(|it| it.ranks == [origin.rank] && it.steps == [[20, 20]])
+        );
+        assert_near(origin.excess_ns.0, 400 * MS, 3 * MS);
+        let jumps = &built.run.summary.plan.possible_jumps;
+        assert_eq!(jumps.iter().any(|jump| jump.0 == origin.rank), is_in_doubt);
+        for answer in [&why.answer, &diagnosis.answer, &built.stalls().stalls[0].answer] {
+            assert_eq!(answer.contains("the clock of node"), is_in_doubt, "{answer}");
+        }
+    }
+}

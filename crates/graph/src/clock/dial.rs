@@ -1,0 +1,135 @@
+//! Finds the events that hold a clock's jump: each of its ranks has one that is longer by as much than its like.
+
+use std::collections::BTreeMap;
+
+use super::jumps::Jump;
+use super::least_change::Change;
+use crate::read::Role;
+use crate::survey::Sample;
+
+/// Which of a half's times it is, with that half's role and peer. A rank's start and end have none.
+type Label = Option<(u8, Role, u32)>;
+
+/// The sampled times of the ranks that read one clock.
+#[derive(Clone, Default)]
+pub(super) struct Dial {
+    /// Each rank with its times, ascending.
+    ranks: Vec<(u32, Vec<(i64, Label)>)>,
+    /// Those of them all.
+    times: Vec<i64>,
+}
+
+/// The time from one of a rank's sampled times to the next.
+#[derive(Clone, Copy)]
+struct Span {
+    ends: [i64; 2],
+    /// Beyond the median of those with the same labels.
+    excess_ns: i64,
+}
+
+impl Dial {
+    pub fn all(samples: &[Sample], clock_of: &[u32], spans: &[[i64; 2]]) -> Vec<Self> {
+        let mut ranks =
+            Vec::from_iter(spans.iter().map(|span| Vec::from(span.map(|ns| (ns, None)))));
+        for it in samples {
+            let times = [it.posted_ns, it.start_ns, it.end_ns].into_iter().zip(0..);
+            ranks[it.rank as usize]
+                .extend(times.map(|(ns, which)| (ns, Some((which, it.role, it.peer)))));
+        }
+        let mut dials =
+            vec![Self::default(); clock_of.iter().max().map_or(0, |&last| last as usize + 1)];
+        for ((rank, mut times), &clock) in (0..).zip(ranks).zip(clock_of) {
+            times.sort_unstable();
+            times.dedup_by_key(|time| time.0);
+            dials[clock as usize].times.extend(times.iter().map(|time| time.0));
+            dials[clock as usize].ranks.push((rank, times));
+        }
+        dials.iter_mut().for_each(|dial| dial.times.sort_unstable());
+        dials
+    }
+
+    pub fn silence_ns(&self, [from_ns, to_ns]: [i64; 2]) -> i64 {
+        let rest = &self.times[self.times.partition_point(|&ns| ns < from_ns)..];
+        rest.windows(2)
+            .take_while(|two| two[0] < to_ns)
+            .map(|two| two[1] - two[0])
+            .max()
+            .unwrap_or(0)
+    }
+
+    pub fn first_rank(&self) -> u32 {
+        self.ranks[0].0
+    }
+
+    /// The spans of its busiest rank that are longer than their like by at least so much, each as a jump.
+    pub fn long_spans(&self, clock: u32, least_ns: i64) -> impl Iterator<Item = Change> {
+        let busiest = self.ranks.iter().map(|(_, times)| times).max_by_key(|times| times.len());
+        let spans = busiest.into_iter().flat_map(|times| spans_of(times));
+        let long = spans.filter(move |span| span.excess_ns >= least_ns);
+        long.map(move |span| Change { clock, by_ns: span.excess_ns, within: span.ends })
+    }
+
+    /// Its ranks' jumps, at the moment at which their spans are longer by most nearly the change's size, and by
+    /// how much they miss that in the mean. `None` if no moment can have held it.
+    pub fn place(
+        &self,
+        Change { by_ns, within: range, .. }: Change,
+        is_proven: bool,
+    ) -> Option<(i128, Vec<Jump>)> {
+        // Around a jump back, the readings of several ranks are out of order.
+        let [from_ns, to_ns] = [range[0] + by_ns.min(0), range[1] - by_ns.min(0)];
+        let lasts =
+            |times: &[(i64, Label)]| times[0].0 < to_ns && times[times.len() - 1].0 > from_ns;
+        let ranks = self.ranks.iter().filter(|(_, times)| lasts(times));
+        let spans = Vec::from_iter(ranks.map(|(rank, times)| (*rank, spans_of(times))));
+        // The clock's readings just before the jump, and just after it.
+        let holding = |before_ns: i64| {
+            let after_ns = before_ns + by_ns - by_ns.abs() / 8;
+            spans.iter().filter_map(move |(rank, spans)| {
+                let last = spans.partition_point(|span| span.ends[0] <= before_ns);
+                let own = spans[..last].iter().rev().take_while(|span| span.ends[1] > after_ns);
+                let is_running = last > 0 && spans[spans.len() - 1].ends[1] > before_ns;
+                let nearest = own.min_by_key(|span| span.excess_ns.abs_diff(by_ns));
+                (is_running || nearest.is_some()).then_some((*rank, nearest))
+            })
+        };
+        let misfit_ns = |before_ns: i64| {
+            let each = holding(before_ns)
+                .map(|(_, span)| Some(i128::from(span?.excess_ns.abs_diff(by_ns))));
+            Some(each.sum::<Option<i128>>()? / spans.len().max(1) as i128)
+        };
+        let moments = self.times.iter().copied().filter(|&ns| (range[0]..to_ns).contains(&ns));
+        let (misfit_ns, before_ns) = moments.filter_map(|ns| Some((misfit_ns(ns)?, ns))).min()?;
+        let after_ns = self.times.get(self.times.partition_point(|&ns| ns <= before_ns)).copied();
+        let jump = |(rank, own): (u32, [i64; 2])| {
+            // Ranks that take it out alike keep the order of their unsampled calls.
+            let within = if by_ns > 0 { [before_ns, after_ns.unwrap_or(own[1])] } else { own };
+            Jump { rank, by_ns: by_ns.min(within[1] - within[0]), is_proven, within, range }
+        };
+        let held = BTreeMap::from_iter(
+            holding(before_ns).filter_map(|(rank, span)| Some((rank, span?.ends))),
+        );
+        // A rank that starts later has it in all its times.
+        let later = self
+            .ranks
+            .iter()
+            .filter(|(rank, times)| !held.contains_key(rank) && times[0].0 > before_ns);
+        let later =
+            Vec::from_iter(later.map(|(rank, times)| (*rank, [times[0].0 - 1, times[0].0])));
+        Some((misfit_ns, held.into_iter().chain(later).map(jump).collect()))
+    }
+}
+
+fn spans_of(times: &[(i64, Label)]) -> Vec<Span> {
+    let mut like = BTreeMap::<_, Vec<_>>::new();
+    times
+        .windows(2)
+        .for_each(|two| like.entry((two[0].1, two[1].1)).or_default().push(two[1].0 - two[0].0));
+    like.values_mut().for_each(|lengths_ns| lengths_ns.sort_unstable());
+    let span = |two: &[(i64, Label)]| {
+        let lengths_ns = &like[&(two[0].1, two[1].1)];
+        let usual_ns = lengths_ns[(lengths_ns.len() - 1) / 2];
+        Span { ends: [two[0].0, two[1].0], excess_ns: two[1].0 - two[0].0 - usual_ns }
+    };
+    times.windows(2).map(span).collect()
+}
