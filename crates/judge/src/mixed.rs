@@ -135,18 +135,25 @@ fn denies_a_loss(diagnosis: &Value) -> bool {
 fn open_ns(finding: &Value) -> i64 {
     let gain_ns = int(&finding["gain_ns"]);
     match list(&finding["gain_range_ns"]) {
-        [_, most] => int(most) - gain_ns,
+        [_, most] if finding["kept_ns"].is_null() || !is_of_majority(finding) => {
+            int(most) - gain_ns
+        }
         _ if is_of_majority(finding) => gain_ns,
         _ => 0,
     }
 }
 
-/// A range must hold the truth, and a gain without one must be within a tenth of it.
+/// A range must hold the truth, and a gain without one must be within a tenth of it. The truth is that of slower
+/// ranks, so what a range allows for more work does not count.
 fn price(finding: &Value, true_ns: i64) -> Mark {
+    let is_near = 10 * (int(&finding["gain_ns"]) - true_ns).abs() <= true_ns;
+    let kept_ns = finding["kept_ns"].as_i64();
+    let as_slower = |least| kept_ns.map_or(least, |kept_ns| least + least / 9 + kept_ns);
     match list(&finding["gain_range_ns"]) {
-        [least, most] if (int(least)..=int(most)).contains(&true_ns) => Mark::InRange,
+        [_, _] if is_near && kept_ns.is_some() => Mark::Priced,
+        [least, most] if (as_slower(int(least))..=int(most)).contains(&true_ns) => Mark::InRange,
         [_, _] => Mark::OutOfRange,
-        _ if 10 * (int(&finding["gain_ns"]) - true_ns).abs() <= true_ns => Mark::Priced,
+        _ if is_near => Mark::Priced,
         _ => Mark::Mispriced,
     }
 }

@@ -30,7 +30,8 @@ pub enum FindingKind {
     /// Most ranks wait for the work of a few, such as an output server or a serial section. That is their
     /// load, or they run slowly.
     Bottleneck,
-    /// Many ranks lie above their peers, steadily or in turn, and none stands out.
+    /// Many ranks lie above their peers, steadily or in turn, and none stands out. Without ranks, it is the sum
+    /// of small delays.
     Imbalance,
     /// Calls and transfers, apart from waiting for late ranks.
     Communication,
@@ -56,7 +57,7 @@ pub struct Finding {
     pub kind: FindingKind,
     /// The finding in words, without its gain.
     pub text: String,
-    /// Ascending. Empty only for communication and the tracer.
+    /// Ascending. Empty only for communication, the tracer, and the sum of small delays.
     pub ranks: Vec<RankId>,
     /// The nodes of those ranks, ascending.
     pub nodes: Vec<NodeId>,
@@ -90,8 +91,16 @@ pub struct Finding {
     /// In a task farm, an estimate of the gain if the tasks were dealt anew. A replay keeps who did which.
     pub farm_gain_ns: Option<Nanos>,
     /// The least and the most that the real job would gain. Null unless it would not go as the replay does:
-    /// it pauses between polls, deals out tasks, or its transfers may hide more or less of the loss.
+    /// it pauses between polls, deals out tasks, or its transfers may hide more or less of the loss. Or the loss
+    /// may be work, which can only be shared.
     pub gain_range_ns: Option<[Nanos; 2]>,
+    /// If its ranks' excess is work, what each peer keeps of that when it is shared. The `gain_ns` of a bottleneck
+    /// with `evidence` is less by this already. Otherwise it is null unless it is a tenth of the gain.
+    #[serde(default)]
+    pub kept_ns: Option<Nanos>,
+    /// If its steps fall into several spells, the costliest of those, ascending. They may have different causes.
+    #[serde(default)]
+    pub spells: Vec<Spell>,
     /// What its text says of the rank that lost most, or of the median rank.
     pub evidence: Vec<Evidence>,
     /// The same sums for the rank that lies least above its reference, if it has several.
@@ -102,6 +111,16 @@ pub struct Finding {
     /// Null for a hang, which lies after the run's last step and has no gain.
     #[serde(with = "null_if_empty")]
     #[schema(value_type = Option<Vec<String>>)]
+    pub scenario: Vec<String>,
+}
+
+/// Some steps close together in which a finding lost time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Spell {
+    pub first_step: Step,
+    pub last_step: Step,
+    /// Like the finding's, for these steps alone.
+    pub gain_ns: Nanos,
     pub scenario: Vec<String>,
 }
 
@@ -142,6 +161,8 @@ impl Finding {
             judged_cost_ns: None,
             farm_gain_ns: None,
             gain_range_ns: None,
+            kept_ns: None,
+            spells: Vec::new(),
             evidence: Vec::new(),
             least: None,
             behind: None,
@@ -194,7 +215,7 @@ pub struct Diagnosis {
     pub steps: Option<[u32; 2]>,
     /// How long those took, or else the run. Shares in the answer are of this.
     pub judged_ns: Nanos,
-    /// The run less a replay with all work at its reference and no waiting for a bottleneck, and the
+    /// The run less a replay with all work at its reference and all bottlenecks shared, and the
     /// arguments for that. Ordinary communication and file calls are not lost time. With `steps`, it is
     /// how much shorter those are in that replay.
     pub lost_ns: Nanos,
@@ -202,7 +223,7 @@ pub struct Diagnosis {
     pub bound: Bound,
     /// The groups of ranks that are compared with each other, as the first and last of each run of ranks.
     pub peers: Vec<Vec<[u32; 2]>>,
-    /// `lost_ns` less `gain_ns`, and at least 0. With `steps`, it is less what the findings cost those.
+    /// `lost_ns` less `gain_ns` and any `kept_ns` that a gain is less by, and at least 0. With `steps`, it is less what the findings cost those.
     pub unexplained_ns: Nanos,
     /// The ranks that have no steps to compare, or work in a task farm. The bound is not about them.
     pub without_steps: Vec<[u32; 2]>,

@@ -15,7 +15,7 @@ mod waits;
 mod why;
 
 pub use diagnosis::{
-    Bound, Diagnosis, DiagnosisQuery, Finding, FindingKind, LeastEvidence, MoreWork,
+    Bound, Diagnosis, DiagnosisQuery, Finding, FindingKind, LeastEvidence, MoreWork, Spell,
 };
 pub use diff::{Diff, DiffCause, DiffFinding, DiffQuery, DiffSide, Route, RouteClass, RouteKind};
 pub use doubt::{Doubt, DoubtKind};

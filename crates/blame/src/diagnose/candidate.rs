@@ -14,7 +14,7 @@ use ripplecast_trace::{Nanos, RankId};
 use super::case::Case;
 use super::lines::Line;
 use super::suspects::{Entries, Spared, Suspect};
-use super::thresholds::{FEWEST, ONE_REGION, OWN_WORK};
+use super::thresholds::{DENSE_SHARE, FEWEST, ONE_REGION, OWN_WORK};
 use super::{farm, words};
 use crate::answer::{Evidence, Finding, FindingKind, LeastEvidence, TimeSpent};
 use crate::ranges::runs;
@@ -22,7 +22,7 @@ use crate::stats::period;
 use crate::{Mend, Result, evidence};
 
 /// A clause lists up to so many ranges of steps. Otherwise it selects by the size of the loss.
-const LISTED_RANGES: usize = 6;
+pub(super) const LISTED_RANGES: usize = 6;
 
 #[derive(Clone, Debug)]
 pub(super) struct Candidate {
@@ -41,6 +41,10 @@ pub(super) struct Candidate {
     pub wake_ns: i64,
     /// See [`Suspect::hidden_ns`].
     pub hidden_ns: i64,
+    /// If it is work of which `mend` takes only the part that others can do, the clauses for all of it.
+    pub all_work: Option<Scenario>,
+    /// The phases and the clauses of each of its spells.
+    pub spells: Vec<(RangeInclusive<u32>, Scenario)>,
 }
 
 impl Candidate {
@@ -51,18 +55,24 @@ impl Candidate {
 }
 
 /// Rounds to two digits, down or up.
-fn round(ns: i64, up: bool) -> i64 {
+pub(super) fn round(ns: i64, up: bool) -> i64 {
     let unit = 10i64.pow(ns.max(1).ilog10().saturating_sub(1));
     (ns / unit + i64::from(up)) * unit
 }
 
 /// A bound for `--mend under=` that takes in a loss.
-pub(super) fn just_above(ns: i64) -> Option<i64> {
+fn just_above(ns: i64) -> Option<i64> {
     Some(round(ns, true))
 }
 
 fn phases(range: &RangeInclusive<u32>) -> RangeInclusive<Phase> {
     Phase(*range.start())..=Phase(*range.end())
+}
+
+/// The ranks that have any of some delays and levels, ascending. `None` for slowdowns, which are of most ranks.
+fn ranks_of(Selected { delays, levels, slowdowns, .. }: &Selected) -> Option<Vec<RankId>> {
+    let ranks = delays.iter().map(|it| it.0.rank).merge(levels.iter().map(|it| it.0.rank));
+    Some(ranks.dedup().collect_vec()).filter(|ranks| !ranks.is_empty() && slowdowns.is_empty())
 }
 
 /// The key that has over a share of the sum.
@@ -171,9 +181,9 @@ impl Case<'_> {
                     .losing(None, just_above(with_delays_ns));
                 let small =
                     self.sparing((self.in_judged_steps(small), ranks), None, &suspect.spared);
-                let (levels, extent) = (Mend::levels().ranks(plan, ranks), suspect.line.extent());
-                let levels = match extent.clone().count() < plan.group_of(ranks[0]).steps.len() {
-                    true => levels.steps(plan, [phases(&extent)]),
+                let (levels, line) = (Mend::levels().ranks(plan, ranks), &suspect.line);
+                let levels = match (line.steps as usize) < plan.group_of(ranks[0]).steps.len() {
+                    true => levels.steps(plan, line.phases().iter().map(phases)),
                     false => self.in_judged_steps(levels),
                 };
                 [levels]
@@ -292,12 +302,9 @@ impl Case<'_> {
         finding.set_region(path);
     }
 
-    /// The phases in which some entries have any time, in some of their regions.
-    fn phases_of(
-        &self,
-        selected: &Selected,
-        has: impl Fn(RegionId) -> bool,
-    ) -> Vec<RangeInclusive<Phase>> {
+    /// The phases in which some entries have any time. For one region, it is only those in which its levels hold.
+    fn phases_of(&self, selected: &Selected, path: Option<&str>) -> Vec<RangeInclusive<Phase>> {
+        let has = |it: RegionId| path.is_none_or(|path| self.plan.regions[it.index()].path == path);
         let delays = selected
             .delays
             .iter()
@@ -305,6 +312,9 @@ impl Case<'_> {
             .flat_map(|it| it.1.iter().cloned());
         let levels = selected.levels.iter().filter(|it| has(it.0.column.region));
         let levels = levels.filter_map(|(level, phases)| {
+            if path.is_none() {
+                return Some((level, phases, phases.clone()));
+            }
             let mut all = self.table.levelled_steps(self.plan, level.rank).into_iter();
             Some((level, phases, all.find(|it| it.0.column == level.column)?.1))
         });
@@ -375,9 +385,11 @@ impl Case<'_> {
     pub fn candidate(&self, suspect: &Suspect) -> Result<Candidate> {
         let mends = self.mends(suspect);
         let own = self.selected(&mends[..mends.len() - suspect.elsewhere.len()])?;
-        let mut finding = self.blank(FindingKind::Stall, suspect.ranks.clone());
+        let by_rank = self.evidence_by_rank(&own)?;
+        let ranks = ranks_of(&own).unwrap_or_else(|| suspect.ranks.clone());
+        let mut finding = self.blank(FindingKind::Stall, ranks);
 
-        let mut each = Vec::from_iter(self.evidence_by_rank(&own)?.into_values());
+        let mut each = Vec::from_iter(by_rank.values().cloned());
         let widest =
             own.slowdowns.iter().max_by_key(|set| set.0.len()).into_iter().flat_map(|set| &set.1);
         let mut of_all = evidence::of_slowdowns((self.plan, self.table), widest.copied());
@@ -386,7 +398,7 @@ impl Case<'_> {
         }
         each.push(of_all);
         self.add_evidence(&mut finding, each);
-        self.add_steps(&mut finding, self.phases_of(&own, |_| true));
+        self.add_steps(&mut finding, self.phases_of(&own, None));
         if !self.table.peers_of(suspect.ranks[0]).has_steps && self.plan.steps_are_found {
             // Each of a farm's workers has its own tasks for steps.
             (finding.first_step, finding.last_step, finding.steps, finding.period) =
@@ -406,22 +418,43 @@ impl Case<'_> {
             finding.cause = self.cause_among(&own, kind)?;
         }
         let farm_errors_ns = self.deal_anew(&mut finding, farm::saving(self.table, &own))?;
-        let mut told = finding.clone();
+        let peers = self.table.peers_of(suspect.ranks[0]);
+        let steps =
+            self.judged_share(suspect.ranks[0]) * self.plan.groups[peers.group].steps.len() as f64;
+        // Ranks that never kept their peers' pace may have more work.
+        if matches!(suspect.entries, Entries::Levels { .. })
+            && finding.kind == FindingKind::Slow
+            && peers.has_steps
+            && f64::from(suspect.line.steps) >= DENSE_SHARE * steps
+        {
+            let excess_ns = by_rank.values().flatten().map(|it| it.excess_ns.0).sum::<i64>();
+            finding.kept_ns = Some(Nanos(excess_ns / peers.ranks.len() as i64));
+        }
+        // The sentence is about one kind of time, which some of its ranks may lack.
+        let lacks_it = |rank: &RankId| {
+            by_rank.get(rank).is_some_and(|all| all.iter().all(|it| Some(it.time) != time))
+        };
+        let (others, ranks): (Vec<_>, Vec<_>) = finding.ranks.iter().copied().partition(lacks_it);
+        let Finding { ranks, nodes, .. } = self.blank(finding.kind, ranks);
+        let mut told = Finding { ranks, nodes, ..finding.clone() };
         // The sentence is about its region, which may run in fewer steps than the rank's other levels.
         if let (Entries::Levels { .. }, Some(path), Some(_)) =
             (suspect.entries, &finding.region_path, finding.first_step)
         {
-            self.add_steps(
-                &mut told,
-                self.phases_of(&own, |it| self.plan.regions[it.index()].path == *path),
-            );
+            self.add_steps(&mut told, self.phases_of(&own, Some(path)));
         }
         let is_unmodelled = suspect.entries == Entries::Calls
             && time == Some(TimeSpent::Calls)
             && self.is_unmodelled(&own)?;
         (finding.text, finding.period) = (words::loss(self, &told, is_unmodelled), told.period);
+        if !others.is_empty() {
+            let who = words::who(self, &self.blank(finding.kind, others)).0;
+            finding.text += &format!(", and {who} lost time then in another way");
+        }
         let (mend, line) = (self.mend_of(suspect), Some(suspect.line.clone()));
-        Ok(Candidate {
+        let is_work = finding.kind == FindingKind::Bottleneck && finding.farm_gain_ns.is_none();
+        let found = Candidate {
+            spells: if finding.first_step.is_some() { self.spells_of(suspect) } else { Vec::new() },
             finding,
             mend,
             line,
@@ -430,6 +463,8 @@ impl Case<'_> {
             farm_errors_ns,
             wake_ns: suspect.wake_ns,
             hidden_ns: suspect.hidden_ns,
-        })
+            all_work: None,
+        };
+        if is_work { self.shared_with_peers(found, &own) } else { Ok(found) }
     }
 }

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use ripplecast_sim::loss::LossTable;
 use ripplecast_tile::{GraphPlan, Phase};
-use ripplecast_trace::Step;
+use ripplecast_trace::{RankId, Step};
 
 use crate::answer::{Finding, Interval};
 use crate::{Result, Run};
@@ -64,6 +64,13 @@ impl<'a> Case<'a> {
                     == Some(self.run.summary.region_path(it.column.region))
         });
         theirs.map(|it| it.excess_ns).max().unwrap_or(0)
+    }
+
+    /// The share of a rank's steps that is judged.
+    pub fn judged_share(&self, rank: RankId) -> f64 {
+        let group = self.plan.group_of(rank);
+        let judged = (0..group.steps.len()).filter(|&at| self.judges(group.phase_at(at).0));
+        if group.steps.is_empty() { 1. } else { judged.count() as f64 / group.steps.len() as f64 }
     }
 
     pub fn judges(&self, phase: u32) -> bool {

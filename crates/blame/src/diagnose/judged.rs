@@ -15,7 +15,7 @@ use super::MOST_PRICED;
 use super::candidate::Candidate;
 use super::case::Case;
 use super::price::{Priced, together};
-use super::suspects::{Entries, Suspect};
+use super::suspects::{Entries, Suspect, Suspects};
 use super::thresholds::{LEAST_PARTS, SLIGHT_PARTS};
 use crate::answer::FindingKind;
 use crate::{Mend, Result};
@@ -45,7 +45,7 @@ impl StepsLoss {
 fn is_part(Candidate { finding, line, .. }: &Candidate, suspect: &Suspect) -> bool {
     let has_its_ranks = match suspect.entries {
         Entries::Calls => finding.kind == FindingKind::Communication,
-        _ => finding.ranks == suspect.ranks,
+        _ => finding.ranks.iter().all(|rank| suspect.ranks.binary_search(rank).is_ok()),
     };
     has_its_ranks && line.as_ref().is_some_and(|it| it.shared_steps(&suspect.line) > 0)
 }
@@ -114,7 +114,11 @@ impl Case<'_> {
         listed: &[Priced],
     ) -> Result<(Vec<Candidate>, i64)> {
         let least_ns = (self.judged_ns / LEAST_PARTS).max(1);
-        let mut mends = listed.iter().map(|it| it.candidate.mend.clone()).collect_vec();
+        let explained = |Priced { candidate, .. }: &Priced| match &candidate.all_work {
+            Some(entries) if candidate.line.is_some() => entries.clone(),
+            _ => candidate.mend.clone(),
+        };
+        let mut mends = listed.iter().map(explained).collect_vec();
         let left_by =
             |mends: &[Scenario]| self.taken_by(together(mends)).map(|it| loss.beyond_ns(&it));
         let mut left_ns = left_by(&mends)?;
@@ -122,8 +126,9 @@ impl Case<'_> {
             return Ok((Vec::new(), left_ns));
         }
         let whole = Case { judged_ns: self.judged_ns, ..Case::new(self.run, self.table, None)? };
+        let Suspects { apart, noise, .. } = whole.suspects();
         let (known, mut others): (Vec<_>, Vec<_>) = self
-            .before_their_end(whole.suspects().apart)?
+            .before_their_end([apart, noise].concat())?
             .partition(|suspect| listed.iter().any(|it| is_part(&it.candidate, suspect)));
         others.truncate(MOST_PRICED);
         mends.extend(known.iter().chain(&others).map(|it| whole.mend_of(it)));

@@ -15,15 +15,18 @@ use super::thresholds::{LEAST_GAP, OTHER_KIND};
 use super::{farm, words};
 use crate::Result;
 use crate::answer::{FindingKind, LeastEvidence};
-use crate::ranges::{listed, runs};
 
 /// The quicker ranks are at least one in so many.
 const QUICK_PARTS: usize = 8;
 
 impl Case<'_> {
+    pub fn slow_majorities(&self) -> Result<Vec<Candidate>> {
+        self.table.peers.iter().filter_map(|peers| self.slow_majority(peers).transpose()).collect()
+    }
+
     /// The quicker ranks must keep one pace, as healthy ranks do and uneven loads do not. One rank has no
     /// spread, so then the lower half of the others must.
-    pub fn slow_majority(&self, peers: &PeerGroup) -> Result<Option<Candidate>> {
+    fn slow_majority(&self, peers: &PeerGroup) -> Result<Option<Candidate>> {
         let paces = peers.ranks.iter().map(|&rank| (self.table.paces[rank.index()], rank));
         let paces = paces.filter_map(|(pace, rank)| Some((pace.ratio()?, pace, rank)));
         let paces = paces.sorted_by(|left, right| left.0.total_cmp(&right.0)).collect_vec();
@@ -44,17 +47,20 @@ impl Case<'_> {
         };
         let (quick, (slow, pace, rank)) = (paces[first - 1].0, paces[first]);
         let ranks = paces[first..].iter().map(|it| it.2).sorted().collect_vec();
-        let mut clause = self.all_off(peers.has_steps);
-        clause.0.insert("by".into(), format!("{:.1}%", 100. * (quick / slow - 1.)));
-        clause.0.insert("rank".into(), listed(runs(ranks.iter().map(|rank| rank.0))));
+        let few = paces[..first].iter().map(|it| it.2).collect_vec();
+        let share = 1. - quick / slow;
+        let by_region = peers.has_steps.then(|| self.shorter_by_region([&ranks, &few], share));
+        let slow_compute = by_region.flatten().unwrap_or(vec![self.shorter(&ranks, share)]);
         let mut finding = self.blank(FindingKind::Imbalance, ranks);
         let reference_ns = Nanos((quick * pace.expected_ns as f64) as i64);
         finding.least = Some(LeastEvidence { rank, spent_ns: Nanos(pace.spent_ns), reference_ns });
         finding.text = words::slow_majority(self, &finding, slow / quick);
-        let mend = Scenario { slow_compute: vec![clause], ..Scenario::default() };
+        let mend = Scenario { slow_compute, ..Scenario::default() };
         let lost = paces[first..].iter();
         let lost = lost
             .map(|(_, pace, rank)| (*rank, 0, ((1. - quick / slow) * pace.spent_ns as f64) as i64));
+        let lost_ns = lost.clone().map(|it| it.2).sum::<i64>() as f64 * self.judged_share(rank);
+        finding.kept_ns = peers.has_steps.then(|| Nanos(lost_ns as i64 / paces.len() as i64));
         let farm_errors_ns =
             self.deal_anew(&mut finding, farm::saving_without(self.table, lost))?;
         Ok(Some(Candidate { farm_errors_ns, ..self.overhead(finding, mend) }))

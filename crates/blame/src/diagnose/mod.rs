@@ -4,6 +4,7 @@
 //! [`candidate`] with the clauses that mend it, and is [`price`]d by exactly those. The time lost is
 //! that of a replay without any entry, so what the findings do not give back is stated as unexplained.
 
+mod bottlenecks;
 mod calls;
 mod candidate;
 mod case;
@@ -11,14 +12,19 @@ mod cause;
 mod ceiling;
 mod exclude;
 mod farm;
+mod imbalance;
 mod judged;
 mod lines;
+mod listing;
 mod majority;
+mod noise;
 mod overheads;
 mod paces;
 mod price;
 mod range;
 mod roles;
+mod sharing;
+mod spells;
 mod stages;
 mod stretches;
 mod suspects;
@@ -31,18 +37,16 @@ use std::cmp::Reverse;
 
 use itertools::Itertools;
 use ripplecast_sim::Scenario;
-use ripplecast_sim::loss::thresholds::RARE_STEPS;
-use ripplecast_sim::loss::{LossTable, Stage};
-use ripplecast_tile::{Phase, RegionId};
+use ripplecast_sim::loss::LossTable;
+use ripplecast_tile::RegionId;
 use ripplecast_trace::Nanos;
 use ripplecast_trace::words::time;
 
 use self::candidate::Candidate;
 use self::case::Case;
 use self::price::{Priced, Pricer, together};
-use self::suspects::{Entries, Suspect, Suspects};
 pub(crate) use self::thresholds::LEAST_PARTS;
-use self::thresholds::{FEWEST, LATE_PARTS, MORE_WORK_PARTS};
+use self::thresholds::MORE_WORK_PARTS;
 use crate::answer::{Bound, Diagnosis, Finding, FindingKind, Interval, MoreWork};
 use crate::denial::{Claim, Scope};
 use crate::{Mend, Result, Run, evidence};
@@ -54,41 +58,6 @@ const MOST_PRICED: usize = 16;
 const FAULT_WEIGHT: i64 = 4;
 
 impl Case<'_> {
-    /// The least gain that is worth a line. A stall that shows in any plot of the steps needs less, and a
-    /// loss that still lasts at the end goes by what it costs now.
-    fn least_ns(&self, Suspect { line, ranks, entries, is_stretch, .. }: &Suspect) -> i64 {
-        let share_ns = self.judged_ns / LEAST_PARTS;
-        let [first, last] = [*line.extent().start(), *line.extent().end()].map(Phase);
-        let peers = self.table.peers_of(ranks[0]);
-        // An output server is held to the steps of those who wait for it.
-        let stepping =
-            self.table.peers.iter().filter(|it| it.has_steps).max_by_key(|it| it.ranks.len());
-        let step_ns = stepping.filter(|_| !peers.has_steps).unwrap_or(peers).step_ns;
-        let stall_ns = match entries {
-            // All ranks of many a program do more in their first step, or where two rhythms meet.
-            Entries::Slowdowns { .. } if ranks.len() > 1 => RARE_STEPS[1] * step_ns,
-            _ => step_ns / 2,
-        };
-        let has_stall = *entries != Entries::Calls && *line.sizes_ns().end() >= stall_ns;
-        let judged = self.phases[self.plan.group_at(first)].as_ref().map_or(last, |it| *it.end());
-        let end = self.plan.groups[self.plan.group_at(first)].shut_down().0 - 1;
-        let least_ns = match line.steps as usize {
-            _ if step_ns == 0 => share_ns,
-            _ if *entries == Entries::Delays(None) => stall_ns,
-            _ if Stage::of(self.plan, first) != Stage::Steps => share_ns,
-            steps if steps < FEWEST || has_stall => stall_ns,
-            steps
-                if last.0 + 1 >= judged.0.min(end)
-                    && (*is_stretch || 8 * steps >= 7 * line.extent().count()) =>
-            {
-                let span_ns = self.run.summary.span_ns(&(first..=last));
-                (span_ns.end - span_ns.start) / LATE_PARTS
-            }
-            _ => share_ns,
-        };
-        least_ns.min(share_ns).max(1)
-    }
-
     /// Those of the run's own scenario, with a mend.
     fn arguments(&self, mend: &Scenario) -> Vec<String> {
         let own = self.run.replayer.scenario();
@@ -164,83 +133,6 @@ impl Case<'_> {
         Ok((with(&bottlenecks), bottlenecks))
     }
 
-    /// The suspects that may reach their bars, and the others. A replay gives back at most the worst rank's
-    /// excess, unless ranks lose theirs one after another. Then the large suspects leave lost time unexplained.
-    fn worth_pricing(
-        &self,
-        pricer: &mut Pricer,
-        all: Vec<Suspect>,
-        lost_ns: i64,
-    ) -> Result<(Vec<Suspect>, Vec<Suspect>)> {
-        let reaches = |it: &Suspect, add_up: bool| {
-            let most_ns = it.line.lost_ns * if add_up { it.ranks.len() as i64 } else { 1 };
-            3 * most_ns >= 2 * self.least_ns(it)
-        };
-        let large = all.iter().filter(|it| reaches(it, false)).collect_vec();
-        let (first, further) = large.split_at(MOST_PRICED.min(large.len()));
-        let is_left = |gain_ns: i64| {
-            let further_ns = further.iter().map(|it| it.line.lost_ns).sum::<i64>();
-            lost_ns - gain_ns - further_ns >= self.judged_ns / LEAST_PARTS
-        };
-        // Part of an excess may cost nothing. The pricer keeps these replays, which the findings need anyway.
-        let add_up = all.iter().any(|it| reaches(it, true) && !reaches(it, false)) && {
-            let gains_ns =
-                pricer.gains_ns(&first.iter().map(|it| self.mend_of(it)).collect_vec())?;
-            is_left(first.iter().zip(gains_ns).map(|(it, ns)| ns.min(it.line.lost_ns)).sum())
-        };
-        Ok(all.into_iter().partition(|it| reaches(it, add_up)))
-    }
-
-    fn majorities(&self) -> Result<Vec<Candidate>> {
-        let slow = self.table.peers.iter().filter_map(|it| self.slow_majority(it).transpose());
-        let heavy = self.uneven_roles().filter_map(|roles| self.heavy_majority(&roles));
-        slow.chain(heavy.map(Ok)).collect()
-    }
-
-    /// The findings that are worth a line, with their prices. What the others lost is in the imbalance.
-    fn listed(
-        &self,
-        pricer: &mut Pricer,
-        bottlenecks: Vec<Candidate>,
-        lost_ns: i64,
-    ) -> Result<Vec<Priced>> {
-        let Suspects { apart, folded_ns } = self.suspects();
-        let (mut priced, mut left) = self.worth_pricing(pricer, apart, lost_ns)?;
-        let in_steps = |it: &Suspect| it.entries == Entries::Delays(Some(Stage::Steps));
-        let rest =
-            priced.extract_if(MOST_PRICED.min(priced.len()).., |it| in_steps(it)).collect_vec();
-        priced.truncate(2 * MOST_PRICED);
-        let mut candidates: Vec<_> = priced.iter().map(|it| self.candidate(it)).try_collect()?;
-        if !rest.is_empty() {
-            let least_ns = rest.iter().map(|it| self.least_ns(it)).fold(i64::MAX, i64::min);
-            priced.push(Suspect::joined(rest));
-            candidates.push(Candidate {
-                least_ns,
-                ..self.candidate(&priced[priced.len() - 1])?.of_the_rest()
-            });
-        }
-        let mends = candidates.iter().map(|it| it.mend.clone()).collect_vec();
-        candidates.extend(bottlenecks.into_iter().chain(self.tracer()).chain(self.file_calls()));
-        candidates.push(self.communication());
-        candidates.extend(self.majorities()?);
-        let mut listed = pricer.add_listed(Vec::new(), candidates)?;
-
-        let is_listed =
-            |it: &(Suspect, Scenario)| listed.iter().any(|own| own.candidate.mend == it.1);
-        let (kept, dropped): (Vec<_>, Vec<_>) = priced.into_iter().zip(mends).partition(is_listed);
-        left.extend(dropped.into_iter().map(|it| it.0));
-        let sizes_ns = left.iter().filter(|it| in_steps(it)).map(|it| *it.sizes_ns.end());
-        let imbalance = self.imbalance(
-            sizes_ns.fold(folded_ns, i64::max),
-            &kept.iter().map(|it| &it.0).collect_vec(),
-        )?;
-        listed = pricer.add_listed(listed, imbalance.into_iter().collect())?;
-        if listed.iter().all(|it| it.candidate.mend.mend.is_empty()) {
-            listed = pricer.add_listed(listed, self.scatter().into_iter().collect())?;
-        }
-        Ok(listed)
-    }
-
     fn diagnose(&self) -> Result<Diagnosis> {
         let (mut pricer, mut notes) = (Pricer::new(self), Vec::new());
         let (lost, bottlenecks) = self.lost(&mut pricer)?;
@@ -252,10 +144,15 @@ impl Case<'_> {
             (listed, left_ns) = (pricer.add_listed(listed, further)?, Some(unexplained_ns));
         }
         pricer.finish(&mut listed, lost_ns)?;
+        self.price_spells(&mut pricer, &mut listed)?;
+        self.add_sharing(&mut pricer, &mut listed)?;
         let (lost_ns, lost) = of_steps.map_or((lost_ns, lost), |loss| (loss.ns(), loss.mend));
         let mend = together(listed.iter().map(|it| &it.candidate.mend));
         let gain_ns = pricer.gains_ns(std::slice::from_ref(&mend))?[0];
-        let unexplained_ns = left_ns.unwrap_or(lost_ns - gain_ns).max(0);
+        let shared = listed.iter().filter(|it| it.candidate.all_work.is_some());
+        let kept_ns =
+            shared.filter_map(|it| it.candidate.finding.kept_ns).map(|ns| ns.0).sum::<i64>();
+        let unexplained_ns = left_ns.unwrap_or(lost_ns - gain_ns - kept_ns).max(0);
         if !self.run.replayer.scenario().jitter.is_empty() {
             notes.push(
                 "The scenario's jitter is not among the findings. `compare` gives its cost.".into(),
@@ -275,6 +172,7 @@ impl Case<'_> {
                     .into(),
             );
         }
+        notes.extend(self.unpriced_scatter());
         let judged_steps = evidence::steps_of(self.plan, self.phases.iter().flatten().cloned());
         let mended = listed.iter().filter(|it| !it.candidate.mend.mend.is_empty()).count();
         let (mut findings, lead) = self.findings(&listed);
@@ -335,8 +233,10 @@ impl Run {
         table: &LossTable,
         steps: Option<Interval>,
     ) -> Result<Vec<Finding>> {
-        let majorities = Case::new(self, table, steps)?.majorities()?;
-        Ok(majorities.into_iter().map(|candidate| candidate.finding).collect())
+        let case = Case::new(self, table, steps)?;
+        let slow = case.slow_majorities()?.into_iter().map(|candidate| candidate.finding);
+        let heavy = case.uneven_roles().filter_map(|roles| case.heavy_majority(&roles));
+        Ok(slow.chain(heavy.map(|(finding, _)| finding)).collect())
     }
 
     pub fn diagnose(&self) -> Result<Diagnosis> {

@@ -6,6 +6,7 @@ use ripplecast_trace::Nanos;
 
 use super::candidate::Candidate;
 use super::case::Case;
+use super::sharing::add_reading_as_work;
 use super::thresholds::OTHER_KIND;
 use crate::Result;
 use crate::answer::TimeSpent;
@@ -116,15 +117,16 @@ impl<'a> Pricer<'a> {
         Ok(each.iter().map(known).collect())
     }
 
-    /// Each one's cost with all the others mended.
+    /// Each one's cost with all the others mended by `mend_of`.
     fn price_alone(
         &mut self,
         all: &mut [Priced],
         is_wanted: impl Fn(&Priced) -> bool,
+        mend_of: fn(&Candidate) -> &Scenario,
     ) -> Result<()> {
         let without = |left_out: usize| {
             let others = all.iter().enumerate().filter(|(at, _)| *at != left_out);
-            together(others.map(|(_, other)| &other.candidate.mend))
+            together(others.map(|(_, other)| mend_of(&other.candidate)))
         };
         let wanted = Vec::from_iter(
             (0..all.len()).filter(|&at| all[at].is_mendable() && is_wanted(&all[at])),
@@ -174,7 +176,11 @@ impl<'a> Pricer<'a> {
                 (Nanos(gain_ns), Nanos(gain_ns));
             Priced { scenario: candidate.mend.clone(), candidate }
         }));
-        self.price_alone(&mut all, |it| !it.is_listed())?;
+        // Ranks that took over a bottleneck's work would have no slack left to hide a loss of their own.
+        let is_hidden = |it: &Priced| !it.is_listed() && it.candidate.all_work.is_none();
+        self.price_alone(&mut all, is_hidden, |it| it.all_work.as_ref().unwrap_or(&it.mend))?;
+        let is_slight = |it: &Priced| !it.is_listed() && it.candidate.all_work.is_some();
+        self.price_alone(&mut all, is_slight, |it| &it.mend)?;
         self.add_ranges(&mut all, 0, |it| {
             !it.is_listed() && it.excess_ns() >= it.candidate.least_ns
         })?;
@@ -201,7 +207,14 @@ impl<'a> Pricer<'a> {
     /// Gives those that are listed their last prices. A fault that a costlier one hides is priced with that
     /// one mended.
     pub fn finish(&mut self, all: &mut [Priced], lost_ns: i64) -> Result<()> {
-        self.price_alone(all, |_| true)?;
+        let were_listed = Vec::from_iter(all.iter().map(Priced::is_listed));
+        self.price_alone(all, |_| true, |it| &it.mend)?;
+        let has_bottleneck = all.iter().any(|it| it.candidate.all_work.is_some());
+        for (priced, was_listed) in all.iter_mut().zip(were_listed) {
+            if has_bottleneck && was_listed && !priced.is_listed() {
+                priced.candidate.finding.text += "; this would cost time once a bottleneck is gone";
+            }
+        }
         let mend = together(all.iter().map(|it| &it.candidate.mend));
         let unexplained_ns = lost_ns - self.gains_ns(&[mend])?[0];
         for at in 1..all.len() {
@@ -230,6 +243,9 @@ impl<'a> Pricer<'a> {
             let finding = &mut priced.candidate.finding;
             finding.gain_ns = Nanos(gain_ns - finding.behind.map_or(0, |at| gains_ns[at as usize]));
         }
-        self.add_ranges(all, unexplained_ns, |_| true)
+        self.add_ranges(all, unexplained_ns, |_| true)?;
+        let total_ns = self.case.run.summary.outline.total();
+        all.iter_mut().for_each(|it| add_reading_as_work(&mut it.candidate, total_ns));
+        Ok(())
     }
 }

@@ -10,8 +10,8 @@ use itertools::Itertools;
 use ripplecast_sim::loss::TimeKind;
 use ripplecast_trace::RankId;
 
+use super::bottlenecks::Work;
 use super::case::Case;
-use super::overheads::Work;
 use super::thresholds::{FEWEST, LEAST_PARTS};
 use crate::Result;
 use crate::account::Account;
@@ -51,9 +51,9 @@ impl<'a> Stages<'a> {
         Self { case, account, loads_ns, busy_ns, ends: BTreeMap::new() }
     }
 
-    /// How much longer the work's ranks set the pace than the median other rank computes. The account's path
-    /// starts from the last wait, and so misses ranks that are too busy ever to wait.
-    pub fn surplus_ns(&self, work: &Work) -> i64 {
+    /// How much longer the work's ranks set the pace than the mean rank computes, and than the median other rank
+    /// does. The account's path starts from the last wait, and so misses ranks that are too busy ever to wait.
+    pub fn above_ns(&self, work: &Work) -> [i64; 2] {
         let most_of = |all: &[i64]| work.ranks.iter().map(|it| all[it.index()]).fold(0, i64::max);
         let reach_ns = most_of(&self.busy_ns) + self.case.judged_ns / LEAST_PARTS;
         let held_ns = match self.busy_ns.iter().all(|&ns| ns <= reach_ns) {
@@ -66,16 +66,9 @@ impl<'a> Stages<'a> {
         let mut others_ns = others.map(|it| *it.1).collect_vec();
         let middle = others_ns.len() / 2;
         let other_ns = *others_ns.select_nth_unstable(middle).1;
-        let [own_ns, other_ns] =
-            [own_ns, other_ns].map(|ns| (ns as f64 * self.judged_share(work)) as i64);
-        held_ns.min(own_ns) - other_ns
-    }
-
-    /// Of the steps of the work's ranks.
-    fn judged_share(&self, work: &Work) -> f64 {
-        let group = self.case.plan.group_of(work.ranks[0]);
-        let judged = (0..group.steps.len()).filter(|&at| self.case.judges(group.phase_at(at).0));
-        if group.steps.is_empty() { 1. } else { judged.count() as f64 / group.steps.len() as f64 }
+        let mean_ns = self.loads_ns.iter().sum::<i64>() / self.loads_ns.len() as i64;
+        let judged = |ns: i64| (ns as f64 * self.case.judged_share(work.ranks[0])) as i64;
+        [mean_ns, other_ns].map(|ns| held_ns.min(judged(own_ns)) - judged(ns))
     }
 
     /// Whether every step has the work, but ranks wait for it mostly in the first and the last, and there

@@ -16,6 +16,7 @@ use super::calls::Calls;
 use super::case::Case;
 use super::ceiling::within;
 use super::lines::{Line, Span, divide, sum};
+use super::noise::Noise;
 use super::paces::Paces;
 use super::stretches;
 use super::thresholds::{
@@ -45,7 +46,7 @@ pub(super) enum Entries {
 pub(super) type Spared = BTreeMap<RankId, Vec<RangeInclusive<u32>>>;
 
 /// The distinct stretches among some suspects.
-pub(super) fn stretches_of<'a>(suspects: impl Iterator<Item = &'a Suspect>) -> Spared {
+fn stretches_of<'a>(suspects: impl Iterator<Item = &'a Suspect>) -> Spared {
     let mut all = Spared::new();
     let stretches = suspects.filter(|suspect| suspect.is_stretch);
     for suspect in stretches.sorted_by_key(|suspect| *suspect.line.extent().start()) {
@@ -76,7 +77,7 @@ pub(super) struct Suspect {
     /// Whether what its ranks lost in calls is a part of it.
     pub has_calls: bool,
     /// Whether it is all of some nodes' ranks, in the same steps. A program's work does not keep to those bounds.
-    is_of_nodes: bool,
+    pub is_of_nodes: bool,
     /// Whether it is a distinct stretch of each of its ranks' steps.
     pub is_stretch: bool,
     /// The distinct stretches of its ranks that other suspects have. Its clauses leave those out.
@@ -158,6 +159,10 @@ pub(super) struct Suspects {
     pub apart: Vec<Suspect>,
     /// The most that a rank lost in a step of a loss that is not among those.
     pub folded_ns: i64,
+    /// The same for the program's uneven load alone.
+    pub load_ns: i64,
+    /// Stalls like many others in the run, costliest first.
+    pub noise: Vec<Suspect>,
 }
 
 impl Case<'_> {
@@ -536,16 +541,16 @@ impl Case<'_> {
             .collect_vec();
         let (alike, mut left) = self.join_alike(self.join_nodes(lines));
         let is_moving = self.are_moving(&alike.iter().chain(&left).collect_vec());
-        left.extend(steady);
         let is_slight =
             |it: &Suspect| it.line.lost_ns < self.least_ns(it).min(self.judged_ns / SLIGHT_PARTS);
-        let (folded, kept): (Vec<_>, Vec<_>) =
-            alike.into_iter().partition(|it| is_slight(it) || is_moving(it));
-        let in_steps = folded
-            .iter()
-            .chain(&left)
-            .filter(|it| it.entries == Entries::Delays(Some(Stage::Steps)));
-        let folded_ns = in_steps.map(|it| *it.sizes_ns.end()).max().unwrap_or(0);
+        let (slight, alike): (Vec<_>, Vec<_>) = alike.into_iter().partition(is_slight);
+        let (mut load, kept): (Vec<_>, Vec<_>) = alike.into_iter().partition(is_moving);
+        let largest_ns = |all: &[Suspect]| {
+            let in_steps =
+                all.iter().filter(|it| it.entries == Entries::Delays(Some(Stage::Steps)));
+            in_steps.map(|it| *it.sizes_ns.end()).max().unwrap_or(0)
+        };
+        left.extend(slight);
         let (slowdowns, more) = self.join_alike(self.of_slowdowns());
         apart.extend(kept.into_iter().chain(slowdowns).chain(more));
         for suspect in apart.iter_mut().filter(|it| matches!(it.entries, Entries::Delays(Some(_))))
@@ -569,9 +574,14 @@ impl Case<'_> {
         });
         apart.extend(of_calls);
         apart.sort_by_key(|it| (Reverse(it.line.lost_ns), it.ranks[0]));
+        let usual = Noise::new(self, apart.iter().chain(&load).chain(&left));
+        let mut noise = apart.extract_if(.., |it| usual.has(it)).collect_vec();
+        noise.extend(load.extract_if(.., |it| usual.has(it) && !usual.fills_most_steps(it)));
+        let load_ns = largest_ns(&load).max(largest_ns(&steady));
+        let folded_ns = load_ns.max(largest_ns(&left)).max(largest_ns(&noise));
         let stretches =
             stretches_of(apart.iter().filter(|it| it.line.lost_ns >= self.least_ns(it)));
         apart.iter_mut().for_each(|suspect| suspect.spare(&stretches));
-        Suspects { apart, folded_ns }
+        Suspects { apart, folded_ns, load_ns, noise }
     }
 }

@@ -11,6 +11,8 @@ pub const ALIKE: f64 = 1.5;
 pub const WIDEST_LINE: f64 = 16.;
 /// Fewer slow steps in a row come by chance.
 pub const SPELL_STEPS: u32 = 8;
+/// Delays that come so often, on several ranks, are the run's noise.
+pub const NOISE_STEPS: usize = 8;
 /// Nearly all: of a stretch's steps, or of the steps of two ranks that lose together.
 pub const DENSE_SHARE: f64 = 0.8;
 /// Up to so many ranks of a node may be alike by chance.
@@ -23,9 +25,6 @@ pub const ONE_MOVER: f64 = 0.55;
 pub const OWN_WORK: i64 = 64;
 /// A finding names a region that holds this share of its excess.
 pub const ONE_REGION: f64 = 0.8;
-/// A bottleneck is mended to this share of the work with which it would just keep up. Without headroom,
-/// the others would still wait whenever anything scatters.
-pub const HEADROOM: f64 = 0.5;
 /// Most ranks are heavier than the others if they take this share longer.
 pub const LEAST_GAP: f64 = 0.04;
 /// A node is to be avoided if this share of its ranks is slow.

@@ -5,8 +5,8 @@ use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::Nanos;
 use ripplecast_trace::words::{count, counted, ranks, time};
 
+use super::bottlenecks::Waiter;
 use super::case::Case;
-use super::overheads::Waiter;
 use super::thresholds::LEAST_PARTS;
 use crate::answer::{
     Diagnosis, Evidence, Finding, FindingKind, OffCpuCause, Outside, Reference, TimeSpent,
@@ -41,7 +41,7 @@ fn percent(pace: f64) -> String {
 }
 
 /// Whole nodes as nodes, and otherwise ranks. Also whether they are several.
-fn who(case: &Case, finding: &Finding) -> (String, bool) {
+pub(super) fn who(case: &Case, finding: &Finding) -> (String, bool) {
     let nodes = finding.ranks.iter().map(|rank| case.plan.rank_node[rank.index()]).unique();
     let (named, on_them) =
         (finding.ranks.len(), nodes.map(|node| case.node_sizes[node as usize]).sum::<usize>());
@@ -67,7 +67,7 @@ fn who(case: &Case, finding: &Finding) -> (String, bool) {
     }
 }
 
-fn place(finding: &Finding) -> String {
+pub(super) fn place(finding: &Finding) -> String {
     finding.region.as_ref().map_or(String::new(), |name| format!(" in {name}"))
 }
 
@@ -301,6 +301,13 @@ pub(super) fn file_calls(case: &Case, finding: &Finding) -> String {
     )
 }
 
+/// Whether it is measured against no reference.
+fn is_ordinary(finding: &Finding) -> bool {
+    matches!(finding.kind, FindingKind::Communication | FindingKind::Io | FindingKind::Imbalance)
+        && finding.evidence.is_empty()
+        && finding.first_step.is_none()
+}
+
 fn capitalised(text: &str) -> String {
     let mut letters = text.chars();
     letters.next().into_iter().flat_map(char::to_uppercase).chain(letters).collect()
@@ -331,8 +338,12 @@ pub(super) fn answer(diagnosis: &Diagnosis, (mended, lead): (usize, Option<usize
     let majority =
         findings.iter().find(|it| it.kind == FindingKind::Imbalance && it.least.is_some());
     let unmended = |finding: &Finding| {
-        let majority =
-            format!("{}. Evening that out would give back about", capitalised(&finding.text));
+        let how = if finding.kept_ns.is_some() {
+            "If they are slower, mending them"
+        } else {
+            "Evening that out"
+        };
+        let majority = format!("{}. {how} would give back about", capitalised(&finding.text));
         let what = match finding.kind {
             FindingKind::Imbalance if finding.least.is_some() => &majority,
             FindingKind::Io => "File calls take",
@@ -393,6 +404,11 @@ pub(super) fn answer(diagnosis: &Diagnosis, (mended, lead): (usize, Option<usize
         let from = if mended == 1 { "" } else { " from the first" };
         format!(" {job} would gain {} to {}{from}.", time(least), time(most))
     });
-    let larger = majority.filter(|it| it.gain_ns > *gain_ns).map_or(String::new(), unmended);
+    // What is no lost time may still cost more than all that is.
+    let largest = findings
+        .first()
+        .filter(|it| it.gain_ns.0 > 2 * gain_ns.0.max(lead.shown_gain_ns().0) && is_ordinary(it));
+    let larger = majority.filter(|it| it.gain_ns > *gain_ns).or(largest);
+    let larger = larger.map_or(String::new(), unmended);
     format!("{no_fault}{}. {sums}{left}.{range}{more}{larger}{doubt}", capitalised(&lead.text))
 }

@@ -87,7 +87,8 @@ fn a_server_that_all_wait_for_is_a_bottleneck() {
     let found = Built::new(&trace).run.diagnose().unwrap();
     let top = &found.findings[0];
     assert_eq!((top.kind, &*top.ranks), (FindingKind::Bottleneck, &[RankId(0)][..]));
-    assert_near(found.lost_ns.0, 30 * 8 * MS, 2 * MS);
+    // Shared among all nine, each would write for a ninth of that time.
+    assert_near(found.lost_ns.0, 30 * (8 * MS - 8 * MS / 9), 2 * MS);
     assert_near(found.unexplained_ns.0, 0, MS);
 }
 
@@ -247,7 +248,8 @@ fn a_rank_that_loses_more_in_bursts_comes_before_one_that_is_always_slow() {
         assert_eq!(named, Vec::from_iter((0..60).step_by(7).map(|step| (step, Some(2)))));
     }
     let found = built.run.diagnose().unwrap();
-    let ranks = Vec::from_iter(found.findings.iter().take(2).map(|own| own.ranks.clone()));
+    let faults = found.findings.iter().filter(|own| own.kind.is_fault());
+    let ranks = Vec::from_iter(faults.map(|own| own.ranks.clone()));
     assert_eq!(ranks, [[RankId(2)], [RankId(5)]]);
     assert_eq!(slow_ranks(&built), [5]);
 }

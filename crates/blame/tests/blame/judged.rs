@@ -308,8 +308,7 @@ fn servers_that_are_slow_from_their_second_write_get_both_readings() {
 }
 
 #[test]
-#[should_panic(expected = "the flags mend other steps")]
-fn slow_ranks_flags_mend_a_lull() {
+fn a_slow_ranks_flags_leave_its_lulls_alone() {
     assert!(diagnosed(&Mixed::draw(130004057)).2.is_empty(), "the flags mend other steps");
 }
 

@@ -11,6 +11,7 @@ mod denials;
 mod diagnosed;
 mod doctored;
 mod doubts;
+mod findings;
 mod flights;
 mod frequent;
 mod growing;

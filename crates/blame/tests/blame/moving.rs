@@ -71,7 +71,13 @@ fn deals_after_an_even_start_are_no_ranks_fault() {
     });
     let found = built.run.diagnose().unwrap();
     let kinds = [FindingKind::Imbalance, FindingKind::Slowdown];
-    assert!(found.findings.len() <= 2 && found.findings.iter().all(|it| kinds.contains(&it.kind)));
+    assert!(found.findings.iter().all(|it| kinds.contains(&it.kind)));
+    let (shared, entries): (Vec<_>, Vec<_>) =
+        found.findings.iter().partition(|it| it.scenario[0] == "--balance");
+    assert!(entries.len() <= 2 && shared.len() == 1);
+    // Half of the ranks have 2.5 ms more in each step, and the last of them nearly 150 us more than that.
+    let even_ns = 590 * 1_250 * US + 600 * 140 * US;
+    assert!((shared[0].gain_ns.0 - even_ns).abs() < even_ns / 20, "{shared:?}");
 }
 
 #[test]
@@ -181,7 +187,7 @@ fn a_slightly_slow_rank_is_not_measured_against_the_steps_in_which_it_had_little
     });
     let found = built.run.diagnose().unwrap();
     assert_eq!(faults(&found), [(FindingKind::Slow, vec![5], [25, 99])]);
-    let evidence = &found.findings[0].evidence[0];
+    let evidence = &found.findings.iter().find(|it| it.kind.is_fault()).unwrap().evidence[0];
     assert_eq!(100 * evidence.spent_ns.0 / evidence.reference_ns.0, 104);
 }
 

@@ -24,6 +24,12 @@ fn pipeline(stages_ms: &[i64], steps: u32, meets: bool) -> Diagnosis {
     Built::new(&trace).run.diagnose().unwrap()
 }
 
+/// What the slowest stage gives up in all steps if it keeps the mean.
+fn shared_ns(stages_ms: &[i64], steps: u32) -> i64 {
+    let mean_ns = stages_ms.iter().sum::<i64>() * MS / stages_ms.len() as i64;
+    i64::from(steps) * (stages_ms.iter().max().unwrap() * MS - mean_ns)
+}
+
 fn named(found: &Diagnosis) -> Vec<usize> {
     assert!(found.findings.iter().all(|it| it.kind == FindingKind::Bottleneck), "{found:?}");
     found.findings.iter().flat_map(|it| &it.ranks).map(|it| it.index()).sorted().collect()
@@ -36,7 +42,7 @@ fn the_slow_stage_alone_is_named_wherever_it_lies() {
         stages_ms[slow] = ms;
         let found = pipeline(&stages_ms, steps, meets);
         assert_eq!(named(&found), [slow], "{stages_ms:?} {steps} {meets}");
-        assert_near(found.findings[0].gain_ns.0, i64::from(steps) * (ms - 10) * MS, 11 * MS);
+        assert_near(found.findings[0].gain_ns.0, shared_ns(&stages_ms, steps), 11 * MS);
     }
 }
 
@@ -45,15 +51,16 @@ fn two_equally_slow_stages_are_both_named() {
     for steps in [12, 200] {
         let found = pipeline(&[10, 10, 15, 15], steps, false);
         assert_eq!(named(&found), [2, 3]);
-        assert_near(found.gain_ns.0, i64::from(steps) * 5 * MS, 20 * MS);
+        assert_near(found.gain_ns.0, shared_ns(&[10, 10, 15, 15], steps), 20 * MS);
     }
 }
 
 #[test]
 fn many_equally_slow_stages_are_one_bottleneck() {
-    let found = pipeline(&[10, 15, 10, 15, 10, 10, 15, 10, 15], 80, false);
+    let stages_ms = [10, 15, 10, 15, 10, 10, 15, 10, 15];
+    let found = pipeline(&stages_ms, 80, false);
     assert_eq!(named(&found), [1, 3, 6, 8]);
-    assert_near(found.gain_ns.0, 80 * 5 * MS, 50 * MS);
+    assert_near(found.gain_ns.0, shared_ns(&stages_ms, 80), 20 * MS);
 }
 
 /// The gain is held to the same pipeline with its work shared evenly.
@@ -84,21 +91,22 @@ fn sharing_work_evenly_does_not_multiply_a_light_ranks_hiccup() {
     assert_near(found.findings[0].gain_ns.0, 100 * (10 * MS - 70_500 * US / 8), 6 * MS);
 }
 
-/// The expected failure of evening-out-ignores-a-periodic-duty.
 #[test]
-#[should_panic(expected = "the gain is too low")]
 fn sharing_work_evenly_allows_for_a_light_ranks_duty() {
-    let trace = Job::run(8, 100, |job| {
-        if job.step % 4 == 0 {
-            job.rank(0).region("deal").compute(2 * MS).region("talk");
-        }
-        (1..8).for_each(|rank| _ = job.rank(rank).region("work").compute(10 * MS).region("talk"));
-        job.allreduce();
-    });
-    let found = &Built::new(&trace).run.diagnose().unwrap().findings[0];
-    assert!(found.text.contains("shared unevenly"));
-    let most_ns = found.gain_range_ns.map_or(found.gain_ns, |ends| ends[1]).0;
-    assert!(10 * most_ns >= 9 * 100 * (10 * MS - 70_500 * US / 8), "the gain is too low");
+    for (duty_ms, period) in iproduct!([2, 9], [2, 4, 10]) {
+        let trace = Job::run(8, 100, |job| {
+            if job.step % period == 0 {
+                job.rank(0).region("deal").compute(duty_ms * MS).region("talk");
+            }
+            (1..8)
+                .for_each(|rank| _ = job.rank(rank).region("work").compute(10 * MS).region("talk"));
+            job.allreduce();
+        });
+        let found = &Built::new(&trace).run.diagnose().unwrap().findings[0];
+        assert!(found.text.contains("shared unevenly"), "{found:?}");
+        let shared_ns = 100 * (10 * MS - (70 * MS + duty_ms * MS / i64::from(period)) / 8);
+        assert_near(found.gain_ns.0, shared_ns, shared_ns / 20);
+    }
 }
 
 #[test]

@@ -321,8 +321,13 @@ fn loads_that_travel_or_drift_between_deals_are_one_line_of_imbalance() {
         1. + (0.8 * drawn([4, rank, step / 20]) - 0.4) * f64::from(step % 20) / 20.
     };
     for found in [loaded([32, 12], wave), loaded([32, 96], wave), loaded([16, 120], drift)] {
-        let of_ranks = kinds(&found).into_iter().filter(|&kind| kind != FindingKind::Slowdown);
-        assert_eq!(Vec::from_iter(of_ranks), [FindingKind::Imbalance], "{}", found.answer);
+        let of_ranks = found.findings.iter().filter(|it| it.kind != FindingKind::Slowdown);
+        // What lies within the scatter may have a line of its own.
+        let (scatter, entries): (Vec<_>, Vec<_>) =
+            of_ranks.partition(|it| it.scenario.iter().any(|word| word == "--balance"));
+        assert!(scatter.len() <= 1 && entries.len() + scatter.len() > 0, "{}", found.answer);
+        let kinds = Vec::from_iter(entries.iter().chain(&scatter).map(|it| it.kind));
+        assert!(entries.len() <= 1 && kinds.iter().all(|&it| it == FindingKind::Imbalance));
     }
 }
 

@@ -35,6 +35,7 @@ impl Diagnose {
         output.show(&ask(&Session::open()?, &self.run, self.steps)?, |text, reply| {
             let Diagnosis { findings, notes, .. } = &reply.body;
             list(text, &reply.body, findings.len());
+            list_spells(text, findings);
             if findings.iter().any(|finding| !finding.scenario.is_empty()) {
                 text.line(format!(
                     "To predict each, add its flags to `ripplecast run {}`:",
@@ -116,6 +117,20 @@ pub fn list_findings<'a>(
         sources.iter().for_each(|line| text.line(line));
         text.gap();
     }
+}
+
+fn list_spells(text: &mut Text, findings: &[Finding]) {
+    if findings.iter().all(|finding| finding.spells.is_empty()) {
+        return;
+    }
+    text.line("What the largest spells gain by themselves. Each may have a cause of its own:");
+    for (number, finding) in (1..).zip(findings).filter(|it| !it.1.spells.is_empty()) {
+        let each = finding.spells.iter().map(|spell| {
+            format!("{}..{} {}", spell.first_step, spell.last_step, time(spell.gain_ns))
+        });
+        text.line(format!("  {number}  steps {}", Vec::from_iter(each).join(", ")));
+    }
+    text.gap();
 }
 
 pub fn say_exclude(text: &mut Text, hosts: &[String]) {

@@ -7,6 +7,7 @@ use serde_json::Value;
 
 use super::cells::{Cell, Cells, Phase};
 use super::mend::Change;
+use super::rows::{Row, Rows};
 use super::{Checker, Claim};
 use crate::json::{int, list, numbers, ranges, words};
 
@@ -25,6 +26,12 @@ fn own_clauses(finding: &Value, findings: &[Value]) -> Vec<Vec<String>> {
     Vec::from_iter(clauses(&finding["scenario"]).into_iter().filter(|it| !theirs.contains(it)))
 }
 
+/// What a rank computes in its steps.
+fn load_ns(rows: &Rows, rank: u32) -> f64 {
+    let work = |row: &Row| row.gap_ns + if rows.is_compute(row) { row.length_ns() } else { 0 };
+    rows.of(rank).iter().filter(|row| row.step.is_some()).map(work).sum::<i64>() as f64
+}
+
 impl Checker<'_> {
     pub fn diagnosis(&mut self, diagnosis: &Value) -> Result<()> {
         let total_ns = self.rows.total_ns();
@@ -37,12 +44,15 @@ impl Checker<'_> {
         self.no_fault(diagnosis);
         let findings = list(&diagnosis["findings"]);
         for finding in findings.iter().filter(|it| it["kind"] != "hang") {
-            self.finding(finding, findings, int(&diagnosis["lost_ns"]))?;
+            self.finding(finding, findings)?;
             self.alone(finding, diagnosis)?;
         }
         let mended_ns = self.answers.total_ns(&words(&diagnosis["scenario"]))?;
         self.gain(diagnosis, "gain_ns", total_ns - mended_ns);
-        let left_ns = (int(&diagnosis["lost_ns"]) - int(&diagnosis["gain_ns"])).max(0);
+        let shared = findings.iter().filter(|it| it["kind"] == "bottleneck");
+        let shared = shared.filter(|it| !list(&it["evidence"]).is_empty());
+        let kept_ns = shared.filter_map(|it| it["kept_ns"].as_i64()).sum::<i64>();
+        let left_ns = (int(&diagnosis["lost_ns"]) - int(&diagnosis["gain_ns"]) - kept_ns).max(0);
         self.gain(diagnosis, "unexplained_ns", left_ns);
         self.all_that_is_lost(diagnosis)?;
         for host in words(&diagnosis["exclude"]) {
@@ -51,7 +61,7 @@ impl Checker<'_> {
         Ok(())
     }
 
-    fn finding(&mut self, finding: &Value, all: &[Value], lost_ns: i64) -> Result<()> {
+    fn finding(&mut self, finding: &Value, all: &[Value]) -> Result<()> {
         let (ranks, text) = (numbers(&finding["ranks"]), &finding["text"]);
         self.sentence(finding, "text");
         self.evidence(finding);
@@ -78,24 +88,28 @@ impl Checker<'_> {
         let before_ns = before.as_ref().unwrap_or(&self.rows).total_ns();
         self.gain(finding, "gain_ns", before_ns - after.total_ns());
 
+        for spell in list(&finding["spells"]) {
+            let rows = self.answers.rows(&words(&spell["scenario"]))?;
+            self.gain(spell, "gain_ns", before_ns - rows.total_ns());
+            let within = int(&spell["first_step"])..=int(&spell["last_step"]);
+            let is_named = |change: &Change| {
+                matches!(change.phase, Phase::Step(step) if within.contains(&step.into()))
+                    && ranks.contains(&change.rank)
+            };
+            self.scope(&self.changes(before.as_ref(), &rows), is_named, spell);
+        }
+
         let mut changes = self.changes(before.as_ref(), &after);
         // Sharing work evenly gives some to the ranks that have less.
-        if text.as_str().is_some_and(|text| text.contains("shared unevenly")) {
-            let added = changes.extract_if(.., |it| it.taken_ns < 0 && !ranks.contains(&it.rank));
-            let added_ns = -added.map(|it| it.taken_ns).sum::<i64>();
-            // The share that it takes is of its ranks' faults too, which the whole answer has lost.
-            let taken_ns = changes.iter().map(|it| it.taken_ns).sum::<i64>();
-            let flags = words(&finding["scenario"]);
-            let percents = flags
-                .iter()
-                .filter_map(|it| it.strip_prefix("by=-")?.split('%').next()?.parse().ok());
-            let of_faults_ns =
-                percents.fold(0., f64::max) / 100. * (lost_ns * ranks.len() as i64) as f64;
-            let is_moved = 10 * added_ns <= 11 * taken_ns
-                && 10 * (added_ns + of_faults_ns as i64) >= 9 * taken_ns;
-            self.hold(Claim::Mend, is_moved, || {
+        if words(&finding["scenario"]).iter().any(|word| word == "--balance") {
+            let [taken_ns, added_ns] = [1, -1]
+                .map(|sign| changes.iter().map(|it| (sign * it.taken_ns).max(0)).sum::<i64>());
+            self.hold(Claim::Mend, 10 * (taken_ns - added_ns).abs() <= taken_ns, || {
                 format!("it takes {taken_ns} and adds {added_ns}: {text}")
             });
+            changes.retain(|it| it.taken_ns > 0);
+        } else if text.as_str().is_some_and(|text| text.contains("shared unevenly")) {
+            self.keep_the_mean(finding, &changes)?;
         }
         let is_named = |change: &Change| {
             let is_then = match change.phase {
@@ -119,6 +133,35 @@ impl Checker<'_> {
             self.taken_as_stated(finding, taken.as_ref().unwrap_or(&changes));
             self.each_is_above_its_peers(&ranks, finding, &changes);
         }
+        Ok(())
+    }
+
+    /// Flags that only shorten the heavy ranks leave them the mean load of their step group, apart from faults.
+    fn keep_the_mean(&mut self, finding: &Value, changes: &[Change]) -> Result<()> {
+        let group = &self.answers.steps(0)?["groups"][int(&finding["group"]) as usize];
+        let words = group["members"].as_str().unwrap_or("").split([' ', ',']);
+        let members = words.filter_map(|range| {
+            let (first, last) = range.split_once("..").unwrap_or((range, range));
+            Some(first.parse::<u32>().ok()?..=last.parse().ok()?)
+        });
+        let members = Vec::from_iter(members.flatten());
+        // The words of a group with many ranges name only the first.
+        let is_whole = members.len() as i64 == int(&group["ranks"]);
+        let sound = self.answers.rows(&["--mend", "of=all"].map(String::from))?;
+        let mean_ns =
+            members.iter().map(|&rank| load_ns(&sound, rank)).sum::<f64>() / members.len() as f64;
+        let (mut taken_ns, mut above_ns) = (0., 0.);
+        for own in changes.chunk_by(|left, right| left.rank == right.rank) {
+            let [all_ns, sound_ns] = [&self.rows, &sound].map(|rows| load_ns(rows, own[0].rank));
+            taken_ns += own.iter().map(|it| it.taken_ns).sum::<i64>() as f64 * sound_ns / all_ns;
+            above_ns += sound_ns - mean_ns;
+        }
+        self.hold(Claim::Mend, !is_whole || (taken_ns - above_ns).abs() <= above_ns / 10., || {
+            format!(
+                "it takes {taken_ns} off ranks that have {above_ns} above the mean: {}",
+                finding["text"]
+            )
+        });
         Ok(())
     }
 
