@@ -26,5 +26,13 @@ A first version kept only the last cancelled receive. The seeded test showed tha
 When such a call comes again, the run of polls goes on in the thread's slot, and the record says so. The found message is no need of the rank's. A receive that is posted again is one between its cancel and its next post too.
 Doing this in the agent alone was not built: the slot would show the thread outside MPI after each such call.
 
+**A tight loop was still lost on real jobs.** With seven kinds of loop under both MPIs and a stall of 300 ms, all 14 that slept between turns were right, and only 3 of the 14 that spun.
+Every call of a spin was a record, so the ring filled, and the waits for the agent cut the loop (up to 245 ms of flushes, with a debug build of the agent on a busy host).
+Now, after 16 vain calls within 500 ns of each other, the library folds them into the run of polls (`recorder/src/spin.rs`). A receive's post is put off, and dropped if it is cancelled within the run.
+All 14 spins then gave back 294 to 306 ms.
+
+**Cost.** For a loop of `Irecv`, `Isend` and `Waitall`, the library with this and [callbacks](bug-callback-calls-are-dropped.md) took 53 to 57 ns a call, against 48 to 53 ns in 0.6.0 and 21 to 23 ns unrecorded (the least of 300 rounds, in four runs each, on a busy host).
+
 **Tests.** `vain::a_loop_ends_sooner_with_its_message_whatever_else_it_does_in_vain` has 48 seeded loops with any mix of the three calls, cut into chunks anywhere. `vain::work_beside_a_message_that_had_come_is_no_wait_for_it` has the opposite error.
 `record::hangs::repeated_finds_and_cancelled_receives_in_a_loop_of_polls_hide_no_hang` kills real jobs under both MPIs.
+`record::calls::a_tight_loop_of_vain_calls_is_a_few_runs_of_polls_and_keeps_its_messages` has the spins.

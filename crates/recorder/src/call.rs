@@ -5,10 +5,10 @@ use std::ffi::{c_int, c_uint, c_void};
 use std::sync::OnceLock;
 
 use crate::clock::Clock;
-use crate::entry::{Arguments, Binding, Entry, Restore, Word};
+use crate::entry::{Arguments, Binding, Entry, Word};
 use crate::handover::{self, Side};
 use crate::mpi::{Handle, Mpi};
-use crate::nested::{Outer, Running};
+use crate::nested::{Outer, Running, Unwinding};
 use crate::stack::Stacks;
 use crate::table::Family;
 use crate::usage::Meter;
@@ -392,9 +392,9 @@ impl Call<'_> {
         let completes = matches!(self.family, Family::Complete(..));
         let requests: &[Handle] = if completes { requests } else { &[] };
         self.running.set(Some(Running { site, thread, start_ns, slot, requests, is_cut: false }));
-        let _restore = Restore(self.running, None);
+        let _unwinding = Unwinding(self.running);
         self.code = unsafe { self.entry.call_as(self.family, self.arguments) };
-        self.is_cut = self.running.get().is_some_and(|running| running.is_cut);
+        self.is_cut = self.running.take().is_some_and(|running| running.is_cut);
     }
 
     /// Says before the call whether it will change nothing, as far as that can be known.
@@ -526,6 +526,11 @@ impl Call<'_> {
             | u64::from(verb);
         match idle {
             true => session::poll(self.site, [how, self.start_ns, self.end_ns, 0]),
+            false if role == role::VAIN => session::vain(
+                self.site,
+                [how, self.start_ns, self.end_ns, handle],
+                &self.scratch.parts,
+            ),
             false => session::call(
                 self.site,
                 [how, self.start_ns, self.end_ns, handle],

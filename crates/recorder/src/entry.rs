@@ -201,7 +201,7 @@ pub fn between_calls(action: impl FnOnce(&mut Scratch)) {
 }
 
 /// Puts a cell back when the call ends, also by a C++ exception from an error handler.
-pub struct Restore<'a, T: Copy>(pub &'a Cell<T>, pub T);
+struct Restore<'a, T: Copy>(&'a Cell<T>, T);
 
 impl<T: Copy> Drop for Restore<'_, T> {
     fn drop(&mut self) {

@@ -29,6 +29,7 @@ mod session;
 mod sizes;
 mod slot;
 mod spawn;
+mod spin;
 mod stack;
 mod stubs;
 mod sys;

@@ -11,9 +11,9 @@ use crate::call::{self, Scratch};
 use crate::communicators::{Object, Origin};
 use crate::entry::{Arguments, Entry, Word};
 use crate::mpi::{Handle, Mpi};
-use crate::session;
 use crate::table::Family;
 use crate::wire::{ANY, Slot, mode, part, role, verb};
+use crate::{session, sys};
 
 /// A recorded call, for as long as MPI runs it. Its thread holds no lock of the recorder's then.
 #[derive(Clone, Copy)]
@@ -26,6 +26,21 @@ pub struct Running {
     pub requests: *const [Handle],
     /// Whether a callback's call has been recorded within it.
     pub is_cut: bool,
+}
+
+/// Ends a call that an exception has left. One that was cut has a place kept, which only its record frees.
+pub struct Unwinding<'a>(pub &'a Cell<Option<Running>>);
+
+impl Drop for Unwinding<'_> {
+    #[inline(always)]
+    fn drop(&mut self) {
+        if let Some(Running { site, thread, start_ns, is_cut: true, .. }) = self.0.take() {
+            let how = u64::from(thread) << 32
+                | u64::from(role::AFTER_CALLBACK) << 8
+                | u64::from(verb::FAILED);
+            session::call(site, [how, start_ns, sys::now_ns(), 0], &[]);
+        }
+    }
 }
 
 /// What a call may have done before it ran a callback.

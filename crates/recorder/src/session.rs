@@ -13,6 +13,7 @@ use crate::entry::{Arguments, Entry};
 use crate::link::Link;
 use crate::lock::BiasedLock;
 use crate::mpi::Mpi;
+use crate::spin::Spin;
 use crate::wire::{Slot, VERSION, mark, mode, record, verb};
 use crate::{callbacks, handover, linker, stubs, sys};
 
@@ -43,6 +44,7 @@ struct Session {
     stacks: HashMap<String, u16>,
     /// A run of polls that may yet grow.
     polls: Option<[u64; 5]>,
+    spin: Spin,
     /// Whether the main thread's last call was a poll that found nothing.
     is_polling: bool,
     /// Whether a second thread has come that may call MPI beside the first. Until then the agent need
@@ -121,7 +123,12 @@ fn give_up(session: &mut Option<Session>) {
 impl Session {
     #[inline(always)]
     fn write(&mut self, words: &[u64]) -> bool {
-        self.polls.take().is_none_or(|polls| self.link.write(&polls)) && self.link.write(words)
+        self.polls.take().is_none_or(|polls| self.write_run(polls)) && self.link.write(words)
+    }
+
+    #[inline(never)]
+    fn write_run(&mut self, polls: [u64; 5]) -> bool {
+        self.link.write(&polls) && self.spin.end_run(polls[3]).all(|post| self.link.write(&post))
     }
 
     #[cold]
@@ -158,7 +165,31 @@ impl Session {
         self.write(&head) && self.link.write(parts.as_flattened()) && self.note_wait(head)
     }
 
-    fn poll(&mut self, site: u32, [how, start, end, _]: [u64; 4]) -> bool {
+    fn vain(
+        &mut self,
+        site: u32,
+        head @ [how, start, end, _]: [u64; 4],
+        parts: &[[u64; 3]],
+    ) -> bool {
+        self.spin.pass(head);
+        // With races, a post has been announced and needs its record.
+        if !self.has_races && self.spin.absorbs(site, head, parts) {
+            self.unannounced_ns = None;
+            return self.add_poll(site, [how >> 32 << 32 | u64::from(verb::TEST), start, end, 0]);
+        }
+        let is_polling = self.is_polling;
+        let is_written = self.call(site, head, parts);
+        self.is_polling = is_polling;
+        is_written
+    }
+
+    fn poll(&mut self, site: u32, head: [u64; 4]) -> bool {
+        self.spin.pass(head);
+        self.add_poll(site, head)
+    }
+
+    #[inline(always)]
+    fn add_poll(&mut self, site: u32, [how, start, end, _]: [u64; 4]) -> bool {
         self.is_polling |= how >> 32 == u64::from(self.main_thread);
         let head = [header(record::CALL, 4, site), how, start, end, 0];
         let is_written = match &mut self.polls {
@@ -169,7 +200,7 @@ impl Session {
                 polls[1] &= how | !(u64::from(mode::OF_FILES) << 8);
                 true
             }
-            _ => self.polls.replace(head).is_none_or(|polls| self.link.write(&polls)),
+            _ => self.polls.replace(head).is_none_or(|polls| self.write_run(polls)),
         };
         is_written && self.note_wait(head)
     }
@@ -244,6 +275,12 @@ pub fn call(site: u32, head: [u64; 4], parts: &[[u64; 3]]) {
 /// The same for a poll that found nothing.
 pub fn poll(site: u32, head: [u64; 4]) {
     with(|session| session.poll(site, head));
+}
+
+/// The same for a call that has changed nothing, within a run of polls.
+#[inline(never)]
+pub fn vain(site: u32, head: [u64; 4], parts: &[[u64; 3]]) {
+    with(|session| session.vain(site, head, parts));
 }
 
 /// A slot for a thread that has none yet.
@@ -399,6 +436,7 @@ unsafe fn begin(link: Link, start_ns: impl FnOnce() -> u64) -> Result<(), String
         sites: HashMap::default(),
         stacks: HashMap::new(),
         polls: None,
+        spin: Spin::default(),
         is_polling: false,
         has_races: false,
         unannounced_ns: None,

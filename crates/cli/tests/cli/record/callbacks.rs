@@ -139,3 +139,17 @@ fn a_job_goes_on_whose_error_handler_jumps_out_of_a_call() {
         }
     }
 }
+
+#[test]
+fn an_error_handler_may_throw_or_yield_to_a_coroutine() {
+    for mpi in MPIS {
+        let (site, source) = (Site::embedded(), format!("{PROGRAMS}/leaving.cpp"));
+        if compile(&site, &format!("/usr/bin/mpicxx.{mpi}"), &[&source, "-o", "job"]) {
+            for (case, barriers) in [("throws", 10), ("yields", 0)] {
+                let [rank, _] = ranks(&site, mpi, "job", case);
+                let failures = rank.counters["not modelled: MPI_Send calls that failed"];
+                assert_eq!((rank.count(BARRIER), failures), (barriers, 10), "{mpi} {case}");
+            }
+        }
+    }
+}

@@ -268,3 +268,21 @@ fn every_probe_that_finds_a_message_is_recorded_with_it() {
         }
     }
 }
+
+#[test]
+fn a_tight_loop_of_vain_calls_is_a_few_runs_of_polls_and_keeps_its_messages() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if build(&site, mpi, "spinning") {
+            for how in ["found", "cancelled", "freed", "reposted", "restarted"] {
+                assert_eq!(
+                    record(&site, how, &format!("{} ./spinning {how}", launcher(mpi, 1))),
+                    2
+                );
+                let recorded = Recorded::new(&site, how, 0);
+                recorded.assert_every_request_ends_once();
+                assert!(recorded.calls.len() < 100_000, "{mpi} {how}: {}", recorded.calls.len());
+            }
+        }
+    }
+}
