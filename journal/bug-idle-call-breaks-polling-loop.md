@@ -36,3 +36,4 @@ All 14 spins then gave back 294 to 306 ms.
 **Tests.** `vain::a_loop_ends_sooner_with_its_message_whatever_else_it_does_in_vain` has 48 seeded loops with any mix of the three calls, cut into chunks anywhere. `vain::work_beside_a_message_that_had_come_is_no_wait_for_it` has the opposite error.
 `record::hangs::repeated_finds_and_cancelled_receives_in_a_loop_of_polls_hide_no_hang` kills real jobs under both MPIs.
 `record::calls::a_tight_loop_of_vain_calls_is_a_few_runs_of_polls_and_keeps_its_messages` has the spins.
+`ends::cancelled_receives_in_a_programs_polling_loops_change_no_prediction` in `crates/sim` adds them to the judge's programs.

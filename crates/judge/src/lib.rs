@@ -34,6 +34,7 @@ mod size;
 mod table;
 pub mod trial;
 mod uneven;
+mod vain;
 
 pub use answers::Answers;
 pub use case::Case;

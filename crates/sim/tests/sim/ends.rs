@@ -161,3 +161,26 @@ fn a_receive_that_ends_long_after_its_senders_return_may_have_waited_for_that() 
         }
     }
 }
+
+#[test]
+fn cancelled_receives_in_a_programs_polling_loops_change_no_prediction() {
+    let mut polling = 0;
+    for seed in 139_000_000..139_000_080 {
+        let scale = Scale { ranks: 4..=12, steps: 5..=6, work_ns: 200_000..=2_000_000 };
+        let plain = execute(&generate(seed, scale), &Machine::draw(seed), None).table;
+        let vain = plain.with_cancels_in_polls();
+        if vain.events() > plain.events() {
+            polling += 1;
+            let graphs = [plain, vain].map(|table| laid_out(&table.import().unwrap(), None, 1));
+            for flags in ["--slow-compute by=-50%", "--delay rank=1,for=5ms"] {
+                let [plain, vain] =
+                    graphs.each_ref().map(|own| added_ns(own, flags, 1, Protocol::Ahead)[1]);
+                assert!(
+                    (plain - vain).abs() <= plain.abs() / 100,
+                    "{seed} {flags}: {plain} {vain}"
+                );
+            }
+        }
+    }
+    assert!(polling >= 10, "{polling}");
+}
