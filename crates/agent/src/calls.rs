@@ -254,6 +254,10 @@ impl Calls {
             awaited
         };
         match (call.mode, &posts[..]) {
+            (mode::IMMEDIATE, []) if unmodelled == Some(Unmodelled::FileIo) => {
+                let post = (&[Part::FILE_REQUEST][..], None);
+                self.handles.begin(line, (call.handle, call.end), post, purpose)
+            }
             (mode::IMMEDIATE, posts) => {
                 self.handles.begin(line, (call.handle, call.end), (posts, claimed.take()), purpose)
             }
@@ -307,11 +311,7 @@ impl Calls {
             how.set_up = (self.persistent.get(&raw.handle))
                 .and_then(|(_, purpose)| purpose.set_up.filter(|&at| at <= call.start));
         }
-        let awaited = self.handles.end(line, raw, how);
-        if awaited == Some(Unmodelled::FileIo) {
-            line.end_file_request();
-        }
-        awaited
+        self.handles.end(line, raw, how)
     }
 
     /// Whether a call with many parts is an all-to-all that cannot name its peers. Between groups, the

@@ -233,7 +233,7 @@ impl Open {
         } else {
             line.end(last, Ending::Complete);
         }
-        None
+        self.purpose.unmodelled.filter(|&family| family == Unmodelled::FileIo)
     }
 
     #[inline(never)]

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use rayon::prelude::*;
 use ripplecast_sim::loss::{Cuts, Stage, TimeKind};
 use ripplecast_sim::{Clause, Scenario, SimError, Tally};
-use ripplecast_tile::{GraphPlan, Phase, RegionId};
+use ripplecast_tile::{End, GraphPlan, Phase, RegionId};
 use ripplecast_trace::RankId;
 
 use crate::account::Account;
@@ -174,7 +174,10 @@ impl Run {
         let parts = each.clone().filter(|it| with_account || it.1.is_some()).map(|it| it.0.clone());
         let (tally, account) = self.replay_cut((parts.collect(), cuts), phases)?;
         self.segment_gains_ns.lock().extend(each.filter_map(|(segment, fingerprint)| {
-            Some(((segment.start, fingerprint?), self.replayer.segment_gain(&tally, segment).0))
+            Some((
+                (segment.start, fingerprint?, None),
+                self.replayer.segment_gain(&tally, segment).0,
+            ))
         }));
         Ok(Replay::new(self, &tally, account))
     }
@@ -203,10 +206,25 @@ impl Run {
     /// The time that each of some cuts takes off the run. A question replays a segment only once for all
     /// cuts that do the same there.
     pub(crate) fn gains_of_cuts(&self, each: Vec<Arc<Cuts>>) -> Result<Vec<i64>> {
+        self.gains_of_cuts_at(each, None)
+    }
+
+    /// The same with the edges of one end of a range. Only the segments that have such are replayed for it.
+    pub(crate) fn gains_of_cuts_at(
+        &self,
+        each: Vec<Arc<Cuts>>,
+        end: Option<End>,
+    ) -> Result<Vec<i64>> {
         let segments = self.replayer.model().segments().collect_vec();
         let fingerprints: Vec<_> =
             each.par_iter().map(|cuts| cuts.fingerprints(&self.summary.plan, &segments)).collect();
-        let key = |at: usize, place: usize| Some((segments[at].start, fingerprints[place][at]?));
+        let ends = Vec::from_iter(segments.iter().map(|segment| {
+            let windows = &self.summary.plan.windows[segment.start as usize..segment.end as usize];
+            end.filter(|&end| windows.iter().any(|window| window.has_end(end)))
+        }));
+        let key = |at: usize, place: usize| {
+            Some((segments[at].start, fingerprints[place][at]?, ends[at]))
+        };
         let known = self.segment_gains_ns.lock();
         let trials = segments.iter().enumerate().map(|(at, segment)| {
             let is_new =
@@ -216,7 +234,8 @@ impl Run {
         });
         let trials = trials.filter(|(_, places)| !places.is_empty()).collect_vec();
         drop(known);
-        let gains = if trials.is_empty() { Vec::new() } else { self.segment_gains(each, trials)? };
+        let gains =
+            if trials.is_empty() { Vec::new() } else { self.segment_gains(each, trials, end)? };
         let mut known = self.segment_gains_ns.lock();
         known.extend(gains.into_iter().filter_map(|(window, place, gain)| {
             Some((key(segments.partition_point(|it| it.start < window), place)?, gain.0))

@@ -15,7 +15,7 @@ use ripplecast_sim::{
     DETAIL_BYTES_PER_EVENT, Probe, Rerun, Scenario, SegmentGain, SimError, Tally, Totals, Trials,
     Unmended, WaitBatch, WorkSource,
 };
-use ripplecast_tile::{GraphPlan, Phase};
+use ripplecast_tile::{End, GraphPlan, Phase};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
@@ -74,9 +74,9 @@ enum Job {
     /// One pass of those that make a loss table: the run's, or that of other work with its key.
     Losses(Pass, Vec<loss::Part>, Option<(Unmended, u64)>),
     /// What some cuts give back. Each part is a segment, and has the places of those to try there.
-    Mends(Vec<Arc<Cuts>>, Vec<Vec<usize>>),
+    Mends(Vec<Arc<Cuts>>, Vec<Vec<usize>>, Option<End>),
     /// Scenarios as JSON, which is their only encoding.
-    Gain(String),
+    Gain(String, Option<End>),
     Totals(Vec<Sum>),
     Heat(Map),
     /// The critical path of some phases, and a replay of them in which communication is free.
@@ -161,7 +161,7 @@ impl Task {
             Job::Replay { phases: Some(_), .. } => "Account",
             Job::Replay { .. } => "Replay",
             Job::Mends(..) => "Mends",
-            Job::Gain(_) => "Gain",
+            Job::Gain(..) => "Gain",
             Job::Totals(_) => "Totals",
             Job::Heat(_) => "Heat",
             Job::Path(_) => "Path",
@@ -180,7 +180,7 @@ impl Task {
             Job::Path(_)
                 | Job::FreeReplay(_)
                 | Job::Leavings(..)
-                | Job::Gain(_)
+                | Job::Gain(..)
                 | Job::Mends(..)
                 | Job::Losses(..)
                 | Job::Replay { phases: None, .. }
@@ -197,16 +197,16 @@ impl Task {
             Job::Losses(pass, all, work) => {
                 Job::Losses(pass.clone(), all[wanted].to_vec(), work.clone())
             }
-            Job::Mends(each, places) => {
+            Job::Mends(each, places, end) => {
                 let places = places[wanted].to_vec();
                 let if_tried = |(at, cuts)| match places.iter().any(|own| own.contains(&at)) {
                     true => only_cuts(cuts),
                     false => Arc::default(),
                 };
-                Job::Mends(each.iter().enumerate().map(if_tried).collect(), places)
+                Job::Mends(each.iter().enumerate().map(if_tried).collect(), places, *end)
             }
             Job::Totals(sums) => Job::Totals(sums[wanted].to_vec()),
-            job @ (Job::Gain(_)
+            job @ (Job::Gain(..)
             | Job::Heat(_)
             | Job::Path(_)
             | Job::FreeReplay(_)
@@ -288,15 +288,15 @@ impl Run {
             Job::Losses(pass, parts, Some((work, key))) => {
                 outcome.losses = self.of_work(&work, key)?.read_losses(&pass, &parts)?;
             }
-            Job::Mends(each, places) => {
+            Job::Mends(each, places, end) => {
                 let trials = parts.into_iter().zip(places).collect();
                 outcome.segment_gains =
-                    self.replayer.gains_of_cuts(&each, trials, || self.go_on())?;
+                    self.replayer.gains_of_cuts((&each, end), trials, || self.go_on())?;
             }
-            Job::Gain(mends) => {
+            Job::Gain(mends, end) => {
                 let mends: Vec<_> = serde_json::from_str(&mends)
                     .map_err(|_| SimError::Inconsistent("a task's scenario is damaged"))?;
-                let gains = self.replayer.gains_in(&mends, parts, || self.go_on())?;
+                let gains = self.replayer.gains_in((&mends, end), parts, || self.go_on())?;
                 outcome.gains_ns = gains.into_iter().map(|own| own.0).collect();
             }
             Job::Path(phases) => outcome.path = self.path_here(parts, &phases)?,
@@ -339,9 +339,10 @@ impl Run {
         &self,
         each: Vec<Arc<Cuts>>,
         trials: Vec<Trials>,
+        end: Option<End>,
     ) -> Result<Vec<SegmentGain>> {
         let (parts, places) = trials.into_iter().unzip();
-        Ok(self.gather(Job::Mends(each, places), parts)?.segment_gains)
+        Ok(self.gather(Job::Mends(each, places, end), parts)?.segment_gains)
     }
 
     /// Replays some ascending ranges of windows with cuts. It keeps the account of the waits in some
@@ -454,9 +455,14 @@ impl Run {
 
     /// The time that each mend, none of which has noise, takes off the run when it joins its scenario.
     pub(crate) fn gains_ns(&self, mends: &[Scenario]) -> Result<Vec<i64>> {
+        self.gains_at_ns(mends, None)
+    }
+
+    /// The same with the edges of one end of a range.
+    pub(crate) fn gains_at_ns(&self, mends: &[Scenario], end: Option<End>) -> Result<Vec<i64>> {
         let scenario = self.replayer.scenario();
         mends.iter().try_for_each(|mend| self.replayer.ask_for_tables(&scenario.then(mend)))?;
-        let job = Job::Gain(serde_json::to_string(mends).expect("a scenario is plain data"));
+        let job = Job::Gain(serde_json::to_string(mends).expect("a scenario is plain data"), end);
         Ok(self.gather(job, self.replayer.touched(mends)?)?.gains_ns)
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use ripplecast_tile::{GraphPlan, Network};
+use ripplecast_tile::{GraphPlan, LinkCosts};
 use ripplecast_trace::{ChunkHash, RankId, StepChoice, TraceHeader};
 
 use crate::census::Census;
@@ -126,7 +126,7 @@ pub trait Workers {
     fn stretch(
         &mut self,
         recipe: &Arc<Recipe>,
-        network: &Network,
+        network: &LinkCosts,
         specs: Vec<StretchSpec>,
     ) -> impl Future<Output = Result<Vec<StretchReport>, BuildError>> + Send;
 
@@ -185,7 +185,8 @@ pub async fn build(workers: &mut impl Workers, input: &Input) -> Result<Built, B
     let recipe = Arc::new(recipe);
     let (stretches, Partners(partners)) = workers.slice(&recipe).await?;
     let plan = priced(workers, &recipe, survey, partners).await;
-    let all = run_stretches(workers, (&recipe, &plan.network), StretchReport::default(), stretches);
+    let costs = plan.link_costs();
+    let all = run_stretches(workers, (&recipe, &costs), StretchReport::default(), stretches);
     let all = all.await?.expect("no earlier windows have to fit");
     Ok(assemble((plan, recipe), all, findings))
 }
@@ -202,13 +203,13 @@ pub(crate) async fn priced(
         survey.partners = partners;
         crate::survey::sort(&mut survey.partners);
         let Recipe { plan, communicators, reading, .. } = &*recipe;
-        let (network, evidence, rivals) = fit::network(
+        let (LinkCosts { network, transfers }, evidence, rivals) = fit::network(
             &survey,
             &plan.rank_node,
             communicators,
             (reading.library, plan.clocks_are_estimated),
         );
-        GraphPlan { network, evidence, rivals, ..plan.clone() }
+        GraphPlan { network, evidence, rivals, transfers, ..plan.clone() }
     };
     workers.compute(priced).await
 }
@@ -509,7 +510,7 @@ impl<W: Workers> Looks for W {
 /// windows. None if the first does not begin where those end.
 pub(crate) async fn run_stretches(
     workers: &mut impl Workers,
-    (recipe, network): (&Arc<Recipe>, &Network),
+    (recipe, network): (&Arc<Recipe>, &LinkCosts),
     known: StretchReport,
     stretches: Vec<Range<u32>>,
 ) -> Result<Option<StretchReport>, BuildError> {

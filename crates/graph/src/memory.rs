@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use ripplecast_tile::{GraphPlan, Network, ShardId, Tile, WindowId};
+use ripplecast_tile::{GraphPlan, LinkCosts, ShardId, Tile, WindowId};
 use ripplecast_trace::{ChunkHash, MemoryTrace, RankHasher, RankId, StepChoice};
 use rustc_hash::FxHashMap;
 
@@ -272,7 +272,7 @@ impl Workers for Threads<'_> {
     async fn stretch(
         &mut self,
         recipe: &Arc<Recipe>,
-        network: &Network,
+        network: &LinkCosts,
         specs: Vec<StretchSpec>,
     ) -> Result<Vec<StretchReport>, BuildError> {
         let lacks = |spec: &StretchSpec| {
@@ -284,7 +284,7 @@ impl Workers for Threads<'_> {
         self.retried += specs.iter().filter(|spec| !spec.is_first_try()).count();
         let done = run(specs.len(), |index| {
             let (mut stretch, mut tiles) =
-                (Stretch::new(recipe.clone(), *network, specs[index].clone()), vec![]);
+                (Stretch::new(recipe.clone(), network.clone(), specs[index].clone()), vec![]);
             while let Some(window) = stretch.next_window() {
                 let slices: Vec<_> = self
                     .slices

@@ -57,7 +57,12 @@ pub(crate) fn recipe(
         .then_some("long pauses between polls, which make a wait end only at the next poll");
     let (holding, caveat) = survey.holding.verdict(&survey.ranks, spec.reading.library);
     spec.reading.holding = holding;
-    let mut habits = Habits::of(spec.reading.library, sampled, &rank_node, &communicators);
+    let mut habits = Habits::of(
+        spec.reading.library,
+        (sampled, survey.holding.meeting_ops()),
+        &rank_node,
+        &communicators,
+    );
     let region_ids = BTreeMap::from_iter(in_order.iter().map(|it| it.1).zip((0..).map(RegionId)));
     let (blocks, rank_blocks) = blocks(survey, &region_ids);
     let recount = |shard: &Shard| Shard {
@@ -82,6 +87,7 @@ pub(crate) fn recipe(
         network: Network::default(),
         evidence: Vec::new(),
         rivals: Vec::new(),
+        transfers: Default::default(),
         keeps_node_stalls: false,
         has_idle_polls: survey.has_idle_polls,
         listened: match survey.ranks.iter().any(|rank| rank.listened.is_any()) {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use ripplecast_tile::{Network, Window};
+use ripplecast_tile::{LinkCosts, Window};
 use ripplecast_trace::ChunkHash;
 use serde::{Deserialize, Serialize};
 
@@ -148,7 +148,7 @@ pub struct Stretch {
 }
 
 impl Stretch {
-    pub fn new(recipe: Arc<Recipe>, network: Network, spec: StretchSpec) -> Self {
+    pub fn new(recipe: Arc<Recipe>, network: LinkCosts, spec: StretchSpec) -> Self {
         let (next, report) = (spec.input(), StretchReport::default());
         Self { spec, frontier: Frontier::new(recipe, network), next, report }
     }

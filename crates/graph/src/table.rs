@@ -116,7 +116,9 @@ impl Keyed for Link {
     #[inline]
     fn key(&self) -> u64 {
         let kind = FxBuildHasher.hash_one(std::mem::discriminant(&self.kind));
-        kind ^ ((self.bytes ^ self.queued_bytes.rotate_left(24)) << 1 | u64::from(self.off_node))
+        let own = u64::from(self.own.open_ns ^ self.own.latency_ns ^ self.own.per_byte_fs);
+        let sizes = self.bytes ^ (self.queued_bytes ^ own).rotate_left(24);
+        kind ^ (sizes << 1 | u64::from(self.off_node))
     }
 }
 

@@ -26,6 +26,8 @@ pub struct Machine {
     pub off_node: Link,
     /// A node whose links have so much more latency.
     pub slow_node: Option<(u32, i64)>,
+    /// How many times as long a byte takes on that node's links.
+    pub slow_node_bytes: f64,
     /// Larger messages wait for their receive.
     pub eager_bytes: u64,
     /// Draws the scatter of calls and compute blocks.
@@ -44,6 +46,7 @@ impl Machine {
                 byte_ns: pick(rng, &[0.08, 0.1, 0.3, 0.8]),
             },
             slow_node: None,
+            slow_node_bytes: 1.,
             eager_bytes: pick(rng, &[4096, 16_384, 65_535]),
             seed,
         }
@@ -60,7 +63,8 @@ impl Machine {
         }
         let slow = self.slow_node.filter(|slow| ends.iter().any(|&end| self.node(end) == slow.0));
         let latency_ns = self.off_node.latency_ns + slow.map_or(0, |slow| slow.1);
-        faults.iter().fold(Link { latency_ns, ..self.off_node }, |link, fault| match fault {
+        let byte_ns = self.off_node.byte_ns * slow.map_or(1., |_| self.slow_node_bytes);
+        faults.iter().fold(Link { latency_ns, byte_ns }, |link, fault| match fault {
             Fault::Network { extra_latency_ns, bandwidth_percent, steps }
                 if steps.as_ref().is_none_or(|steps| step.is_some_and(|s| steps.contains(&s))) =>
             {

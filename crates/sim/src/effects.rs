@@ -185,10 +185,14 @@ fn effect(rules: &Rules, holding: &[usize], class: Class, mut noise: u32) -> Eff
             _ if !rule.selection.has_region(class.region) => {}
             Change::Jitter { .. } => noise |= 1 << index,
             Change::SlowCompute { factor } if class.kind == WorkKind::Compute => work *= factor,
-            Change::SlowIo { factor } if class.kind == WorkKind::File => work *= factor,
+            // A file call's second kind of edge has the time of its requests, and no collective's.
+            Change::SlowIo { factor } if class.kind == WorkKind::File => {
+                (work, edge[1]) = (work * factor, edge[1] * factor)
+            }
             Change::SlowComm { factor, kind } => {
                 let slows = |own| kind.is_none_or(|kind| kind == own);
-                let slows = [CommKind::PointToPoint, CommKind::Collective].map(slows);
+                let mut slows = [CommKind::PointToPoint, CommKind::Collective].map(slows);
+                slows[1] &= class.kind != WorkKind::File;
                 let slows_work = match class.kind {
                     _ if kind == Some(CommKind::Residual) => Kinds::CALLS_BUT_FILES.has(class.kind),
                     WorkKind::PointToPoint | WorkKind::Poll => slows[0],

@@ -14,6 +14,7 @@ mod divided;
 mod effects;
 mod engine;
 mod leeway;
+mod link_change;
 mod local;
 pub mod loss;
 mod mending;

@@ -7,6 +7,8 @@
 //! - A collective of all nodes in which everyone's data counts always takes it.
 //! - The second half of a rendezvous comes from the rank's own post. It takes the extra if its call has a
 //!   large message from or to those nodes.
+//!
+//! At the ends of a range, all of a slow call's edges share its open time. That follows the nodes if any edge is theirs.
 
 use std::iter::repeat_n;
 use std::ops::RangeInclusive;
@@ -14,13 +16,13 @@ use std::sync::Arc;
 
 use ripplecast_tile::program::Class;
 use ripplecast_tile::{
-    Action, Arrival, End, GraphPlan, Group, Link, LinkKind, Network, Rival, ShardId, Tile, WorkKind,
+    Action, Arrival, GraphPlan, Group, Link, LinkKind, Network, ShardId, SlowNode, Tile, WorkKind,
 };
 use ripplecast_trace::{Collective, RankId};
 
 use crate::effects::{Effects, HALF, scale};
+use crate::link_change::LinkChange;
 use crate::model::Rules;
-use crate::priced::change_ns;
 use crate::scenario::select::Selection;
 
 #[derive(Clone, Debug)]
@@ -30,9 +32,18 @@ pub(crate) struct NodeLinks {
     pub ranks: RangeInclusive<u32>,
     /// Whether every link between nodes has an end on them.
     has_all: bool,
-    /// As those of [`Rules`], for these links.
-    pub network: Network,
-    end: Option<(End, Vec<Rival>)>,
+    pub change: LinkChange,
+}
+
+/// The recorded network of the selected node, or of any node, whose latency is greatest.
+pub(crate) fn slowest_links(plan: &GraphPlan, nodes: Option<&Selection>) -> Network {
+    let is_selected = |slow: &&SlowNode| {
+        let rank = || plan.rank_node.iter().position(|&node| node == slow.node).unwrap_or(0);
+        nodes.is_none_or(|nodes| nodes.has_rank(RankId(rank() as u32)))
+    };
+    let selected = plan.transfers.slow_nodes.iter().filter(is_selected);
+    let slowest = selected.max_by_key(|slow| slow.cost.latency_ns);
+    slowest.map_or(plan.network, |slow| slow.cost.applied_to(&plan.network))
 }
 
 /// What a link's edges cost more.
@@ -47,18 +58,13 @@ pub(crate) struct Extras {
 }
 
 impl NodeLinks {
-    pub fn new(
-        plan: &GraphPlan,
-        selection: Selection,
-        network: Network,
-        end: Option<(End, Vec<Rival>)>,
-    ) -> Self {
+    pub fn new(plan: &GraphPlan, selection: Selection, change: LinkChange) -> Self {
         let (own, others): (Vec<_>, Vec<_>) =
             (0..plan.ranks()).partition(|&rank| selection.has_rank(RankId(rank)));
         let node = |rank: u32| plan.rank_node[rank as usize];
         let has_all = others.iter().all(|&rank| node(rank) == node(others[0]));
         let ranks = own[0]..=own[own.len() - 1];
-        Self { selection: Arc::new(selection), ranks, has_all, network, end }
+        Self { selection: Arc::new(selection), ranks, has_all, change }
     }
 
     pub fn has(&self, rank: RankId) -> bool {
@@ -66,13 +72,15 @@ impl NodeLinks {
     }
 
     pub fn extras(&self, plan: &GraphPlan, rules: &Rules, link: &Link) -> Extras {
-        let own_ns = change_ns(&plan.network, (&self.network, &self.end), link)
-            - change_ns(&plan.network, (&rules.network, &rules.end), link);
+        let own_ns = self.change.change_ns(link) - rules.links.change_ns(link);
+        let open_ns = (self.change.open_change_ns(link) - rules.links.open_change_ns(link))
+            .clamp(own_ns.min(0), own_ns.max(0));
         match link.kind {
             LinkKind::Pull => Extras { own_ns, beside_large_ns: own_ns, ..Extras::default() },
             LinkKind::Collective(Group { kind, nodes, members: 3.., .. }) => {
-                // It goes at the pace of its slowest link.
-                let own_ns = if self.has_all || nodes == 2 { own_ns } else { own_ns.max(0) };
+                // It goes at the pace of its slowest link, which only time beyond the fit can be.
+                let own_ns =
+                    if self.has_all || nodes == 2 { own_ns } else { own_ns.max(open_ns.min(0)) };
                 let needs_all =
                     !matches!(kind, Collective::Bcast | Collective::Scatter | Collective::Scan);
                 let is_sure = self.has_all || needs_all && nodes as usize == plan.nodes.len();
@@ -80,8 +88,9 @@ impl NodeLinks {
                 Extras { always_ns, beside_large_ns: always_ns, own_ns, is_large: false }
             }
             _ => {
-                let is_large = link.off_node && link.bytes > plan.network.off_node.eager_bytes;
-                Extras { own_ns, is_large, ..Extras::default() }
+                let is_large = link.bytes > plan.network.off_node.eager_bytes;
+                let is_large = link.off_node && is_large || link.own.open_ns > 0;
+                Extras { own_ns, beside_large_ns: open_ns, is_large, always_ns: 0 }
             }
         }
     }

@@ -5,7 +5,7 @@
 
 use ripplecast_tile::program::Class;
 use ripplecast_tile::{
-    Action, End, Lengths, Link, LinkKind, Network, Rival, ShardId, Tile, WindowId, WorkKind,
+    Action, Lengths, Link, LinkKind, Network, ShardId, Tile, WindowId, WorkKind,
 };
 use ripplecast_trace::Op;
 
@@ -180,20 +180,8 @@ pub(crate) fn link_price(model: &Model, rules: &Rules, link: &Link) -> Option<i6
     let recorded = &model.plan().network;
     match model.costs() {
         Costs::Anchored if !rules.changes_network(model.plan()) => Some(0),
-        Costs::Anchored => Some(change_ns(recorded, (&rules.network, &rules.end), link)),
+        Costs::Anchored => Some(rules.links.change_ns(link)),
         Costs::Model => rules.network.demands(recorded, link).then(|| rules.network.cost_ns(link)),
-    }
-}
-
-/// What an anchored edge costs more on another network, or at one end of that change's range.
-pub(crate) fn change_ns(
-    recorded: &Network,
-    (&changed, end): (&Network, &Option<(End, Vec<Rival>)>),
-    link: &Link,
-) -> i64 {
-    match end {
-        None => changed.change_ns(recorded, link),
-        Some((end, rivals)) => end.change_ns(&Rival { recorded: *recorded, changed }, rivals, link),
     }
 }
 

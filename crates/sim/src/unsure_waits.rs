@@ -23,6 +23,8 @@ pub struct UnsureWaits {
     bounds: [f64; 2],
     /// The most that it adds besides.
     delays_ns: f64,
+    /// Whether they are pauses between tests. A figure has them already, as far as it exceeds the low end.
+    are_pauses: bool,
 }
 
 impl UnsureWaits {
@@ -56,24 +58,31 @@ impl UnsureWaits {
         let may_hide = (network.is_some() || !own.rules.iter().all(is_of_calls))
             && plan.unmodelled.iter().any(|what| may_hide_files(what));
         let spread = (factors[1] - factors[0]).max(if may_hide { 1. } else { 0. });
-        let kinds =
-            [(plan.unsure_waits_ns, spread), (plan.file_pauses_ns, of_files[1] - of_files[0])];
-        let is_open = move |&(ns, spread): &(u64, f64)| {
+        let pauses = (plan.file_pauses_ns, of_files[1] - of_files[0], true);
+        let kinds = [(plan.unsure_waits_ns, spread, false), pauses];
+        let is_open = move |&(ns, spread, _): &(u64, f64, bool)| {
             ns > 0 && spread > 0. && model.costs() == Costs::Anchored
         };
-        kinds.into_iter().filter(is_open).map(move |(ns, spread)| {
+        kinds.into_iter().filter(is_open).map(move |(ns, spread, are_pauses)| {
             let delays_ns = limits::delays_ns(plan, own) * limits::slowest(own.rules.iter());
-            Self { chain_ns: model.touched_ns().min(ns as f64), spread, bounds, delays_ns }
+            let chain_ns = model.touched_ns().min(ns as f64);
+            Self { chain_ns, spread, bounds, delays_ns, are_pauses }
         })
     }
 
-    /// Widens the least and the greatest that replays gave for a figure, which is the mean of so many `parts`.
-    pub fn widen(&self, [low, high]: [Nanos; 2], recorded: Nanos, parts: f64) -> [Nanos; 2] {
+    /// Widens the ends around a figure, which is the mean of so many `parts` and lies so far `above_low` end.
+    pub fn widen(
+        &self,
+        [low, high]: [Nanos; 2],
+        above_low: Nanos,
+        (recorded, parts): (Nanos, f64),
+    ) -> [Nanos; 2] {
+        let counted = if self.are_pauses { above_low } else { Nanos::ZERO };
         let recorded_ns = recorded.0 as f64;
         let margin_ns = self.spread * (self.chain_ns / parts.max(1.)).min(recorded_ns);
         let least_ns = (low.0 as f64 - margin_ns).max(recorded_ns * self.bounds[0]);
         let most_ns = recorded_ns * self.bounds[1] + self.delays_ns / parts.max(1.);
-        let most_ns = (high.0 as f64 + margin_ns).min(most_ns);
+        let most_ns = ((high - counted).0 as f64 + margin_ns).min(most_ns);
         [low.min(Nanos(least_ns as i64)), high.max(Nanos(most_ns as i64))]
     }
 }

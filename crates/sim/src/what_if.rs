@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rayon::prelude::*;
-use ripplecast_tile::WindowId;
+use ripplecast_tile::{End, WindowId};
 use ripplecast_trace::Nanos;
 
 use crate::local::{Workspaces, run_task_in};
@@ -45,10 +45,11 @@ impl Replayer {
     }
 
     /// For each of some changes, which have no noise, the time that it alone takes off some segments.
-    /// They share each reading of a tile. It gives up at the first failure of `go_on`.
+    /// With an `end`, the run has that end's edges both before and after. They share each reading of a tile.
+    /// It gives up at the first failure of `go_on`.
     pub fn gains_in<E: From<SimError> + Send>(
         &self,
-        each: &[Scenario],
+        (each, end): (&[Scenario], Option<End>),
         segments: Vec<Range<u32>>,
         go_on: impl Fn() -> Result<(), E> + Sync,
     ) -> Result<Vec<Nanos>, E> {
@@ -64,7 +65,7 @@ impl Replayer {
         };
         let mut sums = vec![Nanos::ZERO; each.len()];
         for (_, at, gain) in
-            self.gains_of(&models, segments.into_iter().map(with_places).collect(), go_on)?
+            self.gains_of((&models, end), segments.into_iter().map(with_places).collect(), go_on)?
         {
             sums[at] += gain;
         }
@@ -74,37 +75,47 @@ impl Replayer {
     /// The same, segment by segment, for cuts that come after the run's own changes.
     pub fn gains_of_cuts<E: From<SimError> + Send>(
         &self,
-        each: &[Arc<Cuts>],
+        (each, end): (&[Arc<Cuts>], Option<End>),
         segments: Vec<Trials>,
         go_on: impl Fn() -> Result<(), E> + Sync,
     ) -> Result<Vec<SegmentGain>, E> {
         self.measure_mends()?;
         let models = Vec::from_iter(each.iter().map(|cuts| Model::clone(self.model()).cut(cuts)));
-        self.gains_of(&models, segments, go_on)
+        self.gains_of((&models, end), segments, go_on)
     }
 
     fn gains_of<E: From<SimError> + Send>(
         &self,
-        models: &[Model],
+        (models, end): (&[Model], Option<End>),
         segments: Vec<Trials>,
         go_on: impl Fn() -> Result<(), E> + Sync,
     ) -> Result<Vec<SegmentGain>, E> {
+        if end.is_some() {
+            self.measure_mends()?;
+        }
         let (passes, workspaces) = (self.passes(segments), Workspaces::default());
         let threads = rayon::current_num_threads() / passes.len().max(1);
         let gains = |(windows, places): Trials| {
             go_on()?;
             let mut model = models[places[0]].clone();
             model.variants.extend(places[1..].iter().map(|&at| models[at].variants[0].clone()));
-            let model = Arc::new(model.probed(Some(Probe::blind())));
-            let task = Task { keeps: Keeps::Tallies, ..task(&model, windows.clone(), threads) };
-            let (output, _) = run_task_in(&workspaces, (&model, task), None, &*self.source)?;
+            let run = |mut model: Model| {
+                model.edges = end;
+                let model = Arc::new(model.probed(Some(Probe::blind())));
+                let task = Task { keeps: Keeps::Tallies, ..task(&model, windows.clone(), threads) };
+                Ok::<_, SimError>(run_task_in(&workspaces, (&model, task), None, &*self.source)?.0)
+            };
+            // Every end gives back the recording, but not a what-if.
+            let differs = end.is_some() && self.model().touches(windows.clone());
+            let before = differs.then(|| run(Model::clone(self.model()))).transpose()?;
+            let output = run(model)?;
             let (mut gains, mut next) = (Vec::new(), windows.start);
             while next < windows.end {
-                let segment = model.segment_of(WindowId(next));
+                let segment = models[places[0]].segment_of(WindowId(next));
+                let gain = |tally| self.segment_gain(tally, &segment);
+                let base = before.as_ref().map_or(Nanos::ZERO, |own| gain(&own.tallies[0]));
                 let each = places.iter().zip(&output.tallies);
-                gains.extend(
-                    each.map(|(&at, tally)| (next, at, self.segment_gain(tally, &segment))),
-                );
+                gains.extend(each.map(|(&at, tally)| (next, at, gain(tally) - base)));
                 next = segment.end;
             }
             Ok(gains)

@@ -509,8 +509,8 @@ impl WorkSource<'_> {
         let (Self { model, rules, read, by_events }, plan) = (*self, self.plan());
         let mut rules = rules.balanced_in((model, read), &windows, Threads::Own)?;
         if model.costs() == Costs::Anchored && rules.changes_network(plan) {
-            let Rules { network, end, node_links, .. } = rules.to_mut();
-            (*network, *end, *node_links) = (plan.network, None, None);
+            let Rules { network, links, node_links, .. } = rules.to_mut();
+            (*network, *links, *node_links) = (plan.network, Rules::none(plan).links, None);
         }
         let rules = &*rules;
         let ranks = &plan.shards[shard.index()].ranks;

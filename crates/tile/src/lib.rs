@@ -29,6 +29,7 @@ mod template;
 mod tile;
 mod times;
 mod tracks;
+mod transfers;
 mod wiring;
 
 pub use codec::{Decoder, Part, TileError, compress_lightly, decompress_lightly};
@@ -52,4 +53,5 @@ pub use tile::{
     Action, Arrival, Group, Inlet, Link, LinkKind, Outlet, Recorded, Seen, Span, Tile, Track,
     WaitKind, WorkKind,
 };
+pub use transfers::{LinkCosts, OwnCost, SLOWEST_PER_BYTE_FS, SlowNode, Transfers};
 pub use wiring::Wiring;

@@ -103,9 +103,9 @@ impl Network {
         nearest_ns(self.cost_fs(self, link))
     }
 
-    /// That and the time that the edge was queued, which model costs find out for themselves.
+    /// That with what a slow node adds, and the time that the edge was queued. Model costs have neither.
     pub fn anchored_ns(&self, link: &Link) -> i64 {
-        nearest_ns(self.anchored_fs(self, link))
+        nearest_ns(link.own.applied_to(self).anchored_fs(self, link))
     }
 
     /// What an anchored edge costs more on this network than on the `recorded` one. A library does

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use ripplecast_trace::{Nanos, NodeId, RankId, Step, words};
 use serde::{Deserialize, Serialize};
 
-use crate::{End, Evidence, Network, Pauses};
+use crate::{End, Evidence, LinkCosts, Network, Pauses, Transfers};
 
 macro_rules! index_type {
     ($(#[$doc:meta])* $name:ident) => {
@@ -206,6 +206,7 @@ pub struct GraphPlan {
     pub evidence: Vec<Evidence>,
     /// Other costs that explain the trace as well. They give a prediction its range.
     pub rivals: Vec<Network>,
+    pub transfers: Transfers,
     /// Whether model costs keep the stalls of calls within a node. Only a calibration sets it.
     #[serde(skip)]
     pub keeps_node_stalls: bool,
@@ -254,6 +255,10 @@ impl GraphPlan {
 
     pub fn ranks(&self) -> u32 {
         self.rank_node.len() as u32
+    }
+
+    pub fn link_costs(&self) -> LinkCosts {
+        LinkCosts { network: self.network, transfers: self.transfers.clone() }
     }
 
     /// Whether some all-to-alls may have had other peers than their edges show.

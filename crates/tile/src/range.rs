@@ -16,7 +16,7 @@ const MARGINS: [i64; 2] = [20, 8];
 const DOUBT_MARGIN: i64 = 4;
 
 /// One end of the range of a prediction: the fewest edges at the least costs, or the most at the greatest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum End {
     Low,

@@ -239,9 +239,16 @@ pub struct Link {
     pub bytes: u64,
     /// On a crowded network: the time that it lost to other messages, as bytes between nodes.
     pub queued_bytes: u64,
+    pub own: crate::OwnCost,
 }
 
 impl Link {
+    /// One that has the fitted costs.
+    #[inline]
+    pub fn new(kind: LinkKind, off_node: bool, bytes: u64) -> Self {
+        Self { kind, off_node, bytes, queued_bytes: 0, own: crate::OwnCost::default() }
+    }
+
     pub fn is_collective(&self) -> bool {
         matches!(self.kind, LinkKind::Collective(_) | LinkKind::Relay(_) | LinkKind::File)
     }

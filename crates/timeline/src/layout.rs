@@ -222,7 +222,7 @@ impl<O: Output> Timeline<O> {
 
     /// Those of the event at hand.
     fn sends(&self) -> i64 {
-        self.parts.iter().filter(|part| part.kind.sends()).count() as i64
+        self.parts.iter().filter(|part| part.kind.sends() && !part.is_file_request()).count() as i64
     }
 
     /// A call stays whole unless a post lies within it that has to come after its own.

@@ -264,9 +264,10 @@ impl<O: Output> Timeline<O> {
         self.threads.helpers()
     }
 
-    /// Whether the next call has been given any part.
+    /// Whether the next call has been given any part that involves another rank.
     pub fn has_parts(&self) -> bool {
         self.requests.next_slots().1 > 0
+            && (!self.requests.ends_file || self.has_parts_beside_files())
     }
 
     pub fn has_helpers(&self) -> bool {

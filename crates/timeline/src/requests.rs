@@ -65,7 +65,7 @@ pub(crate) struct Open {
     /// Whether the trace has ended it before the program, so that its later parts are left out.
     is_void: bool,
     is_forgotten: bool,
-    /// Whether a collective file call made it.
+    /// Whether a file call made it.
     is_of_file: bool,
 }
 
@@ -187,6 +187,18 @@ impl<O: Output> Timeline<O> {
     /// Says that the next call ends a file request that has no part.
     pub fn end_file_request(&mut self) {
         self.requests.ends_file = true;
+    }
+
+    /// Whether the next call does anything but end a rank's own file requests.
+    #[cold]
+    pub(crate) fn has_parts_beside_files(&self) -> bool {
+        let requests = &self.requests;
+        (requests.next_slot..requests.slots_end()).any(|slot| match requests.get(slot) {
+            Entry::End(index, _) => {
+                !requests.open[index].part.is_some_and(|it| it.is_file_request())
+            }
+            _ => true,
+        })
     }
 
     /// The op of the next call, which ends a file request.
@@ -328,7 +340,7 @@ impl Requests {
             let open = &mut self.open[index];
             (open.thread, open.start, open.returned, open.place) =
                 (held.call.thread, held.call.start, held.call.end, place);
-            open.is_of_file = matches!(held.call.op, Op::Named(function) if function.is_on_file());
+            open.is_of_file = held.call.op.is_file_call();
         }
     }
 

@@ -5,7 +5,7 @@
 
 use std::mem::take;
 
-use crate::{Op, Part, PartKind, Unmodelled};
+use crate::{Op, Part, PartKind, RankId, Unmodelled};
 
 /// Messages of so many bytes in all take hardly longer than their latency.
 const SMALL_BYTES: u64 = 16 << 10;
@@ -25,6 +25,16 @@ const PAUSES: &str = "not modelled: pauses between the tests of a file request, 
     which are taken for work and may be waiting";
 /// Adds up those pauses, which widen the range of `--slow-io`.
 pub const PAUSES_NS: &str = "nanoseconds between the tests of file requests";
+
+impl Part {
+    /// Opens a request for a rank's own read or write. It is a send to nobody, which every release can read.
+    pub const FILE_REQUEST: Self = Self::new(PartKind::Send);
+
+    /// Whether it is that, in a file call.
+    pub fn is_file_request(&self) -> bool {
+        self.kind == PartKind::Send && self.peer == RankId::NONE
+    }
+}
 
 /// The time between the tests of a rank's current loop.
 #[derive(Clone, Copy, Debug, Default)]

@@ -20,6 +20,8 @@ pub(super) struct Pricer<'a> {
     known: Vec<(Scenario, i64)>,
     /// While this is set, scenarios are only noted here, and have no gain yet.
     noted: Option<Vec<Scenario>>,
+    /// Once the findings are final: each one's gains with the edges of the ends of a range.
+    pub ends_ns: Vec<Vec<i64>>,
 }
 
 /// The clauses of some scenarios, each once.
@@ -84,7 +86,7 @@ impl Priced {
 
 impl<'a> Pricer<'a> {
     pub fn new(case: &'a Case<'a>) -> Self {
-        Self { case, known: vec![(Scenario::default(), 0)], noted: None }
+        Self { case, known: vec![(Scenario::default(), 0)], noted: None, ends_ns: Vec::new() }
     }
 
     pub fn remember(&mut self, mend: Scenario, gain_ns: i64) {
@@ -243,6 +245,7 @@ impl<'a> Pricer<'a> {
             let finding = &mut priced.candidate.finding;
             finding.gain_ns = Nanos(gain_ns - finding.behind.map_or(0, |at| gains_ns[at as usize]));
         }
+        self.ends_ns = self.case.gains_at_ends(all)?;
         self.add_ranges(all, unexplained_ns, |_| true)?;
         let total_ns = self.case.run.summary.outline.total();
         all.iter_mut().for_each(|it| add_reading_as_work(&mut it.candidate, total_ns));

@@ -3,19 +3,21 @@
 //! A replay keeps four things that a mend would change: how long each polling loop overslept, which
 //! calls a slower network held up, the waits that no edge shows, and who did which task of a farm. The first
 //! two are bracketed by replays without that time, in the finding's steps.
+//! Where the trace leaves edges or their costs open, a finding is also priced at both ends of a run's range.
 //! journal/ranges-of-gains.md has the margins' scores.
 
 use std::ops::RangeInclusive;
 
-use ripplecast_sim::Scenario;
+use rayon::prelude::*;
 use ripplecast_sim::loss::TimeKind;
-use ripplecast_tile::Phase;
+use ripplecast_sim::{Scenario, SimError};
+use ripplecast_tile::{End, Phase};
 use ripplecast_trace::Nanos;
 
 use super::case::Case;
 use super::lines::Line;
 use super::price::{Priced, Pricer, together};
-use crate::answer::FindingKind;
+use crate::answer::{FindingKind, TimeSpent};
 use crate::{Mend, Result};
 
 /// A doubt of under one part in so many of the gain gives no range.
@@ -47,6 +49,45 @@ impl Case<'_> {
             span.end - span.start
         });
         self.plan.unsure_waits_ns.min(room_ns.max(0) as u64) as i64
+    }
+
+    /// For each finding, what it gains at each end that has edges of its own. Those of time in calls have none,
+    /// since an end may have that time in an edge, where their mends do not reach it.
+    pub(super) fn gains_at_ends(&self, all: &[Priced]) -> Result<Vec<Vec<i64>>> {
+        let is_of_work = |&at: &usize| {
+            let finding = &all[at].candidate.finding;
+            let mut times = finding.evidence.iter().map(|evidence| evidence.time);
+            !matches!(finding.kind, FindingKind::Communication | FindingKind::Io)
+                && !times.any(|time| matches!(time, TimeSpent::Calls | TimeSpent::Transfers))
+                && finding.farm_gain_ns.is_none()
+                && all[at].scenario != Scenario::default()
+        };
+        let ahead = |at: usize| all[at].candidate.finding.behind.map(|ahead| ahead as usize);
+        let wanted = Vec::from_iter((0..all.len()).filter(is_of_work));
+        let is_needed = |&at: &usize| wanted.iter().any(|&own| own == at || ahead(own) == Some(at));
+        let (mends, others): (Vec<_>, Vec<_>) =
+            (0..all.len()).filter(is_needed).partition(|&at| !all[at].scenario.mend.is_empty());
+        let has_end = |end: &End| self.plan.windows.iter().any(|window| window.has_end(*end));
+        let mut ends_ns = vec![Vec::new(); all.len()];
+        if !End::ALL.iter().any(has_end) {
+            return Ok(ends_ns);
+        }
+        let cuts =
+            mends.par_iter().map(|&at| Ok(self.table.cuts(self.plan, &all[at].scenario)?.into()));
+        let cuts = cuts.collect::<std::result::Result<Vec<_>, SimError>>()?;
+        let scenarios = Vec::from_iter(others.iter().map(|&at| all[at].scenario.clone()));
+        for end in End::ALL.into_iter().filter(has_end) {
+            let mut own_ns = self.run.gains_of_cuts_at(cuts.clone(), Some(end))?;
+            if !scenarios.is_empty() {
+                own_ns.extend(self.run.gains_at_ns(&scenarios, Some(end))?);
+            }
+            let mut gains_ns = vec![0; all.len()];
+            mends.iter().chain(&others).zip(own_ns).for_each(|(&at, ns)| gains_ns[at] = ns);
+            for &at in &wanted {
+                ends_ns[at].push(gains_ns[at] - ahead(at).map_or(0, |ahead| gains_ns[ahead]));
+            }
+        }
+        Ok(ends_ns)
     }
 
     /// About what one line lost while another went on. They may be of different step groups.
@@ -121,6 +162,10 @@ impl Pricer<'_> {
                 ends_ns.extend(both_ns);
             }
         }
+        let at_ends_ns = self.ends_ns.get(at).into_iter().flatten().map(|&ns| ns.max(0));
+        ends_ns.extend(
+            at_ends_ns.filter(|ns| SURE_PARTS * (ns - gain_ns.max(0)).abs() > gain_ns.max(0)),
+        );
         // Estimated clocks may have taken the time of transfers for an offset.
         let slack_ns = case.plan.clock_slack_ns.min(case.run.summary.outline.total().0 / 2);
         if is_network && SURE_PARTS * slack_ns > gain_ns.max(0) {

@@ -350,7 +350,10 @@ pub(super) fn answer(diagnosis: &Diagnosis, (mended, lead): (usize, Option<usize
             FindingKind::Imbalance => "Balancing each step's load would give back",
             _ => "Communication takes",
         };
-        format!(" {what} {}.", share(finding.farm_gain_ns.unwrap_or(finding.gain_ns)))
+        let range = finding.gain_range_ns.map_or(String::new(), |[least, most]| {
+            format!(" in the replay, and {} to {} in the real job", time(least), time(most))
+        });
+        format!(" {what} {}{range}.", share(finding.farm_gain_ns.unwrap_or(finding.gain_ns)))
     };
     let Some(lead) = lead else {
         let scatter = match diagnosis.bound.share {

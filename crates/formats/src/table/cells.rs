@@ -153,7 +153,9 @@ pub(crate) fn spell(op: Op, parts: &[Part], request: &mut String) -> Envelope {
         if !request.is_empty() {
             request.push(' ');
         }
-        if let (Op::Wait | Op::Test, PartKind::Complete, Some(n)) = (op, part.kind, part.request) {
+        let is_bare = matches!((op, part.kind), (Op::Wait | Op::Test, PartKind::Complete))
+            || op.is_file_call() && part.is_file_request();
+        if let Some(n) = part.request.filter(|_| is_bare) {
             request.push_str(itoa::Buffer::new().format(n));
             continue;
         }

@@ -2,6 +2,7 @@
 //! `MPI_Cancel`, `MPI_Request_free` and calls that are not modelled.
 //!
 //! A mention travels from the parser as a part that no cell can spell, and never reaches a chunk.
+//! A file request gets parts of its own there, so that the graph knows for how long it was open.
 
 use ripplecast_trace::{Op, Part, PartKind, Quirk, RankId, Unmodelled};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -47,6 +48,8 @@ pub(super) struct Mentions {
     /// Those of `blind` that no call has completed since they were started.
     pending_files: FxHashSet<u64>,
     pending_others: FxHashSet<u64>,
+    /// The parts with which the current row opens and ends file requests.
+    pub file_parts: Vec<Part>,
 }
 
 impl Mentions {
@@ -83,11 +86,18 @@ impl Mentions {
         let freed = Part { kind: PartKind::Freed, ..Part::complete(request) };
         let mention = Mention::of(part);
         match mention {
-            Some(Mention::File) => _ = self.pending_files.insert(request),
+            Some(Mention::File) if is_open(request) => {}
+            Some(Mention::File) => {
+                self.pending_files.insert(request);
+                self.file_parts.push(Part { request: Some(request), ..Part::FILE_REQUEST });
+            }
             Some(Mention::Blind) => _ = self.pending_others.insert(request),
             Some(Mention::Cancel) => {}
             Some(Mention::Free) | None => {
-                self.pending_files.remove(&request);
+                if self.pending_files.remove(&request) {
+                    let end = if mention.is_some() { freed } else { *part };
+                    self.file_parts.extend(end.kind.ends_request().then_some(end));
+                }
                 self.pending_others.remove(&request);
             }
         }

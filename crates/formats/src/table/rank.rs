@@ -148,6 +148,7 @@ impl Checker {
                 false
             })
         });
+        parts.append(&mut self.mentions.file_parts);
         fault.map_or(Ok(()), Err)
     }
 

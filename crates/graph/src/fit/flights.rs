@@ -37,6 +37,7 @@ impl Protocol {
 /// A post that a call's end depends on.
 struct Cause {
     path: usize,
+    nodes: [u32; 2],
     bytes: u64,
     /// How long before the call's end it was.
     age_ns: f64,
@@ -45,6 +46,16 @@ struct Cause {
     is_of_send: bool,
     /// The bytes that take time.
     charged: f64,
+}
+
+/// The longest that a cause of a call can have taken.
+pub(super) struct Flight {
+    /// The same for the causes of one call.
+    pub call: usize,
+    pub nodes: [u32; 2],
+    pub point: Point,
+    /// Whether the call was there for most of that time.
+    pub shows: bool,
 }
 
 #[derive(Clone)]
@@ -107,7 +118,7 @@ impl Wait {
     fn of(call: &[Message], paths: &[LogGps; 2], causes: &mut Vec<Cause>) -> Option<Self> {
         let (start_ns, end_ns) = (call[0].own.start_ns, call[0].own.end_ns);
         let (first, mut joined_ns) = (causes.len(), i64::MAX);
-        for &Message { own, other, off_node } in call {
+        for &Message { own, other, off_node, nodes } in call {
             let (path, bytes, is_of_send) =
                 (usize::from(off_node), own.bytes, own.role.sends() || own.role == Role::To);
             let is_large = bytes > paths[path].eager_bytes;
@@ -128,7 +139,7 @@ impl Wait {
             let cause = |kind, posted_ns: i64| {
                 let (crossings, age_ns) = (paths[path].crossings(kind, bytes), end_ns - posted_ns);
                 let charged = bytes.saturating_sub(1) as f64;
-                Cause { path, bytes, age_ns: age_ns as f64, crossings, is_of_send, charged }
+                Cause { path, nodes, bytes, age_ns: age_ns as f64, crossings, is_of_send, charged }
             };
             causes.push(cause(kind, other.posted_ns));
             causes.extend((is_large || is_of_send).then(|| cause(LinkKind::Pull, own.posted_ns)));
@@ -231,6 +242,18 @@ impl Waits {
     /// For each cause between nodes, the longest that its flight can have been.
     pub fn ceilings(&self, fit: &Fit) -> impl Iterator<Item = Point> {
         self.all.iter().flat_map(|wait| self.between_nodes(wait, fit))
+    }
+
+    /// Those of one path, call after call.
+    pub fn flights(&self, path: usize, skips_handshake: bool) -> Vec<Flight> {
+        let mut all = Vec::new();
+        for (call, wait) in self.all.iter().enumerate() {
+            all.extend(self.causes(wait).iter().filter(|cause| cause.path == path).map(|cause| {
+                let point = cause.point(Protocol::of_model(skips_handshake), self.own_ns);
+                Flight { call, nodes: cause.nodes, point, shows: self.shows(wait, cause) }
+            }));
+        }
+        all
     }
 
     /// The calls that waited for a cause between nodes, each after that cause's flight.

@@ -9,9 +9,12 @@ mod line;
 mod rivals;
 mod sample;
 mod sends;
+mod transfers;
 
 use rayon::prelude::*;
-use ripplecast_tile::{Algorithm, Evidence, Group, LogGps, Network, Parameter};
+use ripplecast_tile::{
+    Algorithm, Evidence, Group, LinkCosts, LogGps, Network, Parameter, Transfers,
+};
 
 use self::collectives::Class;
 pub(crate) use self::flights::crowd_bytes;
@@ -47,7 +50,7 @@ pub(crate) fn network(
     rank_node: &[u32],
     comms: &[Communicator],
     (library, has_estimated_clocks): (Library, bool),
-) -> (Network, Vec<Evidence>, Vec<Network>) {
+) -> (LinkCosts, Vec<Evidence>, Vec<Network>) {
     let messages = [
         sample::messages(&survey.fit_samples, &survey.partners, rank_node),
         sample::exchanges(&survey.samples, rank_node),
@@ -129,7 +132,16 @@ pub(crate) fn network(
     if has_estimated_clocks {
         rivals.extend(rivals::hidden_by_clocks(&network));
     }
-    (network, evidence, rivals)
+    let flights = [0, 1].map(|path| waits.flights(path, skips_handshake));
+    let hidden_per_byte_fs =
+        [0, 1].map(|path| transfers::hidden_per_byte_fs(&lines[path], flights[path].iter()));
+    // On a crowded network most calls are slow, whatever their nodes.
+    let slow_nodes = match network.off_node.crowding_fs {
+        0 => transfers::slow_nodes(&lines[1], &flights[1]),
+        _ => Vec::new(),
+    };
+    let transfers = Transfers { hidden_per_byte_fs, slow_nodes };
+    (LinkCosts { network, transfers }, evidence, rivals)
 }
 
 /// Tries the eager limits in `paths`, and each lower power of two that would make more messages large.

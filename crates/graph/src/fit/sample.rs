@@ -137,6 +137,7 @@ pub(super) struct Message {
     pub own: Sample,
     pub other: Partner,
     pub off_node: bool,
+    pub nodes: [u32; 2],
 }
 
 /// As in its [`Sample`].
@@ -151,8 +152,9 @@ pub(super) struct Partner {
 impl Message {
     fn new((own, other): (&Sample, &Sample), rank_node: &[u32]) -> Self {
         let &Sample { posted_ns, moved_ns, start_ns, has_request, .. } = other;
-        let off_node = rank_node[own.rank as usize] != rank_node[other.rank as usize];
-        Self { own: *own, other: Partner { posted_ns, moved_ns, start_ns, has_request }, off_node }
+        let nodes = [own.rank, other.rank].map(|rank| rank_node[rank as usize]);
+        let other = Partner { posted_ns, moved_ns, start_ns, has_request };
+        Self { own: *own, other, off_node: nodes[0] != nodes[1], nodes }
     }
 
     pub fn has_same_call(&self, other: &Self) -> bool {

@@ -238,9 +238,15 @@ impl<W: Workers> Try<'_, W> {
 
         let (stretches, Partners(mut partners)) = workers.slice(&recipe).await?;
         let plan = if let Some(earlier) = earlier {
-            let GraphPlan { network, evidence, rivals, .. } = &earlier.recipe.plan;
+            let GraphPlan { network, evidence, rivals, transfers, .. } = &earlier.recipe.plan;
             let (network, evidence, rivals) = (*network, evidence.clone(), rivals.clone());
-            GraphPlan { network, evidence, rivals, ..recipe.plan.clone() }
+            GraphPlan {
+                network,
+                evidence,
+                rivals,
+                transfers: transfers.clone(),
+                ..recipe.plan.clone()
+            }
         } else {
             let mut samples = samples.expect("it would have started over");
             partners.retain(|half| half.end_ns < sampled.0);
@@ -248,7 +254,8 @@ impl<W: Workers> Try<'_, W> {
             driver::priced(workers, &recipe, samples, partners).await
         };
         let known = earlier.map(|it| it.windows.first(reuse.windows)).unwrap_or_default();
-        let windows = driver::run_stretches(workers, (&recipe, &plan.network), known, stretches);
+        let costs = plan.link_costs();
+        let windows = driver::run_stretches(workers, (&recipe, &costs), known, stretches);
         let windows = windows.await?.ok_or(Stop::StartOver("its windows end in another state"))?;
         let progress = saved.map(|checkpoint| Progress {
             lead_ins,

@@ -4,7 +4,7 @@
 //! It is *ruled out* if the library was measured to lack it, or if a sampled call did without it.
 //! Any other is *possible*, whether or not the likeliest graph has it.
 
-use ripplecast_trace::Collective;
+use ripplecast_trace::{Collective, Op};
 use serde::{Deserialize, Serialize};
 
 use super::{Call, Habits, Moment, Reach, SURELY_LARGE_BYTES, Side};
@@ -70,6 +70,12 @@ impl Habits {
     pub fn guesses_peers(&self, kind: Collective, bytes: u64) -> bool {
         self.guesses_peers && kind == Collective::Alltoall
             || kind == Collective::Allreduce && bytes == 0 && self.holds_empty_in_allreduce()
+    }
+
+    /// Whether a call such as a fence or a collective write may wait for no other member.
+    #[inline]
+    pub fn may_be_local(&self, kind: Collective, op: Op) -> bool {
+        kind == Collective::Sync && !self.is_exact() && !self.meeting_ops.contains(&op)
     }
 
     /// Whether every edge that a [`Reach`] gives such a call is certain.

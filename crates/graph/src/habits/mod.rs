@@ -143,6 +143,8 @@ pub(crate) struct Habits {
     pub has_moves: bool,
     /// Whether the trace has all-to-alls that do not name the few peers that they may have had.
     pub guesses_peers: bool,
+    /// The calls that need not wait for other members, but that the trace shows to.
+    meeting_ops: BTreeSet<Op>,
 }
 
 impl Habits {

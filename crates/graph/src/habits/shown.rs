@@ -3,9 +3,9 @@
 //! One call that ended before a moment proves that it did not need it. A call that ended soon after
 //! a moment that it had long waited for only suggests that it did.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ripplecast_trace::{Collective, RankId};
+use ripplecast_trace::{Collective, Op, RankId};
 
 use super::{Call, Habits, Library, Moment, Pair, Reach, Seat, Shown, Side, Tree};
 use super::{HABIT_WAITS, PAIRED_MEMBERS, SURELY_EAGER_BYTES, TELLING_NS, slow_transfer_ns};
@@ -55,13 +55,13 @@ impl Habits {
     /// The survey's samples are sorted.
     pub fn of(
         library: Library,
-        survey: &Survey,
+        (survey, meeting_ops): (&Survey, BTreeSet<Op>),
         rank_node: &[u32],
         comms: &[Communicator],
     ) -> Self {
         let is_one_node = rank_node.windows(2).all(|two| two[0] == two[1]);
         let shaped_members = if is_one_node { rank_node.len() as u32 } else { 0 };
-        let habits = Self { library, shaped_members, ..Self::default() };
+        let habits = Self { library, shaped_members, meeting_ops, ..Self::default() };
         let mut reader = Reader { habits, ..Reader::default() };
         for halves in survey.samples.chunk_by(|a, b| a.key == b.key) {
             match halves {

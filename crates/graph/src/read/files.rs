@@ -1,13 +1,25 @@
 //! Gives file calls the time that is theirs, whichever events a trace has it in.
 //!
 //! A wait or a test that completes only file requests is a file call itself. And a file call that
-//! slept or waited for the disk was doing its work, so that time stays in the call.
+//! slept or waited for the disk was doing its work, so that time stays in the call. Tests that
+//! failed before a request ended show for how long it lasted.
 
 use ripplecast_trace::{OffCpu, Op, Unmodelled};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Kind};
+use super::{Batch, Kind, is_mpi};
+
+const FILE_CALL: Op = Op::Unmodelled(Unmodelled::FileIo);
+/// A longer file call is a read or a write, and no failed test.
+const TEST_NS: i64 = 10_000;
+
+/// What is known of a call that ends file requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct FileWait {
+    /// How long before its start a test last found one of them unfinished.
+    pub since_test_ns: Option<i64>,
+}
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct FileCalls {
@@ -15,6 +27,8 @@ pub(super) struct FileCalls {
     open: FxHashSet<u32>,
     /// Whether the last call of the batch before was a file call.
     was_file_call: bool,
+    /// The start of the latest failed test, unless other calls of MPI have followed it.
+    tested_ns: Option<i64>,
 }
 
 impl FileCalls {
@@ -24,7 +38,8 @@ impl FileCalls {
             return;
         }
         let (mut next_ordinal, mut closes) = (batch.first_ordinal, batch.closes.as_slice());
-        for number in &mut batch.kind {
+        for (number, (start, end)) in batch.kind.iter_mut().zip(batch.start.iter().zip(&batch.end))
+        {
             let mut kind = batch.kinds.items[*number as usize];
             let opened = next_ordinal..next_ordinal + kind.opens;
             next_ordinal = opened.end;
@@ -36,9 +51,24 @@ impl FileCalls {
             }
             let closed = closes.split_off(..kind.closes as usize).expect("each close is listed");
             let files = closed.iter().filter(|ordinal| self.open.remove(ordinal)).count();
+            let is_test = kind.op == FILE_CALL
+                && kind.opens + kind.closes == 0
+                && end.0 - start.0 <= TEST_NS
+                && !self.open.is_empty();
+            let tested_ns = match is_mpi(kind.op) && kind.op != Op::Other {
+                true => std::mem::replace(&mut self.tested_ns, is_test.then_some(start.0)),
+                false => None,
+            };
             match kind.op {
-                Op::Wait | Op::Test if files > 0 && files == closed.len() => {
-                    kind.op = Op::Unmodelled(Unmodelled::FileIo);
+                // A blocking call ends only its own.
+                _ if files > 0 && kind.opens == 0 => {
+                    if matches!(kind.op, Op::Wait | Op::Test) && files == closed.len() {
+                        kind.op = FILE_CALL;
+                    }
+                    // The tests may have been of a request that is still open.
+                    let is_last = self.open.is_empty() && kind.op.is_file_call();
+                    let since_test_ns = tested_ns.filter(|_| is_last).map(|ns| start.0 - ns);
+                    kind.doubt.file = Some(FileWait { since_test_ns });
                     *number = batch.kinds.number(kind);
                 }
                 Op::OffCpu(OffCpu::Sleeping | OffCpu::Io) if self.was_file_call => {

@@ -26,6 +26,7 @@ use rustc_hash::FxHashMap;
 
 pub(crate) use self::batch::{Batch, Call, Half, Kind};
 use self::files::FileCalls;
+pub(crate) use self::files::FileWait;
 pub(crate) use self::keys::{Keys, collective_channel, key, side_of};
 use self::listening::Listening;
 pub(crate) use self::loose::{Fates, Nameless};

@@ -67,6 +67,8 @@ pub(crate) struct Doubt {
     pub idle_ns: Option<i64>,
     /// As in an [`Action`](ripplecast_tile::Action).
     pub last_pause_us: u32,
+    /// It ends a file request.
+    pub file: Option<super::FileWait>,
 }
 
 /// What a rank did between two polls.
@@ -475,7 +477,7 @@ impl Polling {
         let (start_ns, last) = (self.held[0].start_ns, self.held[self.held.len() - 1]);
         let events = self.held.drain(..).map(|call| call.kind.events).sum();
         let kind =
-            Kind { events, doubt: Doubt { may_be_work, idle_ns, last_pause_us }, ..last.kind };
+            Kind { events, doubt: Doubt { may_be_work, idle_ns, last_pause_us, file: None }, ..last.kind };
         self.held.push(Call { start_ns, kind, ..last });
     }
 }

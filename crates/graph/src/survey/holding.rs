@@ -1,18 +1,19 @@
 //! Tells whether the library holds the members of a gather, allgather or all-to-all for one that has
 //! no data for them. MPI allows either, and only an instance to which that one came last can show which.
-//! Where none does, it goes by what the library was measured to do.
+//! Where none does, it goes by what the library was measured to do. It also tells which calls that need
+//! not wait for any member, such as fences and collective writes, do so all the same.
 //!
 //! The instances with the lowest keys are kept, so all ranks keep the same and surveys merge in any order.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ripplecast_trace::{Collective, Part};
+use ripplecast_trace::{Collective, Op, Part};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{RankSurvey, is_far_over};
 use crate::habits::{Library, TELLING_NS};
-use crate::read::{Batch, Role, Route, SPARSE};
+use crate::read::{Batch, Call, Role, Route, SPARSE};
 
 /// So many instances are kept, or fewer where ranks times instances would pass the second.
 const INSTANCES: (usize, usize) = (1 << 16, 1 << 25);
@@ -40,6 +41,9 @@ struct Instance {
     first_wait_ns: i64,
     last_waits_ns: [i64; 2],
     first_exit_ns: i64,
+    last_exit_ns: i64,
+    /// That of a call that closes it.
+    op: Op,
     /// Bit `n` says that some member needs no rank that is `n` modulo 64.
     spared: u64,
 }
@@ -53,7 +57,22 @@ impl Instance {
         self.last_giver_ns = self.last_giver_ns.max(other.last_giver_ns);
         self.first_wait_ns = self.first_wait_ns.min(other.first_wait_ns);
         self.first_exit_ns = self.first_exit_ns.min(other.first_exit_ns);
+        self.last_exit_ns = self.last_exit_ns.max(other.last_exit_ns);
+        self.op = self.op.min(other.op);
         self.spared |= other.spared;
+    }
+
+    /// Whether members that need not wait for the last one did, if it shows that. Each may have work of its
+    /// own in the call, so they must leave much closer together than they came.
+    fn meets(&self) -> Option<bool> {
+        let (last_ns, first_exit_ns) = (self.last.0, self.first_exit_ns);
+        (first_exit_ns != i64::MAX).then_some(())?;
+        if first_exit_ns < last_ns {
+            return is_far_over(last_ns - first_exit_ns, 0).then_some(false);
+        }
+        let waited_ns = last_ns - self.first_wait_ns;
+        (is_far_over(waited_ns, 0) && self.last_exit_ns - first_exit_ns <= waited_ns / 3)
+            .then_some(true)
     }
 
     /// Whether members were held for the last one though they did not need it, if it shows that.
@@ -83,6 +102,8 @@ pub(crate) struct Holding {
     most: usize,
     /// In place of instances: how many showed members to be free, and to be held.
     shown: BTreeMap<Series, [u32; 2]>,
+    /// The same for calls that need not wait: whether their members met in every instance that shows it.
+    met: BTreeMap<Op, bool>,
 }
 
 impl Holding {
@@ -90,14 +111,15 @@ impl Holding {
     pub fn take_evidence(&mut self, until_ns: i64) -> Self {
         self.instances
             .retain(|_, instance| instance.last.0 < until_ns && instance.first_exit_ns < until_ns);
-        let shown = self.evidence();
+        let (shown, met) = (self.evidence(), self.met());
         self.instances.clear();
-        Self { shown, ..Self::default() }
+        Self { shown, met, ..Self::default() }
     }
 
     pub fn adopt_evidence(&mut self, other: &Self) {
         self.instances.clear();
         self.shown.clone_from(&other.shown);
+        self.met.clone_from(&other.met);
     }
 
     pub fn without_evidence(&self) -> Self {
@@ -106,12 +128,27 @@ impl Holding {
 
     fn evidence(&self) -> BTreeMap<Series, [u32; 2]> {
         let mut shown = self.shown.clone();
-        for instance in self.instances.values() {
+        for instance in self.instances.values().filter(|it| it.series.kind != Collective::Sync) {
             if let Some(holds) = instance.holds() {
                 shown.entry(instance.series).or_default()[usize::from(holds)] += 1;
             }
         }
         shown
+    }
+
+    fn met(&self) -> BTreeMap<Op, bool> {
+        let mut met = self.met.clone();
+        for instance in self.instances.values().filter(|it| it.series.kind == Collective::Sync) {
+            if let Some(meets) = instance.meets() {
+                *met.entry(instance.op).or_insert(true) &= meets;
+            }
+        }
+        met
+    }
+
+    /// The calls that need not wait for other members, were seen to, and were never seen not to.
+    pub fn meeting_ops(&self) -> BTreeSet<Op> {
+        self.met().into_iter().filter_map(|(op, meets)| meets.then_some(op)).collect()
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -171,18 +208,18 @@ pub(super) struct Follower {
 }
 
 impl Follower {
-    /// Takes the batch's half at `index`, and the start and end of the call that posts it.
+    /// Takes the batch's half at `index`, and the call that posts it.
     pub fn post(
         &mut self,
         (rank, ranks): (u32, u32),
         (batch, index, key): (&Batch, usize, u64),
-        (start_ns, end_ns): (i64, i64),
+        call: &Call,
         (all, is_sampled): (&mut Holding, bool),
     ) {
         let route_of = |half: &crate::read::Half| &batch.routes[half.route as usize];
         let &Route { role, peer, tag, comm, bytes, has_request, .. } =
             route_of(&batch.halves[index]);
-        let Role::Collective(kind) = role else { return };
+        let (Role::Collective(kind), start_ns) = (role, call.start_ns) else { return };
         let series = Series { comm, kind, has_request };
         let is_root = kind == Collective::Gather && peer == rank;
         let (mut is_empty, mut spared) = (role.is_empty(tag, bytes) && !is_root, 0);
@@ -206,13 +243,15 @@ impl Follower {
             first_wait_ns: i64::MAX,
             last_waits_ns: [i64::MIN; 2],
             first_exit_ns: i64::MAX,
+            last_exit_ns: i64::MIN,
+            op: call.kind.op,
             spared,
         };
         let waits = is_root || kind != Collective::Gather;
         if has_request && !batch.halves[index].detached {
             self.open.insert(batch.first_ordinal + index as u32, (key, instance, waits));
         } else {
-            all.add(key, closed(instance, waits && !has_request, (start_ns, end_ns)));
+            all.add(key, closed(instance, waits && !has_request, call));
         }
     }
 
@@ -224,16 +263,17 @@ impl Follower {
             }
             if let Some((key, instance, waits)) = self.open.remove(ordinal) {
                 let call = batch.call(ends.partition_point(|end| end[1] <= close));
-                all.add(key, closed(instance, waits, (call.start_ns, call.end_ns)));
+                all.add(key, closed(instance, waits, &call));
             }
         }
     }
 }
 
-fn closed(instance: Instance, waits: bool, (start_ns, first_exit_ns): (i64, i64)) -> Instance {
-    let (first_wait_ns, last_waits_ns) = (start_ns, [start_ns, i64::MIN]);
+fn closed(instance: Instance, waits: bool, call: &Call) -> Instance {
+    let (first_wait_ns, last_waits_ns) = (call.start_ns, [call.start_ns, i64::MIN]);
+    let (first_exit_ns, last_exit_ns, op) = (call.end_ns, call.end_ns, call.kind.op);
     if waits {
-        Instance { first_wait_ns, last_waits_ns, first_exit_ns, ..instance }
+        Instance { first_wait_ns, last_waits_ns, first_exit_ns, last_exit_ns, op, ..instance }
     } else {
         instance
     }

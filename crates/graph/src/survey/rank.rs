@@ -398,13 +398,12 @@ impl<'a> Surveyor<'a> {
         let is_unsized =
             route.role.is_empty(Part::EMPTY_TAG, route.bytes) && route.tag != Part::EMPTY_TAG;
         self.found.unsized_shares += u64::from(is_unsized && route.peer != SPARSE);
-        if route.role.collects_shares() {
-            let (rank, times) =
-                ((self.rank.rank, self.spec.reading.ranks), (call.start_ns, call.end_ns));
+        if route.role.collects_shares() || route.role == Role::Collective(Collective::Sync) {
+            let rank = (self.rank.rank, self.spec.reading.ranks);
             self.follower.post(
                 rank,
                 (batch, index, key),
-                times,
+                &call,
                 (&mut self.shared.holding, self.is_sampled),
             );
         }

@@ -1,8 +1,9 @@
 //! Numbers the actions of a shard's entries.
 
 use ripplecast_tile::Action;
+use ripplecast_trace::Op;
 
-use super::call::Kind;
+use super::call::{Kind, op_code};
 use super::track::Half;
 use crate::table::{Keyed, Table};
 
@@ -121,6 +122,11 @@ impl Actions {
     pub fn with_edges(&mut self, other: u32, edges: u32) -> u32 {
         let op_code = self.words.items[other as usize].0[1] as u8;
         self.number_coded(Action { edges, ..self.items[other as usize] }, op_code)
+    }
+
+    /// The same but for its op.
+    pub fn with_op(&mut self, other: u32, op: Op) -> u32 {
+        self.number_coded(Action { op, ..self.items[other as usize] }, op_code(op))
     }
 
     #[inline(always)]

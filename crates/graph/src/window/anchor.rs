@@ -3,7 +3,7 @@
 //! An edge costs what the model says, capped at what the trace allows. The residual is the rest.
 //! A call is anchored once, which also notes how the [ends](super::ends) of a range differ in it.
 
-use ripplecast_tile::{End, Link, LinkKind};
+use ripplecast_tile::{End, Group, Link, LinkKind};
 use ripplecast_trace::{Collective, Op};
 
 use super::Matched;
@@ -13,7 +13,8 @@ use super::collectives::Entry;
 use super::draft::{Draft, Edge};
 use super::emit::{Layout, Slot};
 use super::held::Lag;
-use super::prices::{Certainty, Price, Prices, Terms};
+use super::prices::{Certainty, LEAST_DOUBT_NS, Price, Prices, Terms};
+use super::readings::{Flight, Reading};
 use super::ties::{Bans, Firmness, Tie};
 use super::track::{Half, Standing, Track};
 use super::wait::{Edges, Source, Wait, is_far_over};
@@ -52,6 +53,12 @@ struct Current {
     /// The start of the latest that is only likely. The low end can keep it, unless it is idle there.
     latest_doubted: Option<(i64, Option<Cause>)>,
     possible: Vec<Cause>,
+    /// When the cause of each of its edges started.
+    starts_ns: Vec<i64>,
+    /// Whether any of those may have cost much more or less, had the call not waited for it.
+    may_hide: bool,
+    /// Whether it took far longer than its transfers, with nothing else to blame.
+    is_slow: bool,
 }
 
 impl Current {
@@ -60,7 +67,9 @@ impl Current {
         (self.index, self.first_edge, self.end_ns) = (index, draft.edge_slot.len(), call.end_ns);
         (self.ready_ns, self.certain_ns) = (call.start_ns, call.start_ns);
         (self.doubted, self.latest_doubted) = (0, None);
+        (self.may_hide, self.is_slow) = (false, false);
         self.possible.clear();
+        self.starts_ns.clear();
     }
 
     #[inline(always)]
@@ -84,7 +93,17 @@ impl Current {
             draft.ends[End::Low as usize].dropped.push(draft.edge_slot.len() as u32);
             self.doubted += 1;
         }
+        self.may_hide |= cause.price.may_be_hidden;
+        self.starts_ns.push(cause.start_ns);
         draft.push_edge(edge);
+    }
+
+    /// The latest of its edges that are only likely, if the call was seen to wait for it.
+    #[inline]
+    fn awaited(&self) -> Option<Flight> {
+        let (start_ns, cause) = self.latest_doubted?;
+        let cause = cause.filter(|_| start_ns >= self.certain_ns + TELLING_NS)?;
+        Some(Flight { edge: cause.edge(self.end_ns), start_ns })
     }
 
     #[inline(always)]
@@ -93,6 +112,15 @@ impl Current {
             self.latest_doubted = Some((start_ns, cause));
         }
     }
+}
+
+/// What a call waits for in files.
+#[derive(Clone, Copy, Default)]
+struct Files {
+    /// The first post of the file requests that it ends, unless it makes that itself.
+    post: Option<Cause>,
+    /// Whether it ends messages too.
+    are_beside_messages: bool,
 }
 
 /// Anchors the calls of one rank.
@@ -174,13 +202,22 @@ impl<'a> Anchor<'a> {
             }
             None => self.close_otherwise(index, first_close)?,
         };
+        let is_of_files = kind.file.is_some() || kind.op.is_file_call();
+        let files =
+            if is_of_files { self.close_files(kind, first_close) } else { Files::default() };
         let edges = self.draft.edge_slot.len() - self.current.first_edge;
-        if kind.op.is_file_call() && self.outlasts_messages(kind, first_close) {
-            self.note_file_beside(call, edges);
+        // A blocking collective waits for all of its own transfers.
+        self.current.may_hide &= !matches!(kind.op, Op::Collective(_));
+        let has_open_costs = self.current.may_hide || self.current.is_slow || is_of_files;
+        self.draft.rests_on_times |= self.current.may_hide;
+        if has_open_costs && kind.idle_ns.is_none() {
+            self.read_anew(End::Low, files);
         } else if self.current.doubted > 0 || kind.idle_ns.is_some() {
             self.note_low_end(edges);
         }
-        if !self.current.possible.is_empty() || kind.may_be_work {
+        if has_open_costs && !kind.may_be_work {
+            self.read_anew(End::High, files);
+        } else if !self.current.possible.is_empty() || kind.may_be_work {
             self.note_high_end((call, kind), edges);
         }
         Some((call.end_ns - self.current.ready_ns, Linked { edges: edges as u32, unlinked }))
@@ -221,6 +258,7 @@ impl<'a> Anchor<'a> {
         let is_in_doubt = kind.may_be_work || kind.idle_ns.is_some();
         (kind.closes > 0 && !is_in_doubt).then_some(())?;
         let (mut latest_ns, mut hop_ns) = (call.start_ns, 0);
+        let has_slow_nodes = !window.network.transfers.slow_nodes.is_empty();
         let is_in_time = |(_, entry): &(Source, Entry)| entry.start_ns < call.end_ns;
         let cause = |(source, Entry { start_ns, .. }), price| Cause {
             slot: layout.slot(window, source),
@@ -236,13 +274,15 @@ impl<'a> Anchor<'a> {
             let half = &track.halves[index];
             match half.role {
                 Role::Send if window.is_eager(half) && !window.doubts_handshake(half) => continue,
+                Role::Send | Role::Recv if has_slow_nodes && half.off_node => return None,
                 Role::Send | Role::Recv => {}
                 Role::Collective(pattern) if synchronises(pattern) && is_plain(half) => {
                     let number = half.partner().filter(|_| half.peer != SPARSE)?;
                     let instance = &window.collectives.all[number];
                     (instance.is_whole()
                         && !instance.ends_empty()
-                        && !window.is_in_doubt(rank, half))
+                        && !window.is_in_doubt(rank, half)
+                        && !window.recipe.habits.may_be_local(pattern, kind.op))
                     .then_some(())?;
                     let last = Some((Source::Last(number), instance.last)).filter(is_in_time)?;
                     let price = prices.of(window, window.collective_link(half, pattern, kind.op));
@@ -366,30 +406,94 @@ impl<'a> Anchor<'a> {
             && !kind.op.is_file_call()
             && kind.closes > 0;
         if transfers && wait.is_far_over() && off_cpu_ns < residual_ns / 2 {
+            self.current.is_slow = residual_ns > LEAST_DOUBT_NS;
             tally.unexplained += 1;
             *tally.unexplained_ns.entry((kind.region, kind.op)).or_default() += residual_ns as u128;
         }
     }
 
-    /// Whether a file call also ends messages, and goes on long after they could have come.
+    /// Adds the edge from the post of a file request that tests found unfinished. It lasts until the last of those.
     #[cold]
-    fn outlasts_messages(&mut self, kind: &Kind, first_close: usize) -> bool {
+    fn close_files(&mut self, kind: &Kind, first_close: usize) -> Files {
+        let Self { window, layout, rank, track, .. } = *self;
+        let call = &track.calls[self.current.index];
         let closes = first_close..first_close + kind.closes as usize;
-        let mut halves = closes.filter_map(|close| self.track.closed_half(close));
-        let has_messages = halves.any(|at| !self.track.halves[at].role.is_of_collective());
-        self.draft.rests_on_times |= has_messages;
-        has_messages && is_far_over(self.current.end_ns - self.current.ready_ns, 0)
+        let closed = closes.filter_map(|close| track.closed_half(close));
+        let is_message = |half: &Half| half.role != Role::Void && !half.role.is_of_collective();
+        let has_messages = closed.clone().any(|at| is_message(&track.halves[at]));
+        let are_beside_messages = has_messages || !kind.op.is_file_call();
+        let posts = closed.filter(|&at| {
+            let half = &track.halves[at];
+            let is_of_file = half.role == Role::Void || !are_beside_messages;
+            kind.file.is_some() && is_of_file && half.start_ns < call.start_ns
+        });
+        let price = self.prices.of(window, Link::new(LinkKind::File, false, 0));
+        let cause = |at: usize| Cause {
+            slot: layout.half(rank, track, at),
+            start_ns: track.halves[at].start_ns,
+            price,
+        };
+        // Tests do not say which request was unfinished, so the latest asks least of the trace.
+        if let Some(tested_ns) = kind.file.and_then(|file| file.since_test_ns)
+            && let Some(post) = posts.clone().max().map(cause)
+        {
+            let model_ns = (call.start_ns - tested_ns - post.start_ns).max(0);
+            let post = Cause { price: Price { model_ns, ..price }, ..post };
+            self.current.add_likeliest(post, false, self.draft);
+        }
+        self.draft.rests_on_times |= kind.file.is_some() || are_beside_messages;
+        Files { post: posts.min().map(cause), are_beside_messages }
     }
 
-    /// A file's time runs beside the messages and not after them, so it is an edge from the call's own start.
-    fn note_file_beside(&mut self, call: &Call, edges: usize) {
-        let Current { index, first_edge, doubted, .. } = self.current;
-        let link = Link { kind: LinkKind::File, off_node: false, bytes: 0, queued_bytes: 0 };
-        let (slot, link) =
-            (self.layout.call(self.rank, index), self.prices.of(self.window, link).link);
-        let low = &mut self.draft.ends[End::Low as usize];
-        low.add_edge(first_edge + edges, Edge { slot, link, cost_ns: call.end_ns - call.start_ns });
-        low.set_entry(self.first_entry + index, edges - doubted + 1, 0);
+    /// Notes an end's edges for a call whose costs are open too.
+    #[inline(never)]
+    fn read_anew(&mut self, end: End, files: Files) {
+        let Self { window, layout, rank, track, first_entry, .. } = *self;
+        let Self { draft, prices, current, .. } = self;
+        let Current { index, first_edge, end_ns, ready_ns, .. } = *current;
+        let (start_ns, after) = (track.calls[index].start_ns, draft.edge_slot.len());
+        let dropped = &mut draft.ends[end as usize].dropped;
+        let doubted = dropped.split_off(dropped.partition_point(|&at| (at as usize) < first_edge));
+        let kept = (first_edge..after).zip(&current.starts_ns);
+        let kept = kept.filter(|&(at, _)| doubted.binary_search(&(at as u32)).is_err());
+        let flights = kept.map(|(at, &start_ns)| Flight { edge: draft.edge(at), start_ns });
+        let running_ns = end_ns - track.off_cpu_ns(index).min(end_ns - ready_ns);
+        let mut reading = Reading { flights: flights.collect(), start_ns, end_ns: running_ns };
+        let until = |cause: Cause, arrival_ns: i64| {
+            let (cost_ns, start_ns) = (arrival_ns - cause.start_ns, cause.start_ns);
+            Flight { edge: Edge { slot: cause.slot, link: cause.price.link, cost_ns }, start_ns }
+        };
+        match end {
+            End::Low => reading.flights.extend(current.awaited()),
+            End::High => {
+                reading.flights.extend(current.possible.iter().map(|&cause| {
+                    until(cause, cause.start_ns + cause.edge(ready_ns).cost_ns.max(0))
+                }))
+            }
+        }
+        if !(current.is_slow && reading.blame_transfers(window, prices)) && current.may_hide {
+            reading.price_hidden(end, prices);
+        }
+        // A file's time runs beside the messages and not after them. It may also have run beside the work before.
+        let file = match end {
+            End::Low if files.are_beside_messages && is_far_over(running_ns - start_ns, 0) => {
+                let price = prices.of(window, Link::new(LinkKind::File, false, 0));
+                Some(until(Cause { slot: layout.call(rank, index), start_ns, price }, running_ns))
+            }
+            End::Low => None,
+            End::High => (files.post.filter(|post| start_ns - post.start_ns > LEAST_DOUBT_NS))
+                .map(|post| until(post, reading.latest_arrival_ns())),
+        };
+        reading.flights.extend(file);
+        let edges = reading.flights.iter().map(|flight| flight.edge);
+        if edges.clone().eq((first_edge..after).map(|at| draft.edge(at))) {
+            return;
+        }
+        let (changes, entry) = (&mut draft.ends[end as usize], first_entry + index);
+        changes.dropped.extend(first_edge as u32..after as u32);
+        edges.for_each(|edge| changes.add_edge(after, edge));
+        changes.set_entry(entry, reading.flights.len(), end_ns - reading.ready_ns());
+        changes.file_calls.extend(file.filter(|_| files.are_beside_messages).map(|_| entry));
     }
 
     /// Of the call's `edges` that are only likely, it keeps the latest if the call was seen to wait for it.
@@ -397,10 +501,7 @@ impl<'a> Anchor<'a> {
     fn note_low_end(&mut self, edges: usize) {
         let Current { index, first_edge, end_ns, mut certain_ns, doubted, .. } = self.current;
         let (low, mut kept) = (&mut self.draft.ends[End::Low as usize], edges - doubted);
-        if let Some((start_ns, Some(cause))) = self.current.latest_doubted
-            && start_ns >= certain_ns + TELLING_NS
-        {
-            let edge = cause.edge(end_ns);
+        if let Some(Flight { edge, start_ns }) = self.current.awaited() {
             low.add_edge(first_edge + edges, edge);
             (certain_ns, kept) = (start_ns + edge.cost_ns, kept + 1);
         }
@@ -460,7 +561,14 @@ impl Edges for Anchor<'_> {
         let cause = self.cause(of[0], entry, link);
         self.add_any(cause, entry, false, it);
         let single = Cause { slot: self.layout.slot(self.window, of[1]), ..cause };
-        self.current.doubt(entry.start_ns, (!entry.is_idle).then_some(single));
+        // A call that may be local has work of its own, so only a prompt end shows that it waited.
+        let is_sync = matches!(
+            link.kind,
+            LinkKind::File | LinkKind::Collective(Group { kind: Collective::Sync, .. })
+        );
+        let waited_ns = entry.start_ns - self.track.calls[self.current.index].start_ns;
+        let may_show = !is_sync || self.current.end_ns - entry.start_ns <= waited_ns / 3;
+        self.current.doubt(entry.start_ns, (!entry.is_idle && may_show).then_some(single));
         cause.price.model_ns
     }
 }

@@ -5,7 +5,7 @@ use ripplecast_trace::Op;
 
 use super::collectives::Entry;
 use super::wait::FAR_OVER_NS;
-use crate::read::is_mpi;
+use crate::read::{FileWait, is_mpi};
 use crate::slice;
 
 /// A wait that completes nothing and takes longer than this had a request that the trace lacks.
@@ -33,13 +33,17 @@ pub(super) struct Kind {
     pub may_be_work: bool,
     /// As in its [`Doubt`](crate::read::Doubt).
     pub idle_ns: Option<i64>,
+    pub file: Option<FileWait>,
+}
+
+pub(super) fn op_code(op: Op) -> u8 {
+    Op::all().position(|other| other == op).expect("every op is listed") as u8
 }
 
 impl Kind {
     pub fn of(
         &slice::Kind { op, region, events, opens, closes, off_cpu_us, doubt, .. }: &slice::Kind,
     ) -> Self {
-        let op_code = Op::all().position(|other| other == op).expect("every op is listed") as u8;
         // Full buffers can hold up even the call that only starts a send, and a library may do all
         // of collective MPI-IO in the call that begins it.
         let (usual_ns, waits_after_ns) = match op {
@@ -60,10 +64,11 @@ impl Kind {
             closes,
             off_cpu_us,
             op,
-            op_code,
+            op_code: op_code(op),
             is_mpi,
             may_be_work: doubt.may_be_work && closes > 0,
             idle_ns: doubt.idle_ns,
+            file: doubt.file,
         }
     }
 

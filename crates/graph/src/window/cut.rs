@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use ripplecast_tile::{Phase, Shard};
+use ripplecast_trace::Op;
 
 use super::call::Carried;
 use super::track::{Half, Mixer, Standing, Track};
@@ -49,12 +50,13 @@ fn hash_all<T: Hash + Sync>(items: &[T], least: usize) -> u64 {
 }
 
 impl Half {
-    /// Whether it is held until its collective's last entry, given whether it `stays` that long.
-    pub fn waits_for_all(&self, recipe: &Recipe, stays: bool) -> bool {
+    /// Whether it is held until its collective's last entry, given its call and whether it `stays` that long.
+    pub fn waits_for_all(&self, recipe: &Recipe, op: Op, stays: bool) -> bool {
         let Role::Collective(kind) = self.role else { return false };
         synchronises(kind)
             && self.peer != SPARSE
             && !recipe.habits.guesses_peers(kind, self.bytes)
+            && !recipe.habits.may_be_local(kind, op)
             && self.standing != Standing::Empty
             && (self.bytes > 0 || self.funnels_below(recipe) == 0)
             && (binds(kind, self.bytes) || stays)
@@ -79,7 +81,7 @@ impl Cut {
     pub fn of_calls(recipe: &Recipe, all: &[(Carried, Half)]) -> Option<Self> {
         let last_entry_ns = all.iter().map(|(call, _)| call.times_ns[0]).max()?;
         let inside = |(call, half): &(Carried, Half)| {
-            (call.times_ns[1] > last_entry_ns && half.waits_for_all(recipe, true))
+            (call.times_ns[1] > last_entry_ns && half.waits_for_all(recipe, call.kind.op, true))
                 .then(|| Inside::of(*call, half, (0, 0)))
         };
         let calls = CutCalls::of(all.iter().map(inside).collect::<Option<_>>()?);

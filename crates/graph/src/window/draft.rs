@@ -96,7 +96,7 @@ impl Draft {
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Edge {
     pub slot: Slot,
     pub link: u32,

@@ -3,6 +3,7 @@
 //! An end is the likeliest draft with some [`Changes`]. The low end leaves out the edges that are not
 //! certain, unless the call was seen to wait for them, and takes work between polls for waiting. The
 //! high end adds all that are [possible](super::possible), and takes the pauses of a polling loop for work.
+//! Costs that the trace leaves open get [other readings](super::readings) too.
 //! Either way the residual is what gives the recorded end, so every end gives back the recording.
 //!
 //! Neither has a cycle: the low end's edges follow from the likeliest ones, and no possible edge is a tie.
@@ -10,6 +11,7 @@
 use bytes::Bytes;
 use rayon::prelude::*;
 use ripplecast_tile::{Action, Durations, End, Tile, encode_window, with_ends};
+use ripplecast_trace::{Op, Unmodelled};
 use rustc_hash::FxHashMap;
 
 use super::draft::{Draft, Edge};
@@ -31,6 +33,8 @@ pub(super) struct Changes {
     added: Vec<(u32, Edge)>,
     /// Entries, each with its number of edges and its residual.
     entries: Vec<(u32, u32, i64)>,
+    /// The entries that are file calls there alone.
+    pub file_calls: Vec<usize>,
     /// The entries that have no gap.
     gapless: Vec<usize>,
     /// The entries that are polling loops whose pauses count as work, ascending.
@@ -87,6 +91,10 @@ impl Changes {
             let action = &mut draft.tile.action[entry as usize];
             *action = draft.actions.with_edges(*action, edges);
             draft.tile.residual.set_ns(entry as usize, residual_ns);
+        }
+        for &entry in &self.file_calls {
+            let action = &mut draft.tile.action[entry];
+            *action = draft.actions.with_op(*action, Op::Unmodelled(Unmodelled::FileIo));
         }
         let edges = likeliest.edge_slot.len();
         draft.reserve_edges(edges - self.dropped.len() + self.added.len());

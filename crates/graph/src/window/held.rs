@@ -252,8 +252,7 @@ impl<'a> Wait<'a> {
         let half = &self.track.halves[index];
         let instance = |half: &Half| Some(&self.window.collectives.all[half.partner()?]);
         let Instance { group, off_node, .. } = *instance(half)?;
-        let link =
-            Link { kind: LinkKind::Relay(group), off_node, bytes: half.bytes, queued_bytes: 0 };
+        let link = Link::new(LinkKind::Relay(group), off_node, half.bytes);
         let earliest_ns =
             self.earliest_ns(&Link { kind: LinkKind::Collective(group), ..link }, lag);
         let link = match self.kind.op.is_file_call() {

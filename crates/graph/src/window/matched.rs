@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 
-use ripplecast_tile::Network;
+use ripplecast_tile::LinkCosts;
 use ripplecast_trace::Collective;
 
 use super::Trust;
@@ -21,7 +21,7 @@ use crate::windows::Boundary;
 #[derive(Clone, Copy)]
 pub(super) struct Matched<'a> {
     pub recipe: &'a Recipe,
-    pub network: &'a Network,
+    pub network: &'a LinkCosts,
     pub tracks: &'a [Track],
     pub collectives: &'a Collectives,
 }
@@ -198,7 +198,8 @@ impl Matched<'_> {
             let opens_here = index >= track.carried
                 && half.call == track.done
                 && track.kinds[call.kind()].closes == 1;
-            let waits = half.waits_for_all(self.recipe, call.end_ns >= last_entry_ns);
+            let op = track.kinds[call.kind()].op;
+            let waits = half.waits_for_all(self.recipe, op, call.end_ns >= last_entry_ns);
             half.partner().filter(|_| {
                 opens_here && waits && half.closed_by == track.done + 1 && !track.has_backlog()
             })

@@ -20,6 +20,7 @@ mod moves;
 mod possible;
 mod prices;
 mod reach;
+mod readings;
 mod repair;
 mod skim;
 mod template;
@@ -33,7 +34,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use ripplecast_tile::{Network, Shard, ShardId, Window, encode_window};
+use ripplecast_tile::{LinkCosts, Shard, ShardId, Window, encode_window};
 use ripplecast_trace::RankId;
 
 use self::collectives::Collectives;
@@ -81,7 +82,7 @@ pub(crate) enum Outcome {
 /// The state between two windows.
 pub(crate) struct Frontier {
     pub recipe: Arc<Recipe>,
-    network: Network,
+    network: LinkCosts,
     /// For each rank, its shard and its track there.
     places: Vec<(ShardId, u32)>,
     tracks: Vec<Track>,
@@ -109,7 +110,7 @@ enum State {
 }
 
 impl Frontier {
-    pub fn new(recipe: Arc<Recipe>, network: Network) -> Self {
+    pub fn new(recipe: Arc<Recipe>, network: LinkCosts) -> Self {
         let places = recipe.plan.rank_places();
         let tracks = places.iter().map(|_| Track::default()).collect();
         let (templates, unserved, misses, repeated) = Default::default();

@@ -1,7 +1,7 @@
 //! Numbers and prices the links of a draft. A loop's messages come again and again, so what the
 //! library and the model say of each is worked out once.
 
-use ripplecast_tile::{Link, LinkKind};
+use ripplecast_tile::{End, Link, LinkKind};
 use ripplecast_trace::Op;
 
 use super::Matched;
@@ -10,12 +10,16 @@ use crate::read::Role;
 use crate::table::Table;
 
 const REMEMBERED: usize = 256;
+/// A smaller doubt about one transfer's cost gives the ends of a range no edges of their own.
+pub(super) const LEAST_DOUBT_NS: i64 = 20_000;
 
 /// A link's number, and its cost in the model.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Price {
     pub link: u32,
     pub model_ns: i64,
+    /// Whether it may have cost much more or less, if no call waited for it.
+    pub may_be_hidden: bool,
 }
 
 /// Which graphs have an edge.
@@ -43,7 +47,8 @@ pub(super) struct Terms {
 
 pub(super) struct Prices {
     links: Table<Link>,
-    model_ns: Vec<i64>,
+    /// By link: its price, and by [`End`] what it costs more there if no call waited for it.
+    prices: Vec<(Price, [i64; 2])>,
     /// Those used last, by a hash.
     terms: Box<[Terms; REMEMBERED]>,
 }
@@ -51,7 +56,7 @@ pub(super) struct Prices {
 impl Default for Prices {
     fn default() -> Self {
         let terms = Box::new([Terms::default(); REMEMBERED]);
-        Self { links: Table::default(), model_ns: Vec::new(), terms }
+        Self { links: Table::default(), prices: Vec::new(), terms }
     }
 }
 
@@ -59,10 +64,33 @@ impl Prices {
     #[inline(always)]
     pub fn of(&mut self, window: &Matched, link: Link) -> Price {
         let number = self.links.number(link);
-        if number as usize == self.model_ns.len() {
-            self.model_ns.push(window.network.anchored_ns(&link));
+        if number as usize == self.prices.len() {
+            self.add(window, &link);
         }
-        Price { link: number, model_ns: self.model_ns[number as usize] }
+        self.prices[number as usize].0
+    }
+
+    #[inline(never)]
+    fn add(&mut self, window: &Matched, link: &Link) {
+        let model_ns = window.network.anchored_ns(link);
+        let changes_ns = End::ALL.map(|end| {
+            let change_ns = window.network.hidden_change_ns(end, link);
+            if change_ns.abs() > LEAST_DOUBT_NS.max(model_ns / 4) { change_ns } else { 0 }
+        });
+        let (link, may_be_hidden) = (self.prices.len() as u32, changes_ns != [0; 2]);
+        self.prices.push((Price { link, model_ns, may_be_hidden }, changes_ns));
+    }
+
+    pub fn link(&self, number: u32) -> Link {
+        self.links.items[number as usize]
+    }
+
+    pub fn model_ns(&self, link: u32) -> i64 {
+        self.prices[link as usize].0.model_ns
+    }
+
+    pub fn hidden_change_ns(&self, link: u32, end: End) -> i64 {
+        self.prices[link as usize].1[end as usize]
     }
 
     /// That of a message which lost so many bytes' time to others.

@@ -4,7 +4,7 @@
 //! is pushed only as far as it would overlap. A call whose cause lies in the next window waits for
 //! that window, with all that follows it. Ranks that wait for each other are a cycle.
 
-use ripplecast_tile::{Network, Phase};
+use ripplecast_tile::{LinkCosts, Phase};
 
 use super::collectives::Collectives;
 use super::track::Track;
@@ -45,7 +45,7 @@ struct Meeting {
 
 struct Replay<'a> {
     recipe: &'a Recipe,
-    network: &'a Network,
+    network: &'a LinkCosts,
     tracks: &'a mut [Track],
     collectives: &'a Collectives,
     places: Vec<Place>,
@@ -58,7 +58,7 @@ struct Replay<'a> {
 
 /// Gives what was repaired, or `None` if the window started from a wrong guess.
 pub(super) fn repair(
-    (recipe, network): (&Recipe, &Network),
+    (recipe, network): (&Recipe, &LinkCosts),
     tracks: &mut [Track],
     collectives: &Collectives,
     window: u32,

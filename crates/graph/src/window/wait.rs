@@ -92,7 +92,7 @@ impl Half {
     /// The link of a message's half, or of a peer of a sparse all-to-all.
     #[inline]
     pub fn link(&self, kind: LinkKind) -> Link {
-        Link { kind, off_node: self.off_node, bytes: self.bytes, queued_bytes: 0 }
+        Link::new(kind, self.off_node, self.bytes)
     }
 
     /// Whether a call that closes it leaves it to the library, without waiting for it.
@@ -107,11 +107,21 @@ impl Matched<'_> {
     #[inline]
     pub(super) fn collective_link(&self, half: &Half, kind: Collective, op: Op) -> Link {
         if op.is_file_call() {
-            return Link { kind: LinkKind::File, off_node: false, bytes: 0, queued_bytes: 0 };
+            return Link::new(LinkKind::File, false, 0);
         }
         let comm = &self.recipe.communicators[half.comm as usize];
         let kind = LinkKind::Collective(Group { kind, members: comm.members, nodes: comm.nodes });
-        Link { kind, off_node: comm.nodes > 1, bytes: half.bytes, queued_bytes: 0 }
+        Link::new(kind, comm.nodes > 1, half.bytes)
+    }
+
+    /// A link of a rank's message, with the costs of its nodes if either is slow.
+    #[inline]
+    pub(super) fn with_own_cost(&self, rank: u32, half: &Half, link: Link) -> Link {
+        if !half.off_node || self.network.transfers.slow_nodes.is_empty() {
+            return link;
+        }
+        let nodes = [rank, half.peer].map(|rank| self.recipe.plan.rank_node[rank as usize]);
+        Link { own: self.network.own_cost(nodes, &link), ..link }
     }
 
     /// How a call that closes a message's half depends on the other half, if it does. Also says
@@ -271,6 +281,7 @@ impl<'a> Wait<'a> {
             return;
         };
         let link = Link { queued_bytes: self.queued_bytes, ..link };
+        let link = self.window.with_own_cost(self.rank, half, link);
         let admitted =
             |&(source, entry): &(_, Entry)| self.admits(source, entry.start_ns, firmness);
         let Some((source, entry)) = half.cause().filter(admitted) else { return self.dropped += 1 };
@@ -284,6 +295,7 @@ impl<'a> Wait<'a> {
         if pulls {
             let (own, link) =
                 (Source::Half(self.rank, index), Link { kind: LinkKind::Pull, ..link });
+            let link = self.window.with_own_cost(self.rank, half, link);
             self.edge(edges, own, half.entry(), link, Firmness::Certain);
         }
         if self.window.awaits_move(half) {
@@ -294,8 +306,9 @@ impl<'a> Wait<'a> {
                 moved.filter(is_in_time).filter(|_| half.peer != self.rank)
             {
                 let doubt = doubt.is_some() || !self.window.surely_awaits_move(half);
-                let (source, link) =
-                    ((source, doubt.then_some(source)), half.link(LinkKind::Progress));
+                let source = (source, doubt.then_some(source));
+                let link =
+                    self.window.with_own_cost(self.rank, half, half.link(LinkKind::Progress));
                 self.doubtful_edge(edges, source, entry, link, Firmness::Likely);
             }
         }
@@ -383,7 +396,9 @@ impl<'a> Wait<'a> {
         };
         match cause.filter(|&(source, entry)| self.admits(source, entry.start_ns, firmness)) {
             Some((source, entry)) => {
-                let is_guessed = self.window.recipe.habits.guesses_peers(kind, half.bytes);
+                let habits = &self.window.recipe.habits;
+                let is_guessed = habits.guesses_peers(kind, half.bytes)
+                    || habits.may_be_local(kind, self.kind.op);
                 let givers = || collectives.givers(instance, entry.start_ns + 1, tracks);
                 let last = is_guessed.then(givers).and_then(<[_]>::last);
                 let doubt = last.map(|last| Source::Half(last.rank, last.half as usize));

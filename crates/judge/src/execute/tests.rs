@@ -14,6 +14,7 @@ fn ends(code: Vec<Vec<Call>>) -> Vec<i64> {
         on_node: link,
         off_node: link,
         slow_node: None,
+        slow_node_bytes: 1.,
         eager_bytes: 100,
         seed: 0,
     };

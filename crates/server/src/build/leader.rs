@@ -15,7 +15,7 @@ use ripplecast_graph::{
 };
 use ripplecast_graph::{Partners, Survey, SurveySpec, Workers};
 use ripplecast_store::{Owner, SealedTrace};
-use ripplecast_tile::Network;
+use ripplecast_tile::LinkCosts;
 use ripplecast_trace::{Nanos, RankId, ServerId};
 
 use super::finish::{Finish, finish};
@@ -351,12 +351,12 @@ impl Workers for Leader {
     async fn stretch(
         &mut self,
         recipe: &Arc<Recipe>,
-        network: &Network,
+        network: &LinkCosts,
         specs: Vec<StretchSpec>,
     ) -> Result<Vec<StretchReport>, BuildError> {
         let sliced = self.sliced.clone().expect("slicing comes first");
         let key = StageKey::of(&(sliced.basis, network, &specs, &self.placement));
-        self.begin(key, Inputs::Match { sliced, network: *network })?;
+        self.begin(key, Inputs::Match { sliced, network: network.clone() })?;
         let before = |window| specs.partition_point(|spec| spec.windows.start < window) as u32;
         let ends = self.builders.iter().skip(1).map(|&(first, _)| first).chain([u32::MAX]);
         let seat = |(&(first, server), end)| Seat::new(server, before(first)..before(end));

@@ -219,7 +219,7 @@ pub(super) async fn serve(
         let held = awaited.take().or_else(|| memory::reserve_if_free(&server, request_bytes));
         let held = (held.ok_or(BuildError::Memory { request_bytes, limit_bytes })?, None);
         let builder =
-            Builder::new(&server, &graph.sliced, (graph.plan.network, spec.clone()), held);
+            Builder::new(&server, &graph.sliced, (graph.plan.link_costs(), spec.clone()), held);
         builder.await?.run(&server, &keep).await?;
         if let Some(tiles) = wanted.lock().take() {
             return Ok(tiles.into_iter().map(Payload).collect());

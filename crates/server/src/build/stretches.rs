@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use ripplecast_graph::{BuildError, Stretch, StretchReport, StretchSpec, WindowTiles};
 use ripplecast_net::Permit;
-use ripplecast_tile::Network;
+use ripplecast_tile::LinkCosts;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -46,7 +46,7 @@ pub(super) struct Parked(Mutex<BTreeMap<u32, (u32, Builder)>>);
 pub(super) async fn run(
     server: &Arc<Server>,
     parked: &Arc<Parked>,
-    (sliced, network): (&Sliced, Network),
+    (sliced, network): (&Sliced, LinkCosts),
     Windows { spec, placement, seat, until, .. }: Windows,
 ) -> Result<StretchReport, BuildError> {
     let (end, earlier) = (spec.windows.end, parked.0.lock().remove(&seat));
@@ -93,7 +93,7 @@ impl Builder {
     pub async fn new(
         server: &Arc<Server>,
         sliced: &Sliced,
-        (network, spec): (Network, StretchSpec),
+        (network, spec): (LinkCosts, StretchSpec),
         _memory: (Reservation, Option<Permit>),
     ) -> Result<Self, BuildError> {
         let recipe = sliced.basis.recipe(server).await?;

@@ -14,7 +14,7 @@ use ripplecast_control::Fence;
 use ripplecast_graph::{BuildError, Partners, Recipe, StretchReport, Survey, SurveySpec};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_schedule::Limits;
-use ripplecast_tile::{Network, compress_lightly, decompress_lightly};
+use ripplecast_tile::{LinkCosts, compress_lightly, decompress_lightly};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
@@ -47,7 +47,7 @@ pub(super) struct StageId {
 pub(super) enum Inputs {
     Survey { trace: TraceId, spec: Arc<SurveySpec> },
     Slice { basis: Basis, recipe: Arc<Recipe> },
-    Match { sliced: Sliced, network: Network },
+    Match { sliced: Sliced, network: LinkCosts },
 }
 
 impl Inputs {
@@ -205,7 +205,7 @@ pub(super) async fn run(
             (Inputs::Match { sliced, network }, Work::Windows(mut windows)) => {
                 windows.spent_bins.retain(|&bin| stage.freed_bins.lock().insert(bin));
                 slices::free(&server, sliced.basis, std::mem::take(&mut windows.spent_bins));
-                let inputs = (sliced, *network);
+                let inputs = (sliced, network.clone());
                 stretches::run(&server, &stage.parked, inputs, windows).await.map(Done::Matched)
             }
             _ => Err(BuildError::Failed("a task of the build does not suit its stage".into())),

@@ -287,7 +287,8 @@ fn widen_ranges(run: &mut RunSummary, passes: &[Arc<Model>], recorded: &RunSumma
         let waits = Vec::from_iter(UnsureWaits::of(model, at));
         // They widen the figure, since an end's replay may have the other reading already.
         let with_waits = |[low, high]: [Nanos; 2], figure, recorded, parts| {
-            let around = waits.iter().fold([figure; 2], |ends, it| it.widen(ends, recorded, parts));
+            let around = (waits.iter())
+                .fold([figure; 2], |ends, it| it.widen(ends, figure - low, (recorded, parts)));
             [low.min(around[0]), high.max(around[1])]
         };
         if !waits.is_empty() {

@@ -43,7 +43,8 @@ impl Prices {
         if is_priced || rules.changes_network(model.plan()) {
             for (link, ns) in wiring.links.decode()?.iter().zip(&mut link_ns) {
                 extras.extend(node_links.map(|links| links.extras(model.plan(), rules, link)));
-                let mut networks = node_links.iter().map(|links| &links.network).chain([changed]);
+                let mut networks =
+                    node_links.iter().map(|links| links.change.network()).chain([changed]);
                 if networks.any(|own| own != recorded && own.is_past_limit(recorded, link)) {
                     refuse(
                         "one transfer would take over the limit of 19 hours; use a faster network",

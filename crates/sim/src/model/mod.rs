@@ -11,9 +11,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use itertools::Itertools;
 use ripplecast_tile::program::{LANES, Mask};
-use ripplecast_tile::{
-    End, GraphPlan, Network, Part, RegionId, Rival, ShardId, TileError, WindowId,
-};
+use ripplecast_tile::{End, GraphPlan, Network, Part, RegionId, ShardId, TileError, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 
 use self::notes::{fit_notes, noise_note};
@@ -21,8 +19,9 @@ use self::segments::{segment_starts, straddled};
 use crate::balance::Balance;
 use crate::digest::{draw, mix};
 use crate::effects::MAX_KERNEL_FACTOR;
+use crate::link_change::LinkChange;
 use crate::loss::Cuts;
-use crate::node_links::NodeLinks;
+use crate::node_links::{NodeLinks, slowest_links};
 use crate::noise::{self, Pattern, Sharing};
 use crate::rerun::Probe;
 use crate::scenario::changes::{Change, Changes, Times};
@@ -127,8 +126,7 @@ pub(crate) struct Rules {
     pub rules: Vec<Rule>,
     pub patterns: Vec<Pattern>,
     pub network: Network,
-    /// If it is an end of the range of a change of network: which, and the networks that may have been recorded.
-    pub end: Option<(End, Vec<Rival>)>,
+    pub links: LinkChange,
     pub node_links: Option<NodeLinks>,
     /// If it changes the network: the least and the most by which that may scale a transfer, additions apart.
     pub network_factors: Option<[f64; 2]>,
@@ -147,7 +145,7 @@ impl Rules {
             rules: Vec::new(),
             patterns: Vec::new(),
             network: plan.network,
-            end: None,
+            links: LinkChange::new(plan, Default::default(), None),
             node_links: None,
             network_factors: None,
             cuts: Vec::new(),
@@ -158,7 +156,7 @@ impl Rules {
 
     /// Whether anchored edges get other costs than they have in the graph.
     pub fn changes_network(&self, plan: &GraphPlan) -> bool {
-        self.network != plan.network || self.end.is_some() || self.node_links.is_some()
+        self.links.changes_any(plan) || self.node_links.is_some()
     }
 
     pub fn in_shard(&self, shard: ShardId) -> impl Iterator<Item = (usize, &Rule)> + Clone {
@@ -303,7 +301,8 @@ impl Model {
             return refuse("the origins of the stalls to remove have not been found yet");
         }
         let changes = Changes::read(scenario)?;
-        let network_note = changes.check_network(plan.network)?;
+        let nodes = changes.nodes().map(|nodes| nodes.select(&plan)).transpose()?;
+        let network_note = changes.check_network(slowest_links(&plan, nodes.as_ref()))?;
         let mut rules = Vec::new();
         let (mut patterns, mut restarts) = (Vec::new(), Vec::new());
         for (selector, change, times) in &changes.rules {
@@ -357,16 +356,12 @@ impl Model {
             Costs::Anchored => (segment_starts(&plan, &[], costs), Vec::new()),
             Costs::Model => (starts.clone(), straddled(&plan)),
         };
-        let rival = |&recorded| Rival { recorded, changed: changes.network(recorded) };
         let edges = end.filter(|&end| plan.windows.iter().any(|window| window.has_end(end)));
         let end = end.filter(|_| Self::rests_on_fit(&plan, scenario));
-        let nodes = changes.nodes().map(|nodes| nodes.select(&plan)).transpose()?;
         let node_links = nodes.map(|nodes| {
-            let rival = |&recorded| Rival { recorded, changed: changes.node_network(recorded) };
-            let end = end.map(|end| (end, plan.rivals.iter().map(rival).collect()));
-            NodeLinks::new(&plan, nodes, changes.node_network(plan.network), end)
+            NodeLinks::new(&plan, nodes, LinkChange::new(&plan, changes.of_node_links(), end))
         });
-        let end = end.map(|end| (end, plan.rivals.iter().map(rival).collect()));
+        let links = LinkChange::new(&plan, changes.of_all_links(), end);
         let cuts = mending::rounds(&rules).iter().map(|_| Arc::default()).collect();
         let (mended, seed) = (mending::scenario_to_keep(scenario, &rules), changes.seed);
         let network_factors = changes.network_factors().filter(|_| plan.nodes.len() > 1);
@@ -374,7 +369,7 @@ impl Model {
             rules,
             patterns,
             network,
-            end,
+            links,
             node_links,
             network_factors,
             cuts,
@@ -567,7 +562,8 @@ impl Model {
 
     /// If it is an end of a range: the runs of segments in which it is the same as the likeliest replay.
     pub fn as_likeliest(&self) -> Vec<Range<u32>> {
-        let Some(end) = self.edges.filter(|_| self.variants.iter().all(|own| own.end.is_none()))
+        let Some(end) =
+            self.edges.filter(|_| self.variants.iter().all(|own| !own.links.is_an_end()))
         else {
             return Vec::new();
         };

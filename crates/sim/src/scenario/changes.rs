@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::mem::discriminant;
 
 use itertools::Itertools;
-use ripplecast_tile::{LogGps, Network, WorkKind};
+use ripplecast_tile::{LogGps, Network, Rival, WorkKind};
 use serde::Serialize;
 
 use super::reader::{Reader, missing};
@@ -119,6 +119,24 @@ pub(super) enum PathChange {
     Gap(i64),
     PerByteFs(f64),
     EagerBytes(u64),
+}
+
+/// What a scenario does to the paths on a node, and to those between nodes.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct PathChanges([Vec<PathChange>; 2]);
+
+impl PathChanges {
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(Vec::is_empty)
+    }
+
+    pub fn rival(&self, recorded: Network) -> Rival {
+        let mut changed = recorded;
+        for (changes, path) in self.0.iter().zip([&mut changed.on_node, &mut changed.off_node]) {
+            changes.iter().for_each(|change| change.apply(path));
+        }
+        Rival { recorded, changed }
+    }
 }
 
 impl PathChange {
@@ -313,17 +331,22 @@ impl Changes {
 
     /// The network of those links.
     pub fn node_network(&self, fitted: Network) -> Network {
-        let mut network = self.network(fitted);
-        self.node_changes().for_each(|change| change.apply(&mut network.off_node));
-        network
+        self.of_node_links().rival(fitted).changed
+    }
+
+    pub(crate) fn of_node_links(&self) -> PathChanges {
+        let PathChanges([on_node, mut off_node]) = self.of_all_links();
+        off_node.extend(self.node_changes());
+        PathChanges([on_node, off_node])
+    }
+
+    pub(crate) fn of_all_links(&self) -> PathChanges {
+        PathChanges([self.both_paths.clone(), [&self.both_paths[..], &self.off_node].concat()])
     }
 
     /// The network that this variant supposes, given the one that was fitted.
-    pub fn network(&self, mut network: Network) -> Network {
-        self.both_paths.iter().for_each(|change| change.apply(&mut network.on_node));
-        let off_node = self.both_paths.iter().chain(&self.off_node);
-        off_node.for_each(|change| change.apply(&mut network.off_node));
-        network
+    pub fn network(&self, fitted: Network) -> Network {
+        self.of_all_links().rival(fitted).changed
     }
 
     /// Refuses a network past the limits, and says where one could not be given all that was asked.

@@ -13,6 +13,7 @@ mod node_links;
 mod noise;
 mod oracle;
 mod range;
+mod remedies;
 mod scenarios;
 mod support;
 mod sweep;

@@ -136,6 +136,7 @@ impl Writer {
         let done = match part.kind {
             PartKind::Probe | PartKind::MatchedProbe | PartKind::OffCpu(_) => return Ok(()),
             PartKind::From | PartKind::To => return Ok(()),
+            _ if part.is_file_request() => return Ok(()),
             PartKind::Matched => {
                 let posted = self.end_request(part)?.unwrap_or_else(|| front.to_vec());
                 next.push(After::End(self.message(hop, channel, &posted)?.0));

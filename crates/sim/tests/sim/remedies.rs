@@ -1,0 +1,69 @@
+//! The ranges of what-ifs that make a job quicker, against the judge's programs with the change made.
+//!
+//! `RIPPLECAST_RANGED=139000000..139000999` scores those seeds, and prints each miss.
+
+use ripplecast_graph::build_in_memory;
+use ripplecast_judge::trial::{JobKind, Prediction};
+use ripplecast_judge::{Remedy, RemedyKind};
+use ripplecast_sim::{Leeway, MemoryGraph, Outline, Protocol};
+
+use crate::range::each_seed;
+use crate::support::scenario;
+
+/// With the kind of remedy, and whether the program overlaps large halos with work.
+fn prediction(seed: u64) -> Option<(RemedyKind, bool, Prediction)> {
+    let Remedy { kind, overlaps, program, recorded, scenario: words, true_ns } = Remedy::draw(seed);
+    // A change of microseconds drowns in the scatter of calls.
+    (true_ns < -50_000).then_some(())?;
+    let built = build_in_memory(&recorded.table.import().unwrap());
+    let built = built.inspect_err(|refusal| println!("seed {seed}: {refusal}")).ok()?;
+    let graph = MemoryGraph::encoded(built.plan, built.tiles);
+    let recorded = graph.plan.windows.last().unwrap().end;
+    let run = graph.run(&scenario(&words.join(" ")), 1, Protocol::Ahead).unwrap();
+    let totals = run.range.iter().flatten().chain(&run.outlines).map(Outline::total);
+    let ends = [totals.clone().min()?, totals.max()?];
+    let leeway = Leeway::of(run.replayer.model(), 0);
+    let range = leeway.map_or(Some(ends), |leeway| leeway.widen(ends, recorded, 1.));
+    let own = Prediction {
+        flag: words[0].clone(),
+        kind: JobKind::of(&program, false),
+        predicted_ns: (run.outlines[0].total() - recorded).0,
+        range_ns: range.map(|ends| ends.map(|end| (end - recorded).0)),
+        true_ns,
+        is_doubted: false,
+    };
+    if !own.holds() {
+        let shares = own.range_ns.map(|ends| ends.map(|ns| ns as f64 / true_ns as f64));
+        println!("seed {seed}: {shares:.3?} of {true_ns} ns for {words:?} {:?}", program.features);
+    }
+    Some((kind, overlaps, own))
+}
+
+#[test]
+fn ranges_hold_where_quicker_work_uncovers_a_transfer_or_slow_links_are_mended() {
+    let all = Vec::from_iter(each_seed("139000000..139000149", prediction).into_iter().flatten());
+    let mut holds = true;
+    for kind in RemedyKind::ALL {
+        let of_kind = all.iter().filter(|own| own.0 == kind);
+        for overlaps in [true, false] {
+            let own =
+                Vec::from_iter(of_kind.clone().filter(|own| own.1 == overlaps).map(|own| &own.2));
+            let width = |own: &&Prediction| {
+                own.range_ns.map_or(0, |[low, high]| 100 * (high - low)) / own.true_ns.abs()
+            };
+            let mut widths = Vec::from_iter(own.iter().map(width));
+            widths.sort_unstable();
+            let Some(median) = widths.get(widths.len() / 2) else { continue };
+            println!(
+                "{kind:?}, {}: {} of {} hold, {} are over 10% off, and the median width is {median}%",
+                if overlaps { "overlapped halos" } else { "other programs" },
+                own.iter().filter(|own| own.holds()).count(),
+                own.len(),
+                own.iter().filter(|own| own.error() > 0.1).count(),
+            );
+        }
+        let misses = of_kind.clone().filter(|own| !own.2.holds()).count();
+        holds &= misses <= of_kind.count().div_ceil(50);
+    }
+    assert!(holds, "under 98% of some kind's ranges hold");
+}
