@@ -3,7 +3,7 @@
 //! The change applies to the costs that the edge's own link had. Those are the fitted ones, unless the
 //! trace shows its node to be slow.
 
-use ripplecast_tile::{End, GraphPlan, Link, Network, OwnCost, Rival};
+use ripplecast_tile::{End, GraphPlan, Link, LogGps, Network, OwnCost, Rival};
 
 use crate::scenario::changes::PathChanges;
 
@@ -18,7 +18,16 @@ pub(crate) struct LinkChange {
 
 impl LinkChange {
     pub fn new(plan: &GraphPlan, changes: PathChanges, end: Option<End>) -> Self {
-        let end = end.map(|end| (end, plan.rivals.iter().map(|it| changes.rival(*it)).collect()));
+        let mut end =
+            end.map(|end| (end, Vec::from_iter(plan.rivals.iter().map(|it| changes.rival(*it)))));
+        // Where the trace does not tell G, more bandwidth may take off nearly all of a transfer.
+        if let Some((End::Low, rivals)) = &mut end
+            && let Some(per_byte_fs) = plan.transfers.hidden_per_byte_fs[1][End::High as usize]
+        {
+            let off_node = LogGps { per_byte_fs, ..plan.network.off_node };
+            let slowest = changes.rival(Network { off_node, ..plan.network });
+            rivals.extend((slowest.changed.off_node.per_byte_fs < per_byte_fs).then_some(slowest));
+        }
         Self { fitted: changes.rival(plan.network), changes, end }
     }
 
@@ -29,6 +38,10 @@ impl LinkChange {
 
     pub fn is_an_end(&self) -> bool {
         self.end.is_some()
+    }
+
+    pub fn is_low_end(&self) -> bool {
+        matches!(self.end, Some((End::Low, _)))
     }
 
     /// Whether any edge may get another cost than it has in the graph.
@@ -53,11 +66,29 @@ impl LinkChange {
     /// The part of that change which is to the edge's open time. That follows the latency, the bandwidth or neither.
     pub fn open_change_ns(&self, link: &Link) -> i64 {
         let Some((end, _)) = self.end.as_ref().filter(|_| link.own.open_ns > 0) else { return 0 };
-        let (own, plain) = (self.own_rival(link), &Link { own: OwnCost::default(), ..*link });
-        let change_ns = |it: Rival| it.changed.change_ns(&it.recorded, plain);
-        let readings = link.open_readings(&own.recorded).map(|it| self.changes.rival(it));
-        let all_ns = readings.into_iter().map(|reading| change_ns(reading) - change_ns(own));
-        all_ns.fold(0, if *end == End::Low { i64::min } else { i64::max })
+        self.open_changes_ns(link)
+            .into_iter()
+            .fold(0, if *end == End::Low { i64::min } else { i64::max })
+    }
+
+    /// At the low end, what an edge gains besides if all its cost is its own node's latency. The fit to all
+    /// links cannot rule that out.
+    pub fn own_latency_change_ns(&self, link: &Link) -> i64 {
+        if !self.is_low_end() || link.own.open_ns == 0 && link.own != OwnCost::default() {
+            return 0;
+        }
+        let whole = link.with_open_ns(self.fitted.recorded.cost_ns(link));
+        let [as_latency_ns, known_ns] = [&whole, link].map(|link| self.open_changes_ns(link)[0]);
+        (as_latency_ns - known_ns).min(0)
+    }
+
+    /// What an edge gains besides if its open time is latency, and if it is for bytes.
+    fn open_changes_ns(&self, link: &Link) -> [i64; 2] {
+        let (plain, readings) = link.open_readings(&self.fitted.recorded);
+        let readings = readings.map(|recorded| self.changes.rival(recorded));
+        let [neither_ns, others_ns @ ..] =
+            readings.map(|own| own.changed.change_ns(&own.recorded, &plain));
+        others_ns.map(|change_ns| change_ns - neither_ns)
     }
 
     /// At an end, a slow node's costs count only if they are told apart. Otherwise they are open time.

@@ -72,15 +72,19 @@ impl NodeLinks {
     }
 
     pub fn extras(&self, plan: &GraphPlan, rules: &Rules, link: &Link) -> Extras {
-        let own_ns = self.change.change_ns(link) - rules.links.change_ns(link);
+        let change_ns = |of: &LinkChange| match link.off_node {
+            true => of.change_ns(link) + of.own_latency_change_ns(link),
+            false => 0,
+        };
+        let own_ns = change_ns(&self.change) - change_ns(&rules.links);
         let open_ns = (self.change.open_change_ns(link) - rules.links.open_change_ns(link))
             .clamp(own_ns.min(0), own_ns.max(0));
         match link.kind {
             LinkKind::Pull => Extras { own_ns, beside_large_ns: own_ns, ..Extras::default() },
             LinkKind::Collective(Group { kind, nodes, members: 3.., .. }) => {
-                // It goes at the pace of its slowest link, which only time beyond the fit can be.
-                let own_ns =
-                    if self.has_all || nodes == 2 { own_ns } else { own_ns.max(open_ns.min(0)) };
+                // It goes at the pace of its slowest link. At the low end, that is one of theirs.
+                let sets_pace = self.has_all || nodes == 2 || self.change.is_low_end();
+                let own_ns = if sets_pace { own_ns } else { own_ns.max(0) };
                 let needs_all =
                     !matches!(kind, Collective::Bcast | Collective::Scatter | Collective::Scan);
                 let is_sure = self.has_all || needs_all && nodes as usize == plan.nodes.len();

@@ -41,7 +41,8 @@ impl Rival {
         let (own_ns, fitted_ns) = (self.recorded.cost_ns(link), fitted.cost_ns(link));
         let is_hidden = !link.is_collective() && (own_ns - fitted_ns).abs() > fitted_ns / 4;
         let most_ns = if is_hidden { 2 * change_ns.abs() } else { 0 };
-        change_ns + (own_ns - fitted_ns).clamp(-most_ns, most_ns)
+        let gain_ns = change_ns + (own_ns - fitted_ns).clamp(-most_ns, most_ns);
+        if change_ns < 0 { gain_ns.min(0) } else { gain_ns }
     }
 
     /// What it gains if its data took another way than its link has the price of.

@@ -5,7 +5,7 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{End, Link, LogGps, Network};
+use crate::{Algorithm, End, Link, LinkKind, LogGps, Network};
 
 /// No network is taken to be slower than 10 ns a byte, which is 0.8 Gbit/s, unless the trace shows it.
 pub const SLOWEST_PER_BYTE_FS: i64 = 10_000_000;
@@ -39,6 +39,9 @@ pub struct SlowNode {
     pub cost: OwnCost,
     /// Whether messages of several sizes tell its latency from its bandwidth.
     pub has_both_costs: bool,
+    /// Whether work hid most of its flights. Its calls may then only have been slow to copy, so it has
+    /// the fitted costs but at the ends of a range.
+    pub is_hidden: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,11 +80,15 @@ impl LinkCosts {
         Network { on_node, off_node, ..self.network }.change_ns(&self.network, link)
     }
 
+    pub fn slow_node(&self, node: u32) -> Option<SlowNode> {
+        let all = &self.transfers.slow_nodes;
+        Some(all[all.binary_search_by_key(&node, |slow| slow.node).ok()?])
+    }
+
     /// That of a link between two nodes, which goes at the pace of the slower.
     pub fn own_cost(&self, nodes: [u32; 2], link: &Link) -> OwnCost {
-        let all = &self.transfers.slow_nodes;
         let slow = nodes.into_iter().filter_map(|node| {
-            let slow = all[all.binary_search_by_key(&node, |slow| slow.node).ok()?];
+            let slow = self.slow_node(node).filter(|slow| !slow.is_hidden)?;
             Some((slow.cost.applied_to(self).cost_ns(link) - self.cost_ns(link), slow))
         });
         slow.max_by_key(|&(more_ns, slow)| (more_ns, slow.node)).map_or_else(
@@ -103,10 +110,18 @@ impl Link {
         Self { own: OwnCost { open_ns: saturated(open_ns), ..self.own }, ..self }
     }
 
-    /// The networks on which its open time is latency, and on which as much as can be is time for bytes.
-    pub fn open_readings(&self, recorded: &Network) -> [Network; 2] {
+    /// A link and a network on which its open time is neither latency nor time for bytes. Then the networks on
+    /// which it is latency, and on which as much as can be is for bytes. A message may cross as in a
+    /// handshake, and a collective in each of its rounds.
+    pub fn open_readings(&self, recorded: &Network) -> (Self, [Network; 3]) {
         const TRIED: [u32; 2] = [1000, 1_000_000];
-        let plain = Self { own: OwnCost::default(), ..*self };
+        let kind = if self.is_collective() { self.kind } else { LinkKind::Message };
+        let plain = Self::new(kind, self.off_node, self.bytes.max(1));
+        let off_node = LogGps { eager_bytes: 0, skips_handshake: false, ..recorded.off_node };
+        let algorithms = recorded
+            .algorithms
+            .map(|own| if own == Algorithm::Chain { own } else { Algorithm::Flat });
+        let recorded = &Network { off_node, algorithms, ..*recorded };
         let of = |latency_ns, per_byte_fs| {
             OwnCost { latency_ns, per_byte_fs, open_ns: 0 }.applied_to(recorded)
         };
@@ -115,10 +130,9 @@ impl Link {
             (i64::from(self.own.open_ns) * i64::from(tried)).checked_div(gained_ns).unwrap_or(0)
         };
         let most_fs = SLOWEST_PER_BYTE_FS.max(self.own.per_byte_fs.into());
-        [
-            of(saturated(filling(TRIED[0], of(TRIED[0], 0))), 0),
-            of(0, saturated(filling(TRIED[1], of(0, TRIED[1])).min(most_fs))),
-        ]
+        let as_latency = of(saturated(filling(TRIED[0], of(TRIED[0], 0))), 0);
+        let as_bytes = of(0, saturated(filling(TRIED[1], of(0, TRIED[1])).min(most_fs)));
+        (plain, [*recorded, as_latency, as_bytes])
     }
 }
 

@@ -13,6 +13,7 @@ use super::rivals::Floor;
 use super::sample::Message;
 use super::{beats, misfit, quantile};
 use crate::read::Role;
+use crate::survey::FAR_OVER_NS;
 
 const ROUNDS: usize = 4;
 
@@ -54,7 +55,9 @@ pub(super) struct Flight {
     pub call: usize,
     pub nodes: [u32; 2],
     pub point: Point,
-    /// Whether the call was there for most of that time.
+    /// How long the call took, or 0 if a message on the other path explains its end.
+    pub waited_ns: f64,
+    /// Whether that is most of the flight.
     pub shows: bool,
 }
 
@@ -245,12 +248,21 @@ impl Waits {
     }
 
     /// Those of one path, call after call.
-    pub fn flights(&self, path: usize, skips_handshake: bool) -> Vec<Flight> {
-        let mut all = Vec::new();
+    pub fn flights(&self, path: usize, lines: &[Line; 2], skips_handshake: bool) -> Vec<Flight> {
+        let (mut all, protocol) = (Vec::new(), Protocol::of_model(skips_handshake));
         for (call, wait) in self.all.iter().enumerate() {
+            let (last, late_ns) = self.last(wait, lines, protocol);
+            let is_others = last.path != path && -late_ns <= last.age_ns / 2. + FAR_OVER_NS as f64;
             all.extend(self.causes(wait).iter().filter(|cause| cause.path == path).map(|cause| {
-                let point = cause.point(Protocol::of_model(skips_handshake), self.own_ns);
-                Flight { call, nodes: cause.nodes, point, shows: self.shows(wait, cause) }
+                let (point, nodes) = (cause.point(protocol, self.own_ns), cause.nodes);
+                let waited_ns = if is_others { 0. } else { wait.length_ns };
+                Flight {
+                    call,
+                    nodes,
+                    point,
+                    waited_ns,
+                    shows: !is_others && self.shows(wait, cause),
+                }
             }));
         }
         all
@@ -321,7 +333,13 @@ impl Waits {
         let mut points = [Vec::new(), Vec::new()];
         for wait in &self.telling {
             let (cause, _) = self.last(wait, lines, protocol);
-            if self.shows(wait, cause) {
+            // One on a node shows nothing beside a message between nodes that is as large and as late.
+            let may_be_last = |other: &Cause| {
+                other.path > cause.path
+                    && other.bytes >= cause.bytes
+                    && other.age_ns <= 1.125 * cause.age_ns
+            };
+            if self.shows(wait, cause) && !self.causes(wait).iter().any(may_be_last) {
                 points[cause.path].push(cause.point(protocol, self.own_ns));
             }
         }

@@ -69,7 +69,16 @@ pub(crate) fn network(
         lowest_limits[usize::from(off_node)] = largest_eager;
         [overhead, limit]
     });
-    let (fits, doubts) = best_fits(&calls, paths, lowest_limits);
+    let (mut fits, mut doubts) = best_fits(&calls, paths, lowest_limits);
+    let slow_nodes = slow_nodes(&fits[0]);
+    if !slow_nodes.is_empty() {
+        // The fit is then that of the other links.
+        let is_slow = |node: &u32| slow_nodes.binary_search_by_key(node, |slow| slow.node).is_ok();
+        let is_sound = |message: &Message| !message.off_node || !message.nodes.iter().any(is_slow);
+        let sound = calls.iter().copied().filter(|call| call.iter().all(is_sound));
+        let paths = fits[0].0.paths;
+        (fits, doubts) = best_fits(&Vec::from_iter(sound), paths, lowest_limits);
+    }
     let (ref waits, Fit { mut lines, skips_handshake, .. }) = fits[0];
     let priced = |lines: [Line; 2]| {
         let [on_node, off_node] = [0, 1]
@@ -79,7 +88,10 @@ pub(crate) fn network(
     let classes = collectives::classes(survey, rank_node, comms);
     let (mut points, mut habit) = (waits.points(&lines, skips_handshake), Algorithm::ByNode);
     let knows_latency = lines[1].fits_latency;
-    if let Some(joint) = with_collectives(&priced(lines), &lines[1], &points[1], &classes) {
+    // Collectives go at the pace of a slow node, and so do not tell the other links' costs.
+    if slow_nodes.is_empty()
+        && let Some(joint) = with_collectives(&priced(lines), &lines[1], &points[1], &classes)
+    {
         (lines[1], points[1], habit) = joint;
     }
     let mut network = priced(lines);
@@ -132,16 +144,17 @@ pub(crate) fn network(
     if has_estimated_clocks {
         rivals.extend(rivals::hidden_by_clocks(&network));
     }
-    let flights = [0, 1].map(|path| waits.flights(path, skips_handshake));
-    let hidden_per_byte_fs =
-        [0, 1].map(|path| transfers::hidden_per_byte_fs(&lines[path], flights[path].iter()));
-    // On a crowded network most calls are slow, whatever their nodes.
-    let slow_nodes = match network.off_node.crowding_fs {
-        0 => transfers::slow_nodes(&lines[1], &flights[1]),
-        _ => Vec::new(),
-    };
+    let hidden_per_byte_fs = [0, 1].map(|path| {
+        transfers::hidden_per_byte_fs(&lines[path], &waits.flights(path, &lines, skips_handshake))
+    });
+    let slow_nodes = slow_nodes.into_iter().filter_map(|slow| slow.beyond(&lines[1])).collect();
     let transfers = Transfers { hidden_per_byte_fs, slow_nodes };
     (LinkCosts { network, transfers }, evidence, rivals)
+}
+
+/// Those whose links are slower than the others'.
+fn slow_nodes((waits, fit): &(Waits, Fit)) -> Vec<transfers::Suspect> {
+    transfers::suspects(&fit.lines[1], &waits.flights(1, &fit.lines, fit.skips_handshake))
 }
 
 /// Tries the eager limits in `paths`, and each lower power of two that would make more messages large.

@@ -14,7 +14,7 @@ use super::draft::{Draft, Edge};
 use super::emit::{Layout, Slot};
 use super::held::Lag;
 use super::prices::{Certainty, LEAST_DOUBT_NS, Price, Prices, Terms};
-use super::readings::{Flight, Reading};
+use super::readings::{Flight, Reading, usual_excess_ns};
 use super::ties::{Bans, Firmness, Tie};
 use super::track::{Half, Standing, Track};
 use super::wait::{Edges, Source, Wait, is_far_over};
@@ -57,8 +57,12 @@ struct Current {
     starts_ns: Vec<i64>,
     /// Whether any of those may have cost much more or less, had the call not waited for it.
     may_hide: bool,
-    /// Whether it took far longer than its transfers, with nothing else to blame.
+    /// The cost of the dearest in the model.
+    dearest_ns: i64,
+    /// Whether it took much longer than its transfers.
     is_slow: bool,
+    /// If so, whether any of its messages has an end on a slow node.
+    has_slow_node: bool,
 }
 
 impl Current {
@@ -67,7 +71,7 @@ impl Current {
         (self.index, self.first_edge, self.end_ns) = (index, draft.edge_slot.len(), call.end_ns);
         (self.ready_ns, self.certain_ns) = (call.start_ns, call.start_ns);
         (self.doubted, self.latest_doubted) = (0, None);
-        (self.may_hide, self.is_slow) = (false, false);
+        (self.may_hide, self.dearest_ns) = (false, 0);
         self.possible.clear();
         self.starts_ns.clear();
     }
@@ -94,6 +98,7 @@ impl Current {
             self.doubted += 1;
         }
         self.may_hide |= cause.price.may_be_hidden;
+        self.dearest_ns = self.dearest_ns.max(cause.price.model_ns);
         self.starts_ns.push(cause.start_ns);
         draft.push_edge(edge);
     }
@@ -208,6 +213,12 @@ impl<'a> Anchor<'a> {
         let edges = self.draft.edge_slot.len() - self.current.first_edge;
         // A blocking collective waits for all of its own transfers.
         self.current.may_hide &= !matches!(kind.op, Op::Collective(_));
+        self.current.is_slow = call.end_ns - self.current.ready_ns
+            > usual_excess_ns(self.current.dearest_ns)
+            && (kind.transfers() || matches!(kind.op, Op::Named(_)) && !is_of_files)
+            && kind.idle_ns.is_none();
+        self.current.has_slow_node =
+            self.current.is_slow && self.meets_slow_node(kind, first_close);
         let has_open_costs = self.current.may_hide || self.current.is_slow || is_of_files;
         self.draft.rests_on_times |= self.current.may_hide;
         if has_open_costs && kind.idle_ns.is_none() {
@@ -401,15 +412,19 @@ impl<'a> Anchor<'a> {
             self.current.possible.insert(0, cause);
         }
         let (tally, kind, residual_ns) = (&mut self.draft.tally, wait.kind, wait.excess_ns());
-        // Copying into a buffer, and writing a file, are no transfers between ranks.
-        let transfers = !matches!(kind.op, Op::Bsend | Op::Ibsend | Op::Named(_))
-            && !kind.op.is_file_call()
-            && kind.closes > 0;
-        if transfers && wait.is_far_over() && off_cpu_ns < residual_ns / 2 {
-            self.current.is_slow = residual_ns > LEAST_DOUBT_NS;
+        if kind.transfers() && wait.is_far_over() && off_cpu_ns < residual_ns / 2 {
             tally.unexplained += 1;
             *tally.unexplained_ns.entry((kind.region, kind.op)).or_default() += residual_ns as u128;
         }
+    }
+
+    fn meets_slow_node(&self, kind: &Kind, first_close: usize) -> bool {
+        let Self { window, rank, track, .. } = *self;
+        let closes = first_close..first_close + kind.closes as usize;
+        let halves = closes.filter_map(|close| Some(&track.halves[track.closed_half(close)?]));
+        let mut ranks = halves.filter(|half| half.off_node).flat_map(|half| [rank, half.peer]);
+        let node = |rank: u32| window.recipe.plan.rank_node.get(rank as usize);
+        ranks.any(|rank| node(rank).is_some_and(|&node| window.network.slow_node(node).is_some()))
     }
 
     /// Adds the edge from the post of a file request that tests found unfinished. It lasts until the last of those.
@@ -471,7 +486,9 @@ impl<'a> Anchor<'a> {
                 }))
             }
         }
-        if !(current.is_slow && reading.blame_transfers(window, prices)) && current.may_hide {
+        if !(current.is_slow && reading.blame_transfers(window, prices, current.has_slow_node))
+            && current.may_hide
+        {
             reading.price_hidden(end, prices);
         }
         // A file's time runs beside the messages and not after them. It may also have run beside the work before.

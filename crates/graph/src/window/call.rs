@@ -72,6 +72,13 @@ impl Kind {
         }
     }
 
+    /// Copying into a buffer, and writing a file, are no transfers between ranks.
+    pub fn transfers(&self) -> bool {
+        !matches!(self.op, Op::Bsend | Op::Ibsend | Op::Named(_))
+            && !self.op.is_file_call()
+            && self.closes > 0
+    }
+
     /// Whether a call of this kind can get an edge.
     #[inline(always)]
     pub fn may_wait(&self, call: &Call) -> bool {

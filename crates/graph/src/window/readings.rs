@@ -1,6 +1,6 @@
 //! Prices one call's edges anew for an end of the range, where the trace leaves their costs open.
 //!
-//! A transfer that work hid may have been quicker or slower than its model. A call that took far longer
+//! A transfer that work hid may have been quicker or slower than its model. A call that took much longer
 //! than its edges may have waited for a slow transfer. Every reading gives back the call's recorded end.
 
 use ripplecast_tile::End;
@@ -8,6 +8,12 @@ use ripplecast_tile::End;
 use super::Matched;
 use super::draft::Edge;
 use super::prices::{LEAST_DOUBT_NS, Prices};
+
+/// By how much a call may outlast its edges before that may be a slow transfer's time, given the dearest's cost.
+#[inline]
+pub(super) fn usual_excess_ns(dearest_ns: i64) -> i64 {
+    LEAST_DOUBT_NS + dearest_ns / 8
+}
 
 /// An edge, and when its cause started.
 #[derive(Clone, Copy)]
@@ -44,14 +50,19 @@ impl Reading {
 
     /// Moves the residual into the edges between nodes, and says whether it could be theirs. The trace does
     /// not show which of them was late, so all keep their slack.
-    pub fn blame_transfers(&mut self, window: &Matched, prices: &mut Prices) -> bool {
+    pub fn blame_transfers(
+        &mut self,
+        window: &Matched,
+        prices: &mut Prices,
+        has_slow_node: bool,
+    ) -> bool {
         let excess_ns = self.end_ns - self.ready_ns();
         let off_node = self.flights.iter().filter(|flight| prices.link(flight.edge.link).off_node);
         let Some(last) = off_node.max_by_key(|flight| flight.arrival_ns()) else { return false };
         // A message that had long been there was only being copied, unless it may be that slow.
         let more_ns = self.end_ns - last.arrival_ns();
         let most_ns = (2 * excess_ns).max(prices.hidden_change_ns(last.edge.link, End::High));
-        if excess_ns <= LEAST_DOUBT_NS || more_ns > most_ns {
+        if excess_ns <= LEAST_DOUBT_NS || more_ns > most_ns && !has_slow_node {
             return false;
         }
         for Flight { edge, .. } in &mut self.flights {

@@ -19,6 +19,7 @@ use rustc_hash::FxHashMap;
 
 use super::collectives::Entry;
 use super::cut::{Cut, CutCalls};
+use super::readings::usual_excess_ns;
 use super::ties::Firmness;
 use super::track::{Rest, Track};
 use super::wait::{Edges, FAR_OVER_NS, Source, Wait};
@@ -193,9 +194,14 @@ impl ShardTemplate {
                     (!wait.refused && !wait.is_far_over()).then_some(())?;
                     own.leaving_ns = FAR_OVER_NS + last.1;
                 } else if kind.closes > 0 {
-                    let hops =
-                        links.split_off(..edges as usize)?.iter().map(|&it| hops_ns[it as usize]);
-                    let usual_ns = FAR_OVER_NS + hops.fold(0, i64::max);
+                    let own_links =
+                        links.split_off(..edges as usize)?.iter().map(|&it| it as usize);
+                    let most_ns =
+                        |all_ns: &[i64]| own_links.clone().map(|it| all_ns[it]).fold(0, i64::max);
+                    let mut usual_ns = FAR_OVER_NS + most_ns(&hops_ns);
+                    if own_links.clone().any(|link| tile.links[link].off_node) {
+                        usual_ns = usual_ns.min(usual_excess_ns(most_ns(&link_ns)));
+                    }
                     let list = if edges > 0 { &mut own.waits } else { &mut own.checks };
                     list.push(Check { entry, edges, least_ns: 1, usual_ns });
                 } else if (0..i64::MAX).contains(&kind.usual_ns) {

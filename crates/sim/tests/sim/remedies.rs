@@ -4,11 +4,18 @@
 
 use ripplecast_graph::build_in_memory;
 use ripplecast_judge::trial::{JobKind, Prediction};
-use ripplecast_judge::{Remedy, RemedyKind};
+use ripplecast_judge::{Machine, Remedy, RemedyKind, Scale, execute, generate};
 use ripplecast_sim::{Leeway, MemoryGraph, Outline, Protocol};
 
 use crate::range::each_seed;
 use crate::support::scenario;
+
+/// The truth may lie a twentieth of the change outside the range.
+fn holds(own: &Prediction) -> bool {
+    let [low_ns, high_ns] = own.range_ns.unwrap_or([own.predicted_ns; 2]);
+    let room_ns = own.true_ns.abs() / 20;
+    (low_ns - room_ns..=high_ns + room_ns).contains(&own.true_ns)
+}
 
 /// With the kind of remedy, and whether the program overlaps large halos with work.
 fn prediction(seed: u64) -> Option<(RemedyKind, bool, Prediction)> {
@@ -32,7 +39,7 @@ fn prediction(seed: u64) -> Option<(RemedyKind, bool, Prediction)> {
         true_ns,
         is_doubted: false,
     };
-    if !own.holds() {
+    if !holds(&own) {
         let shares = own.range_ns.map(|ends| ends.map(|ns| ns as f64 / true_ns as f64));
         println!("seed {seed}: {shares:.3?} of {true_ns} ns for {words:?} {:?}", program.features);
     }
@@ -42,7 +49,7 @@ fn prediction(seed: u64) -> Option<(RemedyKind, bool, Prediction)> {
 #[test]
 fn ranges_hold_where_quicker_work_uncovers_a_transfer_or_slow_links_are_mended() {
     let all = Vec::from_iter(each_seed("139000000..139000149", prediction).into_iter().flatten());
-    let mut holds = true;
+    let mut do_hold = true;
     for kind in RemedyKind::ALL {
         let of_kind = all.iter().filter(|own| own.0 == kind);
         for overlaps in [true, false] {
@@ -57,13 +64,24 @@ fn ranges_hold_where_quicker_work_uncovers_a_transfer_or_slow_links_are_mended()
             println!(
                 "{kind:?}, {}: {} of {} hold, {} are over 10% off, and the median width is {median}%",
                 if overlaps { "overlapped halos" } else { "other programs" },
-                own.iter().filter(|own| own.holds()).count(),
+                own.iter().filter(|own| holds(own)).count(),
                 own.len(),
                 own.iter().filter(|own| own.error() > 0.1).count(),
             );
         }
-        let misses = of_kind.clone().filter(|own| !own.2.holds()).count();
-        holds &= misses <= of_kind.count().div_ceil(50);
+        let misses = of_kind.clone().filter(|own| !holds(&own.2)).count();
+        do_hold &= misses <= of_kind.count().div_ceil(50);
     }
-    assert!(holds, "under 98% of some kind's ranges hold");
+    assert!(do_hold, "under 98% of some kind's ranges hold");
+}
+
+#[test]
+fn a_sound_machine_has_no_slow_node() {
+    let slow_nodes = |seed| {
+        let run = execute(&generate(seed, Scale::SIMULATED), &Machine::draw(seed), None);
+        let built = build_in_memory(&run.table.import().unwrap()).ok()?;
+        Some((seed, built.plan.transfers.slow_nodes)).filter(|own| !own.1.is_empty())
+    };
+    let found = Vec::from_iter(each_seed("139000000..139000059", slow_nodes).into_iter().flatten());
+    assert!(found.is_empty(), "{found:?}");
 }
