@@ -416,7 +416,9 @@ impl Findings {
         self.add("unexplained_time", tally.unexplained, permille >= HARMLESS_PERCENT * 10, text);
         if let Some(text) = Evidence::on_defaults(&plan.evidence) {
             let count = plan.evidence.iter().filter(|one| one.is_default()).count() as u64;
-            let text = format!("{text} Only --network and --costs model rest on them.");
+            let text = format!(
+                "{text} --network and --costs model rest on them, as does a what-if that uncovers a hidden transfer."
+            );
             self.add("default_costs", count, false, text);
         }
         // Only between nodes does a run with anchored costs ever use the fit.

@@ -48,7 +48,8 @@ impl Leeway {
         let (touched, slowest) = (model.touched_ns() / all_ns, limits::slowest(rules.iter()));
         // A farm ends with its last task, which may be anyone's.
         let task_ns = plan.tasks_each.map_or(0., |tasks| all_ns / tasks as f64);
-        let farm = rules.iter().fold(Farm::Keeps { share: 1., less_ns: 0. }, |farm, rule| {
+        let quickest = model.variants[variant].network_factors.map_or(1., |[least, _]| least);
+        let farm = rules.iter().fold(Farm::Keeps { share: quickest, less_ns: 0. }, |farm, rule| {
             let Farm::Keeps { share, less_ns } = farm else { return farm };
             match (&rule.change, limits::slow_down(rule)) {
                 (_, Some(factor)) => Farm::Keeps { share: share * factor.min(1.), less_ns },

@@ -88,7 +88,7 @@ impl NodeLinks {
                 let needs_all =
                     !matches!(kind, Collective::Bcast | Collective::Scatter | Collective::Scan);
                 let is_sure = self.has_all || needs_all && nodes as usize == plan.nodes.len();
-                let always_ns = if is_sure { own_ns } else { 0 };
+                let always_ns = if is_sure { own_ns } else { open_ns };
                 Extras { always_ns, beside_large_ns: always_ns, own_ns, is_large: false }
             }
             _ => {

@@ -164,7 +164,7 @@ impl Pricer<'_> {
         }
         let at_ends_ns = self.ends_ns.get(at).into_iter().flatten().map(|&ns| ns.max(0));
         ends_ns.extend(
-            at_ends_ns.filter(|ns| SURE_PARTS * (ns - gain_ns.max(0)).abs() > gain_ns.max(0)),
+            at_ends_ns.filter(|ns| ERROR_PARTS * (ns - gain_ns.max(0)).abs() > gain_ns.max(0)),
         );
         // Estimated clocks may have taken the time of transfers for an offset.
         let slack_ns = case.plan.clock_slack_ns.min(case.run.summary.outline.total().0 / 2);

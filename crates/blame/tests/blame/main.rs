@@ -12,6 +12,7 @@ mod diagnosed;
 mod doctored;
 mod doubts;
 mod findings;
+mod ends;
 mod flights;
 mod frequent;
 mod growing;

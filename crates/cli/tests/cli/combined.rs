@@ -176,6 +176,32 @@ fn the_range_of_slow_io_holds_whether_the_pauses_between_tests_of_a_write_are_na
     }
 }
 
+/// Tests fail through 10 ms of work, and the wait after them takes no time.
+#[test]
+fn a_write_that_tests_found_unfinished_follows_slow_io() {
+    let (site, mut table) = (Site::embedded(), Table::new(2));
+    for _ in 0..10 {
+        for rank in 0..2 {
+            table.spend(rank, "compute,ice,,,,", 90_000_000);
+            table.spend(rank, "MPI_File_iwrite,output,,,,1", 0);
+            for _ in 0..100 {
+                table.spend(rank, "MPI_Test,output,,,,", 0);
+                table.spend(rank, "compute,output,,,,", 100_000);
+            }
+            table.spend(rank, "MPI_Wait,output,,,,1", 0);
+        }
+        table.end_step();
+    }
+    table.import(&site, "t");
+    site.json("export t -o again.csv");
+    site.json("import again.csv --name again");
+    for trace in ["t", "again"] {
+        let run = site.json(&format!("run {trace} --slow-io by=100%"));
+        let totals = [&run["total_ns"], &run["range"]["total_ns"][1]];
+        assert_eq!(totals.map(|ns| int(ns) / 1_000_000), [1098, 1100], "{trace}");
+    }
+}
+
 /// Rank 1 sends 5 ms late in each of 10 steps, and all waits end 10 ms after that.
 #[test]
 fn a_wait_for_a_file_and_messages_is_the_files_unless_they_are_large() {
@@ -198,9 +224,7 @@ fn a_wait_for_a_file_and_messages_is_the_files_unless_they_are_large() {
         std::fs::write(site.path("t.csv"), rows).unwrap();
         assert!(site.text("import t.csv --name t").contains("waits for a file and"));
         site.json("export t -o again.csv");
-        // An export names no file request, so only a file call still shows that it ended one.
-        let again = site.text("import again.csv --name again");
-        assert_eq!(again.contains("waits for a file and"), bytes == 8);
+        assert!(site.text("import again.csv --name again").contains("waits for a file and"));
         for trace in ["t", "again"] {
             let changes =
                 ["--slow-io by=100%", "--slow-comm by=100%", "--delay rank=1,step=3,for=20ms"];

@@ -333,11 +333,10 @@ impl Waits {
         let mut points = [Vec::new(), Vec::new()];
         for wait in &self.telling {
             let (cause, _) = self.last(wait, lines, protocol);
-            // One on a node shows nothing beside a message between nodes that is as large and as late.
+            // A message on a node shows nothing beside one between nodes that explains the call's end too.
             let may_be_last = |other: &Cause| {
-                other.path > cause.path
-                    && other.bytes >= cause.bytes
-                    && other.age_ns <= 1.125 * cause.age_ns
+                let point = other.point(protocol, self.own_ns);
+                other.path > cause.path && point.flight_ns <= 1.125 * lines[1].cost_ns(&point)
             };
             if self.shows(wait, cause) && !self.causes(wait).iter().any(may_be_last) {
                 points[cause.path].push(cause.point(protocol, self.own_ns));

@@ -70,7 +70,7 @@ pub(crate) fn network(
         [overhead, limit]
     });
     let (mut fits, mut doubts) = best_fits(&calls, paths, lowest_limits);
-    let slow_nodes = slow_nodes(&fits[0]);
+    let mut slow_nodes = suspects(&fits[0].0, &fits[0].1);
     if !slow_nodes.is_empty() {
         // The fit is then that of the other links.
         let is_slow = |node: &u32| slow_nodes.binary_search_by_key(node, |slow| slow.node).is_ok();
@@ -78,6 +78,8 @@ pub(crate) fn network(
         let sound = calls.iter().copied().filter(|call| call.iter().all(is_sound));
         let paths = fits[0].0.paths;
         (fits, doubts) = best_fits(&Vec::from_iter(sound), paths, lowest_limits);
+        // Their own lines depend on its eager limit.
+        slow_nodes = suspects(&Waits::of(&calls, fits[0].0.paths), &fits[0].1);
     }
     let (ref waits, Fit { mut lines, skips_handshake, .. }) = fits[0];
     let priced = |lines: [Line; 2]| {
@@ -152,8 +154,8 @@ pub(crate) fn network(
     (LinkCosts { network, transfers }, evidence, rivals)
 }
 
-/// Those whose links are slower than the others'.
-fn slow_nodes((waits, fit): &(Waits, Fit)) -> Vec<transfers::Suspect> {
+/// The nodes whose links are slower than the others'.
+fn suspects(waits: &Waits, fit: &Fit) -> Vec<transfers::Suspect> {
     transfers::suspects(&fit.lines[1], &waits.flights(1, &fit.lines, fit.skips_handshake))
 }
 

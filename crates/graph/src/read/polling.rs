@@ -476,8 +476,11 @@ impl Polling {
         out.extend(self.held.drain(..first));
         let (start_ns, last) = (self.held[0].start_ns, self.held[self.held.len() - 1]);
         let events = self.held.drain(..).map(|call| call.kind.events).sum();
-        let kind =
-            Kind { events, doubt: Doubt { may_be_work, idle_ns, last_pause_us, file: None }, ..last.kind };
+        let kind = Kind {
+            events,
+            doubt: Doubt { may_be_work, idle_ns, last_pause_us, file: None },
+            ..last.kind
+        };
         self.held.push(Call { start_ns, kind, ..last });
     }
 }

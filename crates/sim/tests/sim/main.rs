@@ -18,3 +18,4 @@ mod scenarios;
 mod support;
 mod sweep;
 mod timetable;
+mod twins;

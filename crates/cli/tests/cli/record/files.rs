@@ -15,6 +15,9 @@ fn polls_are_file_calls_only_if_they_can_be_for_nothing_else() {
                 .map(|cells| rows.contains(cells));
             assert_eq!(has, [true, false, true, false], "{mpi}{threads}");
             assert!(rows.contains(",5,file_io,") && !rows.contains(",5,test,"), "{mpi}{threads}");
+            let ends_write =
+                |row: &str| row.contains(",1,file_io,") && row.contains("complete:request=");
+            assert_eq!(rows.lines().filter(|row| ends_write(row)).count(), 1, "{mpi}{threads}");
             // The write may have ended before its first test.
             let has_polled = rows.matches(",1,file_io,").count() > 2;
             let is_counted = site.text("traces t").contains("pauses between the tests of a file");
