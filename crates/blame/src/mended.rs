@@ -16,6 +16,9 @@ use crate::account::Account;
 use crate::ranges::{joined, listed, runs};
 use crate::{Result, Run};
 
+/// A segment's first window, what some cuts do there, and the end of a range whose edges it has.
+pub(crate) type Trial = (u32, u64, Option<End>);
+
 /// One `--mend` clause.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Mend(Clause);

@@ -167,7 +167,7 @@ pub struct Run {
     /// By phase, the size of its largest incident in calls.
     pub(crate) in_calls_ns: Mutex<FxHashMap<Phase, Option<i64>>>,
     /// By its first window and the fingerprint of some cuts there, what they take off a segment.
-    pub(crate) segment_gains_ns: Mutex<FxHashMap<(u32, u64, Option<ripplecast_tile::End>), i64>>,
+    pub(crate) segment_gains_ns: Mutex<FxHashMap<crate::mended::Trial, i64>>,
     abandoned: Arc<AtomicBool>,
     pub(crate) cluster: Option<Arc<dyn Cluster>>,
     pub(crate) chunks: Option<Arc<dyn Chunks>>,
