@@ -167,7 +167,8 @@ fn the_range_of_slow_io_holds_whether_the_pauses_between_tests_of_a_write_are_na
     }
     table.import(&site, "t");
     assert!(site.text("traces t").contains("may be waiting"));
-    assert!(site.json("run t --slow-comm by=100%")["range"].is_null());
+    let run = site.json("run t --slow-comm by=100%");
+    assert_eq!(run["range"]["total_ns"], json!([run["total_ns"], run["total_ns"]]));
     for (by, if_naps_ms) in [("100%", 1100), ("-50%", 950)] {
         let range = &site.json(&format!("run t --slow-io by={by}"))["range"];
         let [low, high] = [0, 1].map(|end| int(&range["total_ns"][end]) / 1_000_000);

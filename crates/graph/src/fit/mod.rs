@@ -156,7 +156,12 @@ pub(crate) fn network(
 
 /// The nodes whose links are slower than the others'.
 fn suspects(waits: &Waits, fit: &Fit) -> Vec<transfers::Suspect> {
-    transfers::suspects(&fit.lines[1], &waits.flights(1, &fit.lines, fit.skips_handshake))
+    // The fit on a node may have taken their time, where calls also end messages there.
+    let mut lines = fit.lines;
+    let on_node = waits.flights(0, &lines, fit.skips_handshake);
+    let [least_fs, _] = transfers::hidden_per_byte_fs(&lines[0], &on_node);
+    lines[0].per_byte_ns = least_fs.map_or(lines[0].per_byte_ns, |fs| fs as f64 / 1e6);
+    transfers::suspects(&lines[1], &waits.flights(1, &lines, fit.skips_handshake))
 }
 
 /// Tries the eager limits in `paths`, and each lower power of two that would make more messages large.

@@ -17,6 +17,7 @@ const TEST_NS: i64 = 10_000;
 /// What is known of a call that ends file requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct FileWait {
+    pub requests: u32,
     /// How long before its start a test last found one of them unfinished.
     pub since_test_ns: Option<i64>,
 }
@@ -68,7 +69,7 @@ impl FileCalls {
                     // The tests may have been of a request that is still open.
                     let is_last = self.open.is_empty() && kind.op.is_file_call();
                     let since_test_ns = tested_ns.filter(|_| is_last).map(|ns| start.0 - ns);
-                    kind.doubt.file = Some(FileWait { since_test_ns });
+                    kind.doubt.file = Some(FileWait { requests: files as u32, since_test_ns });
                     *number = batch.kinds.number(kind);
                 }
                 Op::OffCpu(OffCpu::Sleeping | OffCpu::Io) if self.was_file_call => {

@@ -90,7 +90,10 @@ impl Samples {
             let index = post + gallop(&ends[post..], |end| end[1] <= close);
             let (Call { start_ns, end_ns, kind, .. }, call) =
                 (batch.call(index), first_call + index as u64);
-            let (closes, receives) = (kind.closes, kind.receives);
+            // A wait that counts as communication is known by its messages alone.
+            let files = kind.doubt.file.filter(|_| !kind.op.is_file_call());
+            let closes = kind.closes - files.map_or(0, |files| files.requests);
+            let receives = kind.receives;
             let moved_ns = sample.moved_ns.min(start_ns);
             let sample = Sample { call, start_ns, end_ns, closes, receives, moved_ns, ..sample };
             found.samples.extend((sample.key <= spec.sample_below).then_some(sample));

@@ -356,7 +356,7 @@ impl Workers for Leader {
     ) -> Result<Vec<StretchReport>, BuildError> {
         let sliced = self.sliced.clone().expect("slicing comes first");
         let key = StageKey::of(&(sliced.basis, network, &specs, &self.placement));
-        self.begin(key, Inputs::Match { sliced, network: network.clone() })?;
+        self.begin(key, Inputs::Match { sliced, network: network.clone().into() })?;
         let before = |window| specs.partition_point(|spec| spec.windows.start < window) as u32;
         let ends = self.builders.iter().skip(1).map(|&(first, _)| first).chain([u32::MAX]);
         let seat = |(&(first, server), end)| Seat::new(server, before(first)..before(end));

@@ -47,7 +47,7 @@ pub(super) struct StageId {
 pub(super) enum Inputs {
     Survey { trace: TraceId, spec: Arc<SurveySpec> },
     Slice { basis: Basis, recipe: Arc<Recipe> },
-    Match { sliced: Sliced, network: LinkCosts },
+    Match { sliced: Sliced, network: Arc<LinkCosts> },
 }
 
 impl Inputs {
@@ -205,7 +205,7 @@ pub(super) async fn run(
             (Inputs::Match { sliced, network }, Work::Windows(mut windows)) => {
                 windows.spent_bins.retain(|&bin| stage.freed_bins.lock().insert(bin));
                 slices::free(&server, sliced.basis, std::mem::take(&mut windows.spent_bins));
-                let inputs = (sliced, network.clone());
+                let inputs = (sliced, LinkCosts::clone(network));
                 stretches::run(&server, &stage.parked, inputs, windows).await.map(Done::Matched)
             }
             _ => Err(BuildError::Failed("a task of the build does not suit its stage".into())),

@@ -110,9 +110,9 @@ fn writing(tests: i64) -> MemoryTrace {
         rank.compute_until(posted_ns + 10 * MS).call(
             FILE_CALL,
             &[Part::complete(0)],
-            rank.now_ns(),
+            posted_ns + 10 * MS,
         );
-        barrier(rank, posted_ns + 10 * MS + US);
+        barrier(rank.region("end"), posted_ns + 10 * MS + US);
     }
     trace.finish()
 }
