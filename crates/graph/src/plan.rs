@@ -90,6 +90,7 @@ pub(crate) fn recipe(
         transfers: Default::default(),
         keeps_node_stalls: false,
         has_idle_polls: survey.has_idle_polls,
+        knows_mixed_waits: survey.has_mixed_waits,
         listened: match survey.ranks.iter().any(|rank| rank.listened.is_any()) {
             true => survey.ranks.iter().map(|rank| rank.listened).collect(),
             false => Vec::new(),

@@ -230,6 +230,8 @@ pub struct GraphPlan {
     pub tasks_each: Option<u64>,
     /// All ranks' time in waits that may be for a file or for messages.
     pub unsure_waits_ns: u64,
+    /// Whether the trace says which those are where they count as communication, so that the low end has them too.
+    pub knows_mixed_waits: bool,
     /// The same between the tests of file requests, which may be work or waiting.
     pub file_pauses_ns: u64,
 }

@@ -13,6 +13,7 @@ use ripplecast_sim::loss::TimeKind;
 use ripplecast_sim::{Scenario, SimError};
 use ripplecast_tile::{End, Phase};
 use ripplecast_trace::Nanos;
+use ripplecast_trace::file_waits::may_hide_files;
 
 use super::case::Case;
 use super::lines::Line;
@@ -177,6 +178,13 @@ impl Pricer<'_> {
         if SURE_PARTS * unsure_ns > gain_ns.max(0) {
             let most_ns = case.run.summary.outline.total().0.min(gain_ns + unsure_ns);
             ends_ns.extend([(gain_ns - unsure_ns).max(0), most_ns]);
+        }
+        // Where the trace does not say which waits those are, any may hide this finding's ranks.
+        let may_hide = !case.plan.knows_mixed_waits
+            && case.plan.unmodelled.iter().any(|what| may_hide_files(what));
+        let hidden_ns = if may_hide { case.unsure_waits_ns(&all[at]) } else { 0 };
+        if ERROR_PARTS * hidden_ns > gain_ns.max(0) {
+            ends_ns.push((gain_ns - hidden_ns).max(0));
         }
         let elsewhere_ns =
             if is_network && line.is_some() { case.usual_elsewhere_ns(finding) } else { 0 };

@@ -1,6 +1,7 @@
 //! A finding is priced at both ends of the range, where the trace leaves edges open.
 
 use ripplecast_blame::answer::Finding;
+use ripplecast_trace::file_waits::MAY_END_FILE;
 use ripplecast_trace::{
     Collective, MemoryTrace, Op, Part, PartKind, RankId, TraceBuilder, Unmodelled,
 };
@@ -61,4 +62,14 @@ fn a_slow_sender_gains_nothing_if_a_write_took_all_of_the_wait_for_it() {
         }
     }
     assert_eq!(of_the_sender(&Built::new(&slow_sender(8, false))).gain_range_ns, None);
+}
+
+/// OTF2 and Paraver traces only count such waits, as do the chunks of earlier releases.
+#[test]
+fn a_slow_sender_may_gain_nothing_where_the_trace_does_not_say_which_waits_end_a_write() {
+    let mut built = Built::new(&slow_sender(50_000, false));
+    let plan = std::sync::Arc::make_mut(&mut built.graph.plan);
+    plan.unmodelled.push(MAY_END_FILE.trim_start_matches("not modelled: ").to_owned());
+    plan.unsure_waits_ns = (STEPS * 10 * MS) as u64;
+    assert_eq!(of_the_sender(&built.under(&[])).gain_range_ns.unwrap()[0].0, 0);
 }

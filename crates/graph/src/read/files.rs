@@ -30,6 +30,8 @@ pub(super) struct FileCalls {
     was_file_call: bool,
     /// The start of the latest failed test, unless other calls of MPI have followed it.
     tested_ns: Option<i64>,
+    /// Whether any call that counts as communication has ended a file request too.
+    pub has_mixed_waits: bool,
 }
 
 impl FileCalls {
@@ -66,6 +68,7 @@ impl FileCalls {
                     if matches!(kind.op, Op::Wait | Op::Test) && files == closed.len() {
                         kind.op = FILE_CALL;
                     }
+                    self.has_mixed_waits |= !kind.op.is_file_call();
                     // The tests may have been of a request that is still open.
                     let is_last = self.open.is_empty() && kind.op.is_file_call();
                     let since_test_ns = tested_ns.filter(|_| is_last).map(|ns| start.0 - ns);

@@ -301,6 +301,10 @@ impl<'a> Reader<'a> {
         self.polling.before_successes
     }
 
+    pub fn has_mixed_waits(&self) -> bool {
+        self.files.has_mixed_waits
+    }
+
     pub fn has_idle_polls(&self) -> bool {
         self.polling.has_idle || self.listening.total.compute_ns > 0
     }

@@ -189,6 +189,7 @@ pub struct Survey {
     pub(crate) polling_loops: u64,
     pub(crate) long_pauses: u64,
     pub(crate) has_idle_polls: bool,
+    pub(crate) has_mixed_waits: bool,
     pub(crate) pauses: ripplecast_tile::Pauses,
     pub(crate) vain_probing: Waits,
     pub(crate) polled_work: Waits,
@@ -324,6 +325,7 @@ impl Survey {
         self.sends += other.sends;
         self.polling_loops += other.polling_loops;
         self.has_idle_polls |= other.has_idle_polls;
+        self.has_mixed_waits |= other.has_mixed_waits;
         self.pauses.merge(other.pauses);
         self.long_pauses += other.long_pauses;
         self.vain_probing.merge(other.vain_probing);

@@ -467,6 +467,7 @@ impl<'a> Surveyor<'a> {
         }
         self.found.balance = self.found.balance.wrapping_add(unreceived_probes);
         self.found.has_idle_polls = reader.has_idle_polls();
+        self.found.has_mixed_waits = reader.has_mixed_waits();
         self.rank.listened = reader.listened();
         self.found.pauses = reader.pauses();
         self.found.long_pauses = reader.long_pauses();

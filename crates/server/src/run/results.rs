@@ -21,9 +21,9 @@ use super::work::Goal;
 use super::{Spec, failure, notes, resume};
 use crate::Server;
 
-/// The sim crate's `range` test measures this.
+/// The sim crate's `range` and `remedies` tests measure this.
 const RANGE_HOLDS: &str = "The range of a change of network held the truth in over 98% of fresh test \
-    programs. Their network was simulated, and had no contention.";
+    programs, and in about 90% where one node's links were mended. Their network was simulated, and had no contention.";
 
 /// Of some tasks. Results merge in any order.
 #[derive(Default, Serialize, Deserialize)]
