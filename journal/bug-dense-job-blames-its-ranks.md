@@ -1,4 +1,4 @@
-# A sound, dense job's ranks get more faults than in 0.5.0
+# A sound, dense job's ranks got more faults than in 0.5.0 (fixed)
 
 **Found by** a check with a known answer, which a model had written for an earlier release.
 
@@ -8,6 +8,10 @@
 **Cause.** It has not been traced, and at least part of it lies in the analysis. On one recording of 0.5.0, that release had one such finding, of 28 ms, and this one has seven, of 95 ms in all.
 Most say that a rank was preempted, or computed longer in some steps. Whether those ranks lost that time to the agents or to the machine was not examined.
 
-**No fix was tried.**
+**Traced.** Commit 2fe0de15 listed every stall of half a step, since floors had denied real losses in long runs. With steps of 50 us, any interrupt is such a stall.
 
-**Expected failure.** `tests/known_issues/cluster/dense-job-blames-its-ranks.py`, with a simpler program. It depends on timing, and showed the bug in one of two tries, and in neither of two with 0.5.0.
+**Fixed.** A stall is news only if other ranks seldom have its like. The others are one line, which has their sum and blames no rank. See [one set of cells](findings-of-one-set-of-cells.md).
+A rank that loses far more than its peers is still named, also if the recorder's agent took its core. In recordings on a machine that was itself overloaded, such findings remained, with 3 to 9% of the run each.
+
+**Tests.** `findings::lengthening_a_sound_run_adds_no_faults_and_one_line_has_its_small_delays` and `findings::a_stall_that_stands_out_from_such_noise_is_named_however_long_the_run`.
+They replace a script that recorded a real job, and depended on the machine's load. That recording was not repeated on a quiet machine.

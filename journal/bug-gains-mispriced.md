@@ -1,4 +1,4 @@
-# Gains are mispriced (partly fixed)
+# Gains are mispriced (two truths, one trace)
 
 **Found by** a tester of the answers (a model) that had not written the code, and by `benches/planted.py`.
 
@@ -13,3 +13,11 @@ Three ways of parting slowdowns by time were tried and taken out again: spells j
 They mend `tests/known_issues/explanations/gains-mispriced.py`, and keep two findings from sharing steps. But on those 120 faults the first missed 9 and the third 10, for 8. On 180 more, from seeds 67000..67059, the second and third missed 10, for 9.
 A fault that lies on top of the job's own spells also lifts those above the table's bar, so its finding rightly measures both. Others only just pass the bar, and lose their steps that do not.
 The two faults of seeds 65000..65099 that left a step "healthy" were not run again; none of the 120 did.
+
+**Closed in the second way.** A planted spell and the job's own give the same rows, so they stay one finding, and each of its `spells` has its own gain and flags. The script's fault gets 120 ms to within 3.
+Where a fault lies on top of the job's own spell, the rows are those of one larger fault. The finding states what was measured against the usual step, which is true of both.
+`findings::each_spell_has_its_own_gain` builds both, and the checker replays every spell's flags.
+
+`benches/planted.py` holds a finding to the planted part alone, and its rules were left as they are. [One set of cells](findings-of-one-set-of-cells.md) has its count.
+Three of its eight misses are of other kinds, which [the manual](../docs/diagnose.md#limits) lists or which remain: a fault on a third of the ranks moves the median (66008), one on a light rank lies partly below it (66029),
+and one that only just passes the bar loses the steps that do not (66037, 9.1 ms for 12.3).

@@ -57,8 +57,8 @@ pub use replay::{Replayer, Source, Walk, Walked};
 pub use rerun::{Probe, Rerun, Wait};
 pub use ripplecast_tile::{Arrival, WaitKind};
 pub use scenario::{
-    Clause, ClauseKind, Costs, NoiseClock, Origins, Scenario, ScenarioError, Shorten, Sweep,
-    Variants, duration_ns, percent,
+    Clause, ClauseKind, Costs, MAX_CLAUSES, NoiseClock, Origins, Scenario, ScenarioError, Shorten,
+    Sweep, Variants, duration_ns, percent,
 };
 pub use tolerance::LatencySearch;
 pub use totals::{RankTotals, RegionTotals, Totals, TotalsPlan};

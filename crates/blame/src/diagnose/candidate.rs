@@ -424,7 +424,7 @@ impl Case<'_> {
         // Ranks that never kept their peers' pace may have more work.
         if matches!(suspect.entries, Entries::Levels { .. })
             && finding.kind == FindingKind::Slow
-            && peers.has_steps
+            && peers.master.is_none()
             && f64::from(suspect.line.steps) >= DENSE_SHARE * steps
         {
             let excess_ns = by_rank.values().flatten().map(|it| it.excess_ns.0).sum::<i64>();

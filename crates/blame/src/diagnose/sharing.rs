@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use ripplecast_sim::{Clause, MAX_BALANCED, Scenario};
+use ripplecast_sim::{Clause, MAX_BALANCED, MAX_CLAUSES, Scenario};
 use ripplecast_tile::RegionId;
 use ripplecast_trace::words::time;
 use ripplecast_trace::{Nanos, RankId};
@@ -219,7 +219,7 @@ impl Case<'_> {
             return None;
         }
         let regions = self.uneven_regions(ranks);
-        let mend = self.balance((ranks, steps), &regions.iter().map(|it| it.0).collect_vec())?;
+        let balance = self.balance((ranks, steps), &regions.iter().map(|it| it.0).collect_vec());
         let [scatter_ns, steady_ns] =
             [0, 1].map(|at| regions.iter().map(|it| it.1[at]).sum::<f64>());
         let lightest = light.iter().min_by(|left, right| left.0.total_cmp(&right.0));
@@ -229,6 +229,19 @@ impl Case<'_> {
         };
         let mut finding =
             self.blank(FindingKind::Imbalance, ranks.iter().copied().filter(is_heavy).collect());
+        // Where no balance fits, the other ranks give up what the light ones lack.
+        let mend = balance.or_else(|| {
+            let (heavy, light) = (&finding.ranks, light.iter().map(|it| it.1).collect_vec());
+            lightest.filter(|_| !heavy.is_empty())?;
+            let mean_ns = |ranks: &[RankId]| {
+                let all = ranks.iter().flat_map(|&rank| self.table.compute_of(rank));
+                all.map(|it| it.2.amount.ns as f64).sum::<f64>() / ranks.len() as f64
+            };
+            let share = Some(1. - mean_ns(ranks) / mean_ns(heavy)).filter(|&share| share > 0.)?;
+            let by_region = self.shorter_by_region([heavy, &light], share);
+            let slow_compute = by_region.unwrap_or(vec![self.shorter(heavy, share)]);
+            Some(Scenario { slow_compute, ..Scenario::default() })
+        })?;
         let main =
             most(regions.iter().map(|(region, ns)| (*region, (ns[0] + ns[1]) as i64)), ONE_REGION);
         finding.set_region(main.map(|region| self.plan.regions[region.index()].path.clone()));
@@ -290,7 +303,10 @@ impl Case<'_> {
 
     /// Takes the findings with their last prices. One is added if it gains enough beyond those that it spreads.
     pub(super) fn add_sharing(&self, pricer: &mut Pricer, all: &mut Vec<Priced>) -> Result<()> {
-        let (found, mut added) = (self.ways_to_share(all), Vec::new());
+        let (mut found, mut added) = (self.ways_to_share(all), Vec::new());
+        let own = self.run.replayer.scenario();
+        let room = MAX_CLAUSES.saturating_sub(own.clauses().count() - own.mend.len());
+        found.iter_mut().for_each(|it| it.1.retain(|way| way.clauses().count() <= room));
         pricer.gains_ns(&found.iter().flat_map(|it| it.1.clone()).collect_vec())?;
         for (mut finding, ways, Steps { spread, .. }) in found {
             let theirs = together(spread.iter().map(|it| &it.candidate.mend));

@@ -84,6 +84,34 @@ fn ranks_that_are_slower_or_have_more_work_get_both_gains() {
     }
 }
 
+#[test]
+fn so_do_such_ranks_in_a_job_without_steps() {
+    let job = |loads_ms: [i64; 4]| {
+        Built::new(&Job::run(4, 1, |job| {
+            for _ in 0..200 {
+                for (rank, ms) in (0..).zip(loads_ms) {
+                    job.rank(rank).region("force").compute(ms * MS).region("sum");
+                }
+                job.allreduce();
+            }
+        }))
+    };
+    let found = diagnosis(&job([19, 19, 1, 1]));
+    let (first, shared_ns) = (&found.findings[0], found.total_ns.0 - job([10; 4]).total_ns());
+    assert_eq!(found.without_steps, [[0, 3]]);
+    assert_near((first.gain_ns - first.kept_ns.unwrap()).0, shared_ns, shared_ns / 10);
+}
+
+/// A balance would come before the what-if's own mend, so the heavy ranks are only taken to the mean.
+#[test]
+fn light_ranks_are_found_where_no_balance_can_price_them() {
+    let load_ns = |rank, _| if rank < 3 { 8 * MS } else { 20 * US };
+    let built = job([4, 60], load_ns, false).under(&[("mend", "of=delays")]);
+    let first = &built.run.diagnose().unwrap().findings[0];
+    assert_eq!((first.kind, ranks_of(first)), (FindingKind::Imbalance, vec![0, 1, 2]));
+    assert_near(first.gain_ns.0, 60 * 2 * MS, 12 * MS);
+}
+
 fn scattered_ns(rank: u32, step: u32) -> i64 {
     Rng::with_seed(u64::from(rank) << 32 | u64::from(step)).i64(7 * MS..17 * MS)
 }

@@ -15,7 +15,13 @@ fn the_tutorials_commands_find_its_stall() {
     for line in lines {
         let reply = site.json(line);
         match line.split(' ').next() {
-            Some("diagnose") => origins.push(reply["findings"][0]["ranks"][0].clone()),
+            Some("diagnose") => {
+                assert!(reply["answer"].as_str().unwrap().starts_with("Rank 100 "), "{reply}");
+                // The ocean's own uneven load costs more than the stall.
+                let findings = reply["findings"].as_array().unwrap().iter();
+                let faults = findings.filter(|it| it["kind"] != "imbalance");
+                origins.extend(faults.take(1).map(|it| it["ranks"][0].clone()));
+            }
             Some("why") => origins.push(reply["origin"]["rank"].clone()),
             _ => {}
         }

@@ -16,4 +16,4 @@ pub use ripplecast_scenario::{
     Clause, Costs, NoiseClock, Origins, Scenario, ScenarioError, Shorten, Sweep,
 };
 pub use units::{duration_ns, percent};
-pub use variants::Variants;
+pub use variants::{MAX_CLAUSES, Variants};

@@ -10,7 +10,7 @@ const MAX_VARIANTS: usize = 256;
 /// Clauses that take time out have room beyond the others. Those of `--mend`, which `diagnose` adds to a
 /// run's own, have as much again.
 const MAX_CHANGES: usize = 256;
-const MAX_CLAUSES: usize = 1024;
+pub const MAX_CLAUSES: usize = 1024;
 
 type Read<T> = Result<T, ScenarioError>;
 
