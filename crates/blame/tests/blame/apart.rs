@@ -121,3 +121,41 @@ fn a_member_that_keeps_its_pace_does_not_share_the_slowdown_of_the_others() {
     assert!(kept.causes.is_empty(), "{}", kept.answer);
     assert_eq!(slowed.causes[0].kind, CauseKind::AllRanks, "{}", slowed.answer);
 }
+
+/// The last pair stalls for 500 ms, and so has made 50 steps when the others have made 100.
+#[test]
+fn a_stall_in_an_unmarked_ensemble_that_start_up_links_is_not_denied() {
+    let built = Built::new(&Job::with_servers([0, 6], 100, |job| {
+        if job.step == 0 {
+            (0..6).for_each(|rank| _ = job.rank(rank).step(Step::NONE.0));
+            [2, 4].into_iter().for_each(|leader| job.message(0, leader));
+        }
+        let step = job.step;
+        for even in [0, 2, 4].into_iter().filter(|&even| even < 4 || step < 50) {
+            let ms = if (even, step) == (4, 20) { 510 } else { 10 };
+            let arrivals = [even, even + 1].map(|rank| {
+                job.rank(rank).compute(ms * MS);
+                job.send(rank, rank ^ 1)
+            });
+            job.recv(even + 1, even, arrivals[0]);
+            job.recv(even, even + 1, arrivals[1]);
+        }
+    }));
+    let answer = diagnosis(&built).answer;
+    assert!(!answer.contains("No fault"), "{answer}");
+    let stalled = built.run.of_group(built.run.summary.plan.rank_group[4].into());
+    assert_near(stalled.why(Step(21), None).unwrap().excess_ns.0, 500 * MS, MS);
+}
+
+#[test]
+fn a_stall_is_named_in_an_ensemble_that_has_too_many_members_for_a_group_each() {
+    let work_ms = |rank, step| match rank {
+        1 if step == 30 => 110,
+        ..76 => 10,
+        _ => 20,
+    };
+    let why = Built::new(&ensemble(20, work_ms)).why(30);
+    let stall = why.origin.or(why.absorbed).expect(&why.answer);
+    assert_eq!(stall.rank, RankId(1));
+    assert_near(stall.excess_ns.0, 100 * MS, MS);
+}
