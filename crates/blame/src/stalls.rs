@@ -319,6 +319,16 @@ impl Run {
         Ok(each_ns.sum())
     }
 
+    /// What that replay takes off the group's long steps, if those are long by at least some time in all.
+    pub(crate) fn lost_in_long_steps_ns(&self, least_ns: i64) -> Result<i64> {
+        let (summary, long) = (&self.summary, self.long_stalled_steps(None, least_ns)?);
+        let lost_ns = |step: usize| {
+            let replayed_ns = self.lost_by_phase()?[summary.group().phase_at(step).index()];
+            Ok(replayed_ns.min(summary.lengths.excess_ns(step)).max(0))
+        };
+        long.into_iter().map(lost_ns).sum()
+    }
+
     fn long_stalled_steps(&self, steps: Option<Interval>, least_ns: i64) -> Result<Vec<usize>> {
         let (lengths, steps) = (&self.summary.lengths, self.summary.step_indices(steps)?);
         let long = steps.clone().filter(|&step| lengths.loses(step));

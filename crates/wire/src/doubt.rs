@@ -22,6 +22,8 @@ pub enum DoubtKind {
     Member,
     /// Steps are longer than usual, even in a replay without any delay.
     LongSteps,
+    /// A step group lost time in its own steps, beside another that it never meets and that may outlast it.
+    Apart,
     /// With under three steps none is usual, so nothing was compared with it. All times are zero.
     FewSteps,
 }

@@ -121,6 +121,7 @@ impl Run {
         }
         if claim == Claim::NoFault {
             doubts.extend(self.long_steps(scope)?);
+            doubts.extend(self.losses_apart(scope)?);
         }
         if claim != Claim::Partial {
             let surpluses = self.surpluses_within_steps(table, scope)?;
@@ -255,6 +256,26 @@ impl Run {
             let span_ns = self.summary.span_ns(phases);
             doubts.extend(scope.counts(excess_ns).then(|| Doubt {
                 kind: DoubtKind::LongSteps,
+                ranks: evidence::runs_of(&plan.group_ranks(at).collect_vec()),
+                spent_ns: Nanos(span_ns.end - span_ns.start),
+                excess_ns: Nanos(excess_ns),
+                ..Doubt::default()
+            }));
+        }
+        Ok(doubts)
+    }
+
+    /// The run's length need not show what a model or a member lost, though that is a job of its own.
+    fn losses_apart(&self, scope: &Scope) -> Result<Vec<Doubt>> {
+        let (plan, mut doubts) = (&self.summary.plan, Vec::new());
+        let groups = 0..plan.stepping_groups().len();
+        let is_apart = |&at: &usize| groups.clone().any(|other| !plan.are_linked(at, other));
+        for at in groups.clone().filter(is_apart).filter(|_| scope.steps.is_none()) {
+            let least_ns = (scope.judged_ns / LEAST_PARTS).max(1);
+            let excess_ns = self.of_group(at).lost_in_long_steps_ns(least_ns)?;
+            let span_ns = self.summary.span_ns(&plan.groups[at].phases());
+            doubts.extend(scope.counts(excess_ns).then(|| Doubt {
+                kind: DoubtKind::Apart,
                 ranks: evidence::runs_of(&plan.group_ranks(at).collect_vec()),
                 spent_ns: Nanos(span_ns.end - span_ns.start),
                 excess_ns: Nanos(excess_ns),

@@ -34,6 +34,10 @@ pub(super) fn readings(doubt: &Doubt) -> String {
         (DoubtKind::LongSteps, _) => format!(
             "The steps that `stalls` lists took {excess} longer than usual, and no finding explains that."
         ),
+        (DoubtKind::Apart, _) => format!(
+            "The steps of {who} lost {excess}, which `stalls` lists for their step group. The run pays for \
+             that only if they end after the ranks that they never meet."
+        ),
         (DoubtKind::FewSteps, _) => {
             "So few steps have no usual one, so what most ranks lost together is not seen, nor what a rank \
              without peers lost. `ripplecast restep` can choose other steps."

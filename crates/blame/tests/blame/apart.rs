@@ -1,6 +1,6 @@
 //! Models and members of an ensemble that never meet in their steps.
 
-use ripplecast_blame::answer::{CauseKind, FindingKind, Interval, Verdict};
+use ripplecast_blame::answer::{CauseKind, DoubtKind, FindingKind, Interval, Verdict};
 use ripplecast_judge::{Case, Shape, Table};
 use ripplecast_trace::{MemoryTrace, RankId, Step};
 
@@ -141,8 +141,11 @@ fn a_stall_in_an_unmarked_ensemble_that_start_up_links_is_not_denied() {
             job.recv(even, even + 1, arrivals[1]);
         }
     }));
-    let answer = diagnosis(&built).answer;
-    assert!(!answer.contains("No fault"), "{answer}");
+    let found = diagnosis(&built);
+    assert!(!found.answer.contains("No fault"), "{}", found.answer);
+    let doubt = found.doubt.unwrap();
+    assert_eq!((doubt.kind, doubt.ranks), (DoubtKind::Apart, vec![[4, 5]]));
+    assert_near(doubt.excess_ns.0, 500 * MS, MS);
     let stalled = built.run.of_group(built.run.summary.plan.rank_group[4].into());
     assert_near(stalled.why(Step(21), None).unwrap().excess_ns.0, 500 * MS, MS);
 }

@@ -204,7 +204,7 @@ fn weight(survey: &Survey, ranks: &[usize]) -> (usize, u64) {
     (ranks.len(), ranks.iter().map(|&rank| survey.ranks[rank].events).sum())
 }
 
-/// Sorts some ranks that have steps into those that keep time with each other.
+/// Sorts some ranks that have steps into those that keep time with each other, the weightiest first.
 fn keeping_time(survey: &Survey, mut left: Vec<usize>) -> Vec<Vec<usize>> {
     let (pace, mut members) = (|rank: usize| &survey.ranks[rank].pace, Vec::new());
     while !left.is_empty() {
@@ -220,17 +220,19 @@ fn keeping_time(survey: &Survey, mut left: Vec<usize>) -> Vec<Vec<usize>> {
         members.push(joined);
         left = rest;
     }
+    members.sort_by_cached_key(|ranks| Reverse(weight(survey, ranks)));
     members
 }
 
-/// Makes groups of these `members`, and one of all other ranks.
+/// Makes groups of these `members`, and one of all other ranks. Those of one size keep their order, so an
+/// ensemble's members have the same numbers in every run and snapshot.
 fn numbered(survey: &Survey, mut members: Vec<Vec<usize>>) -> (Vec<StepGroup>, Vec<u8>) {
-    let by_weight = |ranks: &Vec<usize>| Reverse(weight(survey, ranks));
-    members.sort_by_cached_key(by_weight);
+    let by_size = |ranks: &Vec<usize>| Reverse(ranks.len());
+    members.sort_by_key(by_size);
     if members.len() > MAX_GROUPS {
         let rest = members.split_off(MAX_GROUPS - 1).concat();
         members.push(rest);
-        members.sort_by_cached_key(by_weight);
+        members.sort_by_key(by_size);
     }
     let mut rank_group = vec![members.len() as u8; survey.ranks.len()];
     for (group, ranks) in (0..).zip(&members) {

@@ -36,6 +36,18 @@ fn models_share_steps_only_if_they_meet_between_the_first_and_the_last() {
 }
 
 #[test]
+fn members_of_one_size_are_numbered_by_their_ranks_however_many_calls_they_make() {
+    let mut job = TraceBuilder::new(6);
+    for (rank, step) in (0..6).flat_map(|rank| (0..20).map(move |step| (rank, step))) {
+        let own = job.rank(rank).step(step).comm(1 + u64::from(rank / 2));
+        for sum in 0..=i64::from(rank / 2) {
+            own.allreduce((10 * i64::from(step) + sum + 1) * MS);
+        }
+    }
+    assert_eq!(build(&job.finish(), None).plan.rank_group, [0, 0, 1, 1, 2, 2]);
+}
+
+#[test]
 fn too_many_members_for_a_group_each_share_one_that_another_model_is_not_in() {
     let plan = build(&pairs(&[vec!["sea"; 40], vec!["air"]].concat(), &[]), None).plan;
     assert_eq!(plan.rank_group, [vec![0; 80], vec![1; 2]].concat());
