@@ -125,8 +125,11 @@ fn step_gains_ns(run: &Run, phase: Phase, mut trial: Trial, last: u32) -> Result
         }
         if window >= last && summary.ends_at_cut(window) {
             let cut_ns = summary.window_end_ns(window);
-            for (was_ns, end_ns) in [span_ns.start, span_ns.end].into_iter().zip(&mut ends_ns) {
-                if was_ns >= cut_ns {
+            let phases = lasts.into_iter().zip([span_ns.start, span_ns.end]);
+            for ((phase, was_ns), end_ns) in phases.zip(&mut ends_ns) {
+                // A step that ends just as its last rank enters the cut does not wait for the other groups there.
+                let goes_on = summary.windows_of(&(start_up..=phase)).end > window + 1;
+                if was_ns >= cut_ns && goes_on {
                     *end_ns = was_ns - (cut_ns - walked.outline.end.0);
                 }
             }

@@ -312,6 +312,12 @@ fn a_slow_ranks_flags_leave_its_lulls_alone() {
     assert!(diagnosed(&Mixed::draw(130004057)).2.is_empty(), "the flags mend other steps");
 }
 
+/// Their found steps end just before the collective in which the models meet.
+#[test]
+fn a_step_that_ends_before_a_coupling_gains_without_waiting_for_the_other_model() {
+    assert_outcomes("135002581,135002781", |all| all.iter().all(|it| it.1 == Outcome::Right));
+}
+
 #[test]
 fn a_job_that_is_killed_in_a_coupling_is_not_blamed_on_its_receives() {
     assert_outcomes("130003201", |all| all[0].1 == Outcome::Right);
