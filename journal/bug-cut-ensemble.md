@@ -20,5 +20,5 @@ The fastest is now, and the label names all members of both paces. The second te
 Beside that label, `diagnose` still said "no fault" and `why` "healthy". They now give both readings in their place (`several::members_that_may_be_slow_are_not_called_healthy` in `crates/blame`).
 A tester (a model) showed that a third model with other regions got those readings too. Only groups with the same regions are now compared.
 
-**Open.** Those are the regions of a group's first rank (`quick_members` in `blame/src/diagnose/opening.rs`). Another tester (a model) showed that `diagnose` says "No fault" again if a model with other regions has the slow member's pace, and so shares its group.
-No fix was tried for that. Its expected failure is `tests/known_issues/explanations/cut-ensemble.py`.
+**Another model at the slow member's pace.** Those were the regions of a group's first rank, and such a model shared the slow member's group, so `diagnose` said "No fault" again.
+The two are now [groups of their own](components.md), and `blame/src/members.rs` compares the regions of all their ranks. The reply is the two readings above (`several::nor_is_a_member_that_has_the_pace_of_another_model`).

@@ -1,4 +1,4 @@
-# An answer leads with a rank that has no fault (partly fixed)
+# An answer leads with a rank that has no fault
 
 **Found by** the judge, on seeds 52000000..52004999.
 
@@ -18,9 +18,15 @@ The last two came from later seeds. Asking only that late polls keep to the same
 Two models that mark the same steps and never meet can be one step group, whose step ends with the slower one. `why` said that the time went to waiting for that one's work. It now says only that it went to that work
 (`denials::a_model_is_not_said_to_wait_...`).
 
-**Open.** In a coupled job, that ordinary work can still come first, since it is most of the step's path. It hides a slightly slower network in seed 120000111, and comes before the culprit in the killed job of 122000429.
-The first has [the cause of another bug](bug-models-apart-share-steps.md). Comparing with a usual step of the same model would not do: the two models' usual steps differ by more than the network costs.
-In the killed job of 130002626, `stalls` lists one cell of a model of two ranks, which have no fault. `judged::another_models_ordinary_work_does_not_lead` is the expected failure.
+**The rest is fixed too.** In a coupled job, that work could still come first, since it is most of the step's path.
+
+| Seed | Showed | Fix |
+|---|---|---|
+| 120000111 | It hid a slightly slower network | The two models [have steps of their own](components.md) |
+| 122000429, killed | It came before the culprit | Another role's work never precedes an origin in the sentence |
+| 130002626, killed | `stalls` listed one cell of a model of two ranks, since polling made the replay doubtful | A cell that only just passes the scatter is not listed on that ground |
+
+The test is `judged::another_models_ordinary_work_does_not_lead`. None of 721 fresh coupled programs named a wrong rank.
 
 **Tests.** `judged::no_innocent_rank_leads`, and the seeds of `judged::costly_faults_...` and `judged::seeds_that_are_undecided_...`.
 

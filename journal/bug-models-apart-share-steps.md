@@ -1,4 +1,4 @@
-# Two models that never meet share their steps (open)
+# Two models that never meet share their steps
 
 **Found by** the judge, on seeds 130000000..130004999.
 
@@ -6,6 +6,6 @@
 `diagnose --steps` has "no fault" for its stall (130001541, 130001720, 130004948), and `why` calls the step of that moment healthy (130001297, 130002467, 130003147, 130004170) or gives the slower model's work (130001452, 130002136, 130002214, 130002326).
 If the two also have the same regions, the median moves between them, and one's work is a slowdown (130004105).
 
-**No fix was built.** The two would have to be groups of their own. The build knows who deals with whom in each step only for cut traces, and an ensemble's members must stay one group.
+**Fixed.** A step group no longer spans ranks that nothing links inside the loop. [The design](components.md) has the options, the figures and the limits. All twelve seeds are right.
 
-**Test.** The expected failure is `judged::models_apart_share_steps`.
+**Tests.** `judged::a_model_loses_time_in_its_own_steps_...` and `apart::` in `crates/blame`, and `components::` in `crates/graph`.
