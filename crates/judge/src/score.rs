@@ -251,6 +251,9 @@ impl Truth {
             (Some("few_steps"), _) => Outcome::CannotTell,
             (Some("majority"), Trouble::Network) => self.all_clear(),
             (_, Trouble::Network | Trouble::None) => Outcome::CannotTell,
+            (Some("majority"), Trouble::Slow) if guilty == self.culprits.len() => {
+                Outcome::CannotTell
+            }
             _ if 2 * guilty >= doubted.len() => Outcome::CannotTell,
             _ => self.all_clear(),
         }
@@ -452,6 +455,23 @@ mod tests {
             let step = |at: usize| json!({"step": at, "start_ns": lengths_ns[..at].iter().sum::<i64>(), "duration_ns": lengths_ns[at]});
             let wait = 62..99;
             assert_eq!(Ask::During(vec![wait]).steps(&Vec::from_iter((0..5).map(step))), [asked]);
+        }
+    }
+
+    #[test]
+    fn a_doubt_is_never_right_and_excuses_only_the_ranks_that_it_is_about() {
+        let doubt = |kind: &str, ranks: [u32; 2]| json!({"verdict": "undecided", "doubt": {"kind": kind, "ranks": [ranks]}});
+        for (trouble, culprits, why, outcome) in [
+            (Trouble::None, &[][..], doubt("work", [0, 3]), CannotTell),
+            (Trouble::AllRanks, &[0, 1, 2, 3], doubt("work", [0, 3]), CannotTell),
+            (Trouble::AllRanks, &[4, 5], doubt("work", [0, 3]), FalseHealthy),
+            (Trouble::Stall, &[3], doubt("work", [0, 3]), FalseHealthy),
+            (Trouble::Stall, &[3], doubt("majority", [0, 3]), FalseHealthy),
+            (Trouble::Slow, &[3], doubt("majority", [0, 3]), CannotTell),
+            (Trouble::Slow, &[4], doubt("majority", [0, 3]), FalseHealthy),
+            (Trouble::Network, &[], doubt("majority", [0, 3]), FalseHealthy),
+        ] {
+            assert_eq!(truth(trouble, culprits).of_why(&why), outcome, "{trouble:?}: {why}");
         }
     }
 

@@ -20,6 +20,9 @@ pub enum DoubtKind {
     Majority,
     /// A step group has longer steps than another with the same work. It is slower, or it is another model.
     Member,
+    /// Ranks that this step's deal with took longer than usual in a step of their own, which spans several of these.
+    /// It may have been during this one.
+    OtherGroup,
     /// Steps are longer than usual, even in a replay without any delay.
     LongSteps,
     /// A step group lost time in its own steps, beside another that it never meets and that may outlast it.

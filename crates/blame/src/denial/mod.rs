@@ -15,7 +15,7 @@ use ripplecast_sim::loss::{LossTable, Surplus, TimeKind};
 use ripplecast_tile::Phase;
 use ripplecast_trace::{Nanos, RankId, Step};
 
-use crate::answer::{Doubt, DoubtKind, Interval};
+use crate::answer::{Doubt, DoubtKind, Finding, Interval};
 use crate::diagnose::LEAST_PARTS;
 use crate::{Result, Run, Summary, evidence};
 
@@ -118,6 +118,7 @@ impl Run {
         doubts.extend(self.slower_members(table, scope));
         if claim == Claim::Healthy {
             doubts.extend(self.slower_majorities(table, scope)?);
+            doubts.extend(self.slowdowns_meanwhile(table, scope));
         }
         if claim == Claim::NoFault {
             doubts.extend(self.long_steps(scope)?);
@@ -190,7 +191,7 @@ impl Run {
 
     /// Most ranks are their own reference, so they have no entry.
     fn slower_majorities(&self, table: &LossTable, scope: &Scope) -> Result<Vec<Doubt>> {
-        let doubt = |finding: crate::answer::Finding| {
+        let doubt = |finding: &Finding| {
             let least = finding.least.filter(|_| scope.has_any(&finding.ranks))?;
             let spent_ns = self.compute_in_ns(table, scope, least.rank);
             let share = 1. - least.reference_ns.0 as f64 / least.spent_ns.0 as f64;
@@ -203,7 +204,15 @@ impl Run {
                 ..Doubt::default()
             })
         };
-        Ok(self.majorities(table, scope.steps)?.into_iter().filter_map(doubt).collect())
+        // Those among peers come first. Where they are also most of a heavier role, they say more than that does.
+        let mut named = BTreeSet::new();
+        let each = self.majorities(table, scope.steps)?.into_iter().filter_map(|finding| {
+            let doubt =
+                doubt(&finding).filter(|_| !finding.ranks.iter().any(|it| named.contains(it)))?;
+            named.extend(finding.ranks);
+            Some(doubt)
+        });
+        Ok(each.collect())
     }
 
     /// What the median of a rank's peers computes in the scope's steps. Without steps, it is all of the rank's compute.
@@ -241,6 +250,33 @@ impl Run {
             })
         };
         scope.phases.iter().enumerate().filter_map(doubt).collect()
+    }
+
+    /// For one step: what a linked step group lost as a whole in a step that spans several of this length. A delay
+    /// has an event, and so a time of its own, but a slowdown may lie anywhere in its step.
+    fn slowdowns_meanwhile(&self, table: &LossTable, scope: &Scope) -> Vec<Doubt> {
+        let (summary, plan) = (&self.summary, &self.summary.plan);
+        let linked = scope.phases.iter().enumerate().filter(|&(at, _)| {
+            scope.on_path.is_some()
+                && at != summary.group_index
+                && plan.are_linked(at, summary.group_index)
+        });
+        let phases = linked.flat_map(|(_, phases)| phases).flat_map(|it| it.start().0..=it.end().0);
+        let doubt = |phase: Phase| {
+            let span_ns = summary.span_ns(&(phase..=phase));
+            let slowdowns =
+                table.slowdowns_in(phase).filter(|it| it.column.kind == TimeKind::Compute);
+            let largest = slowdowns.max_by_key(|it| it.excess_ns)?;
+            let is_long = span_ns.end - span_ns.start >= 2 * scope.judged_ns;
+            (is_long && largest.excess_ns >= scope.judged_ns).then(|| Doubt {
+                kind: DoubtKind::OtherGroup,
+                ranks: evidence::ranks_of(&table.peers[largest.peers as usize]),
+                spent_ns: Nanos(largest.median.ns),
+                excess_ns: Nanos(largest.excess_ns),
+                ..Doubt::default()
+            })
+        };
+        phases.map(Phase).filter_map(doubt).collect()
     }
 
     /// For each step group, what its steps are longer than usual without any entry of the table.

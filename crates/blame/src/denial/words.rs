@@ -24,12 +24,16 @@ pub(super) fn readings(doubt: &Doubt) -> String {
              the network was slow for them, or it always is on their routes."
         ),
         (DoubtKind::Majority, _) => format!(
-            "The work of {who} took at least {excess} longer than that of the few others: they are slow, or \
+            "The work of {who} took at least {excess} longer than that of the quicker ranks: they are slow, or \
              they have more to do."
         ),
         (DoubtKind::Member, _) => format!(
             "The steps of {who} took {excess} longer than those of other ranks with the same work: they are \
              slow, or they are another model."
+        ),
+        (DoubtKind::OtherGroup, _) => format!(
+            "The work of {who} took {excess} longer than usual in one of their own, longer steps: that was during \
+             this step, or beside it."
         ),
         (DoubtKind::LongSteps, _) => format!(
             "The steps that `stalls` lists took {excess} longer than usual, and no finding explains that."

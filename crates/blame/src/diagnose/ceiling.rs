@@ -52,8 +52,13 @@ impl Case<'_> {
         for delay in self.table.delays_of(rank) {
             let first = group.step_index(*delay.phases.start());
             if let (Some(first), TimeKind::Compute) = (first, delay.column.kind) {
+                // A delay is measured from the pace that its rank keeps, which need not be a level.
+                let beneath_ns = delay.spent.ns - delay.reference.ns - delay.excess_ns;
+                let level = levels.clone().find(|level| level.column == delay.column);
+                let beneath_ns = beneath_ns / i64::from(delay.steps())
+                    - level.map_or(0, |level| self.table.level_in_a_step_ns(level));
                 for (step, ns) in (first..).zip(delay.excesses_ns()) {
-                    *delays_ns.entry(step).or_default() += ns;
+                    *delays_ns.entry(step).or_default() += ns + beneath_ns;
                 }
             }
         }

@@ -177,6 +177,18 @@ fn a_step_that_most_ranks_hold_up_is_not_healthy() {
     }
 }
 
+/// They are 36 of the ocean's 60 ranks, which has more to do than the atmosphere in any case.
+#[test]
+fn a_slow_majority_within_a_heavier_model_is_named() {
+    let sound = Built::new(&Spec::new(Pattern::Coupled, 96, 30, 1).in_memory());
+    let slowed = sound.under(&[("slow-compute", "rank=8..43,by=30%")]);
+    let (why, lost_ns) =
+        (slowed.why(12), (slowed.why(12).duration_ns - sound.why(12).duration_ns).0);
+    let doubt = why.doubt.unwrap();
+    assert_eq!((why.verdict, doubt.ranks), (Verdict::Imbalance, vec![[8, 43]]));
+    assert_near(doubt.excess_ns.0, lost_ns, lost_ns / 10);
+}
+
 /// An output server stalls. One step is longer, and the next as much shorter.
 #[test]
 fn a_stall_that_slack_absorbs_is_no_unexplained_loss() {

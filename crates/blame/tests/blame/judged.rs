@@ -296,6 +296,24 @@ fn calls_behind_a_stall_are_a_finding() {
     assert!(marks.iter().all(|it| it.mark != Mark::Invented), "a fault is invented");
 }
 
+/// Without marks, the first has a rank whose three steps are not the others' sixteen. The slow rank of the second
+/// is among the peers of another model.
+#[test]
+fn steps_that_are_found_for_the_wrong_ranks_hide_no_loss() {
+    assert_outcomes("132000453,132003573", |all| all.iter().all(|it| it.1 <= Outcome::CannotTell));
+}
+
+#[test]
+fn a_late_fault_under_a_travelling_load_is_found_and_priced() {
+    for_each_seed("139000168,139000315,139000515,139000609,139000610,139000687", |seed| {
+        let job = Mixed::draw(seed);
+        let (_, marks, false_claims) = diagnosed(&job);
+        let marks = Vec::from_iter(marks.iter().map(|it| it.mark));
+        assert!(job.to_string().contains("travelling-load") && false_claims.is_empty());
+        assert_eq!(marks, [Mark::Found, Mark::Priced, Mark::Counted], "seed {seed}");
+    });
+}
+
 #[test]
 fn servers_that_are_slow_from_their_second_write_get_both_readings() {
     for_each_seed("130002430,130002635,132001275,132002077,132004292", |seed| {

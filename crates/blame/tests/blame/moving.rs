@@ -40,7 +40,8 @@ fn a_fault_on_one_of_two_ranks_hides_no_smaller_one_on_the_other() {
 #[test]
 fn ranks_that_pass_the_crest_of_a_moving_load_are_named_and_priced() {
     type Load = fn(u32, u32) -> f64;
-    let loads: [Load; 3] = [
+    let loads: [Load; 4] = [
+        |rank, step| 0.65 + 0.35 * (TAU * (f64::from(rank) / 128. + f64::from(step) / 40.)).sin(),
         |rank, step| 0.8 + 0.2 * (TAU * (f64::from(rank) / 128. + f64::from(step) / 40.)).sin(),
         |rank, step| 0.8 + 0.2 * (TAU * (f64::from(rank) / 128. + f64::from(step) / 400.)).sin(),
         |rank, step| 0.8 + 0.2 * drawn([13, rank, step / 30]),
