@@ -47,7 +47,7 @@ use self::case::Case;
 use self::price::{Priced, Pricer, together};
 pub(crate) use self::thresholds::LEAST_PARTS;
 use self::thresholds::MORE_WORK_PARTS;
-use crate::answer::{Bound, Diagnosis, Finding, FindingKind, Interval, MoreWork};
+use crate::answer::{Bound, Diagnosis, Finding, Interval, MoreWork};
 use crate::denial::{Claim, Scope};
 use crate::{Mend, Result, Run, evidence};
 
@@ -181,11 +181,8 @@ impl Case<'_> {
         }
         let (exclude, spells) = self.hosts_to_exclude(&listed)?;
         notes.extend(spells);
-        let has_fault = findings.iter().any(|finding| finding.kind.is_fault());
-        let is_denial =
-            lead.is_none_or(|lead| findings[lead].kind == FindingKind::Imbalance && !has_fault);
         let scope = Scope::of_job(&self.run.summary, self.steps, self.judged_ns);
-        let claim = if is_denial { Claim::NoFault } else { Claim::Partial };
+        let claim = if lead.is_none() { Claim::NoFault } else { Claim::Partial };
         let doubt = self.run.doubt(self.table, &scope, claim)?;
         let mut diagnosis = Diagnosis {
             answer: String::new(),

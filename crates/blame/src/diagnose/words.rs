@@ -377,10 +377,6 @@ pub(super) fn answer(diagnosis: &Diagnosis, (mended, lead): (usize, Option<usize
             ),
         };
     };
-    let is_uneven = lead.kind == FindingKind::Imbalance
-        && !findings.iter().any(|it| it.kind.is_fault())
-        && diagnosis.doubt.is_none();
-    let no_fault = if is_uneven { "No rank stands out as a fault. " } else { "" };
     let which = if mended == 1 { "that".to_owned() } else { format!("{mended} findings") };
     let left = if is_left {
         format!(", and {} is unexplained", share(*unexplained_ns))
@@ -413,5 +409,5 @@ pub(super) fn answer(diagnosis: &Diagnosis, (mended, lead): (usize, Option<usize
         .filter(|it| it.gain_ns.0 > 2 * gain_ns.0.max(lead.shown_gain_ns().0) && is_ordinary(it));
     let larger = majority.filter(|it| it.gain_ns > *gain_ns).or(largest);
     let larger = larger.map_or(String::new(), unmended);
-    format!("{no_fault}{}. {sums}{left}.{range}{more}{larger}{doubt}", capitalised(&lead.text))
+    format!("{}. {sums}{left}.{range}{more}{larger}{doubt}", capitalised(&lead.text))
 }

@@ -61,7 +61,6 @@ fn ranks_that_pass_the_crest_of_a_moving_load_are_named_and_priced() {
         assert!(others.len() <= faults(&sound.run.diagnose().unwrap()).len(), "{others:?}");
         let named = found.findings.iter().find(|it| it.first_step == Some(Step(110))).unwrap();
         assert_near(named.gain_ns.0, lost_ns, lost_ns / 10);
-        assert!(!found.answer.contains("No rank stands out"));
     }
 }
 

@@ -85,6 +85,7 @@ fn efficiencies_tell_imbalance_from_serialisation_from_transfer() {
     for built in Built::variants(&trace) {
         let waits = waits(&built, Some("1..3"));
         let efficiency = waits.efficiency.unwrap();
+        assert_eq!(serde_json::to_value(efficiency).unwrap()["scope"], "mpi_alone");
         let found = [
             efficiency.load_balance,
             efficiency.serialisation,

@@ -16,7 +16,7 @@ const OPENING_STEPS: usize = 10;
 const KEEPING_STEPS: usize = 8;
 
 /// The sentences that say that nothing was lost.
-const DENIALS: [&str; 4] = ["No fault", "No other fault", "No rank stands out", "is healthy"];
+const DENIALS: [&str; 3] = ["No fault", "No other fault", "is healthy"];
 /// Work has turned slow if all its pieces after the first quarter take this share longer than any of its first two.
 const TURNED_SLOW: f64 = 1.25;
 
