@@ -3,19 +3,32 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
-use ripplecast_sim::{Arrival, Scenario, SimError};
+use parking_lot::Mutex;
+use ripplecast_sim::{Arrival, Scenario, SimError, Totals};
 use ripplecast_tile::{GraphPlan, Group, Link, LinkKind, RegionId, WindowId};
 use ripplecast_trace::{Collective, Nanos, RankId};
-use ripplecast_wire::{Route, RouteClass, RouteKind};
+use ripplecast_wire::{FlightBounds, FlightClass, Network, Route, RouteClass, RouteKind};
 
-use crate::{Result, Run};
+use crate::flights::{Class, FlightKind};
+use crate::{Result, Run, Stored};
 
 /// A step's first windows show its routes.
 const ROUTE_WINDOWS: usize = 4;
-/// In mean events of its loop, if pauses double.
-const LONGEST_PAUSE: i64 = 16;
+/// The bounds of flights are from the windows around the middle that have so many events.
+const FLIGHT_EVENTS: u64 = 16_000_000;
 
 impl Run {
+    /// By region, how long all ranks together waited for others.
+    pub fn waits_by_region(&self, stored: &dyn Stored) -> Result<Vec<Nanos>> {
+        let waits = Mutex::new(vec![Nanos::ZERO; self.summary.plan.regions.len()]);
+        let add = |totals: Totals| {
+            let sums = &mut *waits.lock();
+            sums.iter_mut().zip(totals.regions).for_each(|(sum, own)| *sum += own.waits.total());
+        };
+        stored.totals(&Vec::from_iter(0..stored.stretches().len()), false, &add)?;
+        Ok(waits.into_inner())
+    }
+
     /// The time that each scenario takes off the run. Either all have only `--mend` clauses, or none has any.
     pub fn gains_of(&self, each: &[Scenario]) -> Result<Vec<i64>> {
         if each.iter().all(|scenario| scenario.mend.is_empty()) {
@@ -26,15 +39,70 @@ impl Run {
         self.gains_of_cuts(cuts.try_collect().map_err(SimError::from)?)
     }
 
+    pub fn network(&self) -> Result<Network> {
+        let (plan, mut spells_ns) = (&self.summary.plan, BTreeMap::<String, Nanos>::new());
+        for slower in self.flights()?.slower.iter().filter(|slower| slower.since_ns > 0) {
+            let path = &plan.regions[slower.region.index()].path;
+            *spells_ns.entry(path.clone()).or_default() += Nanos(slower.since_ns);
+        }
+        let (routes, flights) = (self.routes()?, self.flights_by_nodes()?);
+        let table = self.entries()?;
+        let polled =
+            table.polled.iter().map(|region| plan.regions[region.index()].path.clone()).collect();
+        Ok(Network {
+            routes,
+            flights,
+            spells_ns,
+            polled,
+            clock_slack_ns: Nanos(plan.clock_slack_ns),
+        })
+    }
+
+    fn flights_by_nodes(&self) -> Result<Vec<FlightBounds>> {
+        let plan = &self.summary.plan;
+        let windows = plan.windows.len() as u64;
+        let count =
+            (windows * FLIGHT_EVENTS / plan.events().max(1)).max(ROUTE_WINDOWS as u64).min(windows);
+        let first = (windows - count) / 2;
+        let parts = Vec::from_iter((first as u32..(first + count) as u32).map(|at| at..at + 1));
+        let mut all = BTreeMap::new();
+        for (path, bounds) in self.flight_bounds_here(&parts)?.iter() {
+            let node = |rank: RankId| plan.rank_node.get(rank.index()).copied();
+            let key = (
+                path.class.region,
+                flight_class(path.class),
+                node(path.rank),
+                path.peer.and_then(node),
+            );
+            let (at_most_ns, at_least_ns) = all.entry(key).or_insert((i64::MAX, 0));
+            *at_most_ns = bounds.at_most_ns().min(*at_most_ns);
+            *at_least_ns = (bounds.at_least_ns / bounds.blocked.max(1) as i64).max(*at_least_ns);
+        }
+        let each = all.into_iter().filter_map(
+            |((region, class, node, peer_node), (at_most_ns, at_least_ns))| {
+                let region_path = plan.regions[region.index()].path.clone();
+                let (at_most_ns, at_least_ns) = (Nanos(at_most_ns), Nanos(at_least_ns));
+                Some(FlightBounds {
+                    region_path,
+                    class,
+                    node: node?,
+                    peer_node,
+                    at_most_ns,
+                    at_least_ns,
+                })
+            },
+        );
+        Ok(each.collect())
+    }
+
     /// The transfers around the middle step.
-    pub fn routes(&self) -> Result<Vec<Route>> {
+    fn routes(&self) -> Result<Vec<Route>> {
         let (plan, group) = (&self.summary.plan, self.summary.group());
         let middle = match group.steps.len() {
             0 => group.start_up,
             steps => group.phase_at(steps / 2),
         };
         let mut routes = BTreeMap::<(RegionId, RouteClass, Vec<u32>), Waits>::new();
-        let mut overslept = BTreeMap::<RegionId, Nanos>::new();
         for window in self.summary.windows_of(&(middle..=middle)).take(ROUTE_WINDOWS) {
             let view = self.view(WindowId(window))?.afresh();
             view.expand(0..plan.ranks())?;
@@ -42,15 +110,6 @@ impl Run {
             let mut collectives = BTreeMap::<(RegionId, RouteClass, Arrival, u32), Waits>::new();
             for (rank, &node) in (0..).zip(&plan.rank_node) {
                 for call in view.calls(RankId(rank))? {
-                    if call.action.events > 1
-                        && let Some(last) = call.links().map(|(_, start)| start.time).max()
-                    {
-                        // A pause is no longer than the wait before it, nor far longer than the others.
-                        let mean_ns = (call.end_ns - call.start_ns) / i64::from(call.action.events);
-                        let pause_ns = (last.0 - call.start_ns).min(LONGEST_PAUSE * mean_ns);
-                        let most = overslept.entry(call.action.region).or_default();
-                        *most = Nanos(pause_ns.min(call.end_ns - last.0)).max(*most);
-                    }
                     for (link, start) in call.links() {
                         let Some(class) = class_of(link) else { continue };
                         let region = call.action.region;
@@ -101,7 +160,6 @@ impl Run {
             class,
             nodes,
             waiting_nodes: waits.0.keys().copied().collect(),
-            overslept_ns: overslept.get(&region).copied().unwrap_or_default(),
             fastest_ns: waits.0.into_values().flatten().min(),
         };
         Ok(routes.into_iter().map(route).collect())
@@ -117,6 +175,18 @@ fn shows_members(Group { kind, members, nodes }: Group, plan: &GraphPlan) -> boo
 fn is_from_root(class: RouteClass) -> bool {
     let rooted = [Collective::Bcast, Collective::Scatter].map(|kind| kind as u8);
     matches!(class.kind, RouteKind::Collective { operation, .. } if rooted.contains(&operation))
+}
+
+fn flight_class(class: Class) -> FlightClass {
+    let kind = match class.kind {
+        FlightKind::Message | FlightKind::Block => RouteKind::Message,
+        FlightKind::Probe => RouteKind::Envelope,
+        FlightKind::Reply => RouteKind::Reply,
+        FlightKind::Collective { kind, members, .. } => {
+            RouteKind::Collective { operation: kind, rounds: members.next_power_of_two().ilog2() }
+        }
+    };
+    FlightClass { kind, bytes: class.bytes, is_local: !class.off_node }
 }
 
 /// None for an edge that the build has inferred.

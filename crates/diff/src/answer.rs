@@ -13,12 +13,11 @@ use crate::plan::Price;
 use crate::stats::{median, toward_zero};
 use crate::summary::{RankTime, SeriesKey, TraceSummary};
 use crate::thresholds::{ERRORS, LISTED_PART_SHARE, LISTED_SHARE, MAIN_SHARE};
-use crate::{NEW, OLD, Plan, SIDES, cut, scatter, words};
+use crate::uncovered::Uncovered;
+use crate::{NEW, OLD, Plan, SIDES, cut, overlap, scatter, words};
 
 /// A change of the step that is listed has its causes listed down to one part in so many of it.
 const CHANGE_PARTS: f64 = 25.;
-/// A price counts as replayed if no more than one part in so many of it was only measured.
-const MEASURED_PARTS: f64 = 20.;
 
 /// Where a summary is from.
 #[derive(Clone, Debug, Default)]
@@ -43,21 +42,34 @@ fn describe(run: &TraceSummary, source: &Source) -> DiffSide {
         steps: run.steps_ns.len() as u32,
         mean_step_ns: nanos(run.mean_step_ns()),
         median_step_ns: nanos(median(run.steps_ns.iter().map(|&ns| ns as f64))),
-        outside_steps_ns: Nanos(run.total_ns - run.set_aside_ns - run.steps_ns.iter().sum::<i64>()),
+        outside_steps_ns: Nanos(run.total_ns - run.steps_ns.iter().sum::<i64>()),
         total_ns: Nanos(run.total_ns),
     }
 }
 
 impl Plan {
-    /// The two mean steps if nothing at the runs' ends grows with their lengths, and if all does that may.
-    /// None if that makes little difference.
-    pub(crate) fn two_readings_ns(&self) -> Option<[[f64; 2]; 2]> {
-        let both = self.runs[NEW].growth.more_ns.map(|ns| {
-            SIDES
-                .map(|it| self.runs[it].mean_step_ns() + ns[it] as f64 / self.runs[it].step_count())
+    /// The two mean steps in the other reading of an ending that may grow with the runs. None if that makes little
+    /// difference.
+    pub(crate) fn other_reading_ns(&self) -> Option<[f64; 2]> {
+        let (growth, taken_ns) = (self.lengths.growth.as_ref()?, self.mean_steps_ns());
+        let other_ns = SIDES.map(|side| taken_ns[side] + growth.otherwise_ns[side]);
+        let [taken, other] = [taken_ns, other_ns].map(|[old_ns, new_ns]| new_ns / old_ns.max(1.));
+        ((taken - other).abs() >= LISTED_SHARE).then_some(other_ns)
+    }
+
+    fn mean_steps_ns(&self) -> [f64; 2] {
+        self.runs.each_ref().map(TraceSummary::mean_step_ns)
+    }
+
+    /// None if the readings disagree. What NEW lost in steps that OLD lacks may be a fault, or may be the program's.
+    fn is_over(&self, most_percent: f64) -> Option<bool> {
+        let rest = self.lengths.rest.as_ref().filter(|rest| rest.side == NEW && rest.stands_out);
+        let lost_ns = rest.map_or(0., |rest| rest.extra_ns.max(0.) / self.runs[NEW].step_count());
+        let readings = [self.mean_steps_ns()].into_iter().chain(self.other_reading_ns());
+        let each = readings.cartesian_product([0., lost_ns]).map(|([old_ns, new_ns], lost_ns)| {
+            100. * (new_ns + lost_ns - old_ns) > most_percent * old_ns
         });
-        let [fixed, grown] = both.map(|[old_ns, new_ns]| new_ns / old_ns.max(1.));
-        ((fixed - grown).abs() >= LISTED_SHARE).then_some(both)
+        each.into_iter().all_equal_value().ok()
     }
 
     /// Takes what each scenario of the [replays](Self::replays) gained. A limit that only one of the two
@@ -68,15 +80,17 @@ impl Plan {
         sources: &[Source; 2],
         max_slowdown_percent: Option<f64>,
     ) -> Diff {
-        let [old_ns, new_ns] = self.runs.each_ref().map(TraceSummary::mean_step_ns);
-        let priced = self.changes.iter().zip(self.prices(gains_ns)).collect_vec();
-        let listed = priced.iter().filter(|it| self.is_listed(it, &priced));
-        let mut findings =
-            listed.filter_map(|(change, price)| self.finding(change, *price)).collect_vec();
-        let left_ns = new_ns - old_ns - priced.iter().map(|it| it.1.step_ns).sum::<f64>();
+        let [old_ns, new_ns] = self.mean_steps_ns();
+        let mut prices = self.prices(gains_ns);
+        let left_ns = new_ns - old_ns - prices.iter().map(|price| price.step_ns).sum::<f64>();
         // What differs by chance may have cost all its length, or nothing.
-        findings
-            .extend(scatter::finding(self, toward_zero(left_ns - self.chance.step_ns, left_ns)));
+        let left_ns = toward_zero(left_ns - self.chance.step_ns, left_ns);
+        let scatter = scatter::finding(self, left_ns);
+        self.hand_out(left_ns - scatter.as_ref().map_or(0., |it| it.step_ns.0 as f64), &mut prices);
+        let priced = self.changes.iter().zip(prices).collect_vec();
+        let listed = priced.iter().filter(|it| self.is_listed(it, &priced));
+        let findings = listed.filter_map(|(change, price)| self.finding(change, *price));
+        let mut findings = findings.chain(scatter).collect_vec();
         findings.sort_by_key(|finding| Reverse(finding.gain_ns.0.abs()));
         let extra_ns = nanos((new_ns - old_ns) * self.runs[NEW].step_count());
         let change_percent = (old_ns > 0.).then(|| 100. * (new_ns / old_ns - 1.));
@@ -90,21 +104,20 @@ impl Plan {
             extra_ns,
             unexplained_ns: extra_ns - findings.iter().map(|finding| finding.gain_ns).sum(),
             findings,
-            over_limit: max_slowdown_percent.and_then(|most| {
-                let readings_ns = self.two_readings_ns().unwrap_or([[old_ns, new_ns]; 2]);
-                let each =
-                    readings_ns.map(|[old_ns, new_ns]| 100. * (new_ns - old_ns) > most * old_ns);
-                each.into_iter().all_equal_value().ok()
-            }),
+            rest: self.lengths.rest.as_ref().map(|rest| rest.told(&self.runs[rest.side], sources)),
+            over_limit: max_slowdown_percent.and_then(|most| self.is_over(most)),
             notes: Vec::new(),
         };
         diff.answer = words::answer(self, &diff);
         diff.notes = words::notes(self, &diff, sources);
+        let listed = priced.iter().filter(|it| self.is_listed(it, &priced));
+        diff.notes.extend(words::on_uncovered(self, &priced));
+        diff.notes.extend(words::on_prices(&diff, listed.map(|(_, price)| price)));
         diff
     }
 
     fn is_listed(&self, (change, price): &(&Change, Price), all: &[(&Change, Price)]) -> bool {
-        let [old_ns, new_ns] = self.runs.each_ref().map(TraceSummary::mean_step_ns);
+        let [old_ns, new_ns] = self.mean_steps_ns();
         let (step_ns, change_ns) = (old_ns.min(new_ns), (new_ns - old_ns).abs());
         let alike = all.iter().filter(|other| other.0.label == change.label);
         let cause_ns = alike.map(|other| other.1.step_ns).sum::<f64>().abs();
@@ -209,6 +222,9 @@ impl Plan {
     /// None unless some rank was measured to be slower in the run that the price says.
     fn finding(&self, change: &Change, price: Price) -> Option<DiffFinding> {
         let (cause, slower) = (change.label.cause, usize::from(price.step_ns > 0.));
+        if cause == DiffCause::Overlap {
+            return Some(overlap::finding(self, change, price));
+        }
         let spent_ns = |ranks: &[RankId]| {
             let spent = |time: &RankTime| (time.steady_ns + time.delay_ns) as f64;
             SIDES.map(|side| {
@@ -217,21 +233,26 @@ impl Plan {
             })
         };
         let (all_ns, run) = (spent_ns(&[]), &self.runs[slower]);
-        let ranks = Some(change.slower_ranks(slower)).filter(|ranks| !ranks.is_empty())?;
+        let (delayed, delays_ns) = change.moved_apart(slower).unzip();
+        let ranks = delayed.unwrap_or_else(|| change.slower_ranks(slower));
+        let ranks = Some(ranks).filter(|ranks| !ranks.is_empty())?;
         let nodes = ranks.iter().map(|&rank| run.node_of(rank)).unique().count();
         let sum_ns = change.ranks[slower].values().sum::<f64>();
         let is_of_all = matches!(cause, DiffCause::Transfers | DiffCause::Tracer)
             && all_ns[slower] > all_ns[1 - slower]
             && sum_ns * price.step_ns > 0.
             && nodes * NODE_PARTS > run.nodes.len();
-        let spent_change_ns = if is_of_all {
+        let spent_change_ns = if let Some([old_ns, new_ns]) = delays_ns {
+            new_ns - old_ns
+        } else if is_of_all {
             let series = change.sizes_ns.keys().filter_map(|key| run.series(key));
             sum_ns / series.map(|series| series.ranks.len()).max()? as f64
         } else {
             ranks.iter().map(|rank| change.ranks[slower][rank]).sum::<f64>() / ranks.len() as f64
         };
         let ranks = ranks.into_iter().filter(|_| !is_of_all).map(RankId).collect_vec();
-        let [old_spent_ns, new_spent_ns] = spent_ns(&ranks);
+        let [old_spent_ns, new_spent_ns] =
+            delays_ns.map_or_else(|| spent_ns(&ranks), |ns| ns.map(nanos));
         let ranks = match cause {
             DiffCause::Links => change.culprits.iter().copied().map(RankId).collect(),
             _ => ranks,
@@ -246,12 +267,16 @@ impl Plan {
             old_spent_ns,
             new_spent_ns,
             spent_change_ns: nanos(spent_change_ns),
-            replayed: price.measured_ns * MEASURED_PARTS <= price.step_ns.abs(),
+            replayed: !price.is_measured() && price.unreplayed_ns == 0.,
             scenario,
             old_scenario,
             ..self.placed((cause, price.step_ns), change.region(), ranks)
         };
-        finding.text = words::finding(self, change, &finding);
+        if change.uncovered == Some(Uncovered::Overlap) {
+            finding.cause = DiffCause::Overlap;
+        }
+        finding.text =
+            words::finding(self, change, &finding) + &words::waiting(price.unreplayed_ns);
         Some(finding)
     }
 }
@@ -266,7 +291,7 @@ fn kind(change: &Change, slower: usize) -> FindingKind {
         DiffCause::Nodes if delays < 2.5 => FindingKind::Stall,
         DiffCause::Nodes => FindingKind::Recurring,
         DiffCause::Imbalance | DiffCause::Noise | DiffCause::Scatter => FindingKind::Imbalance,
-        DiffCause::Transfers | DiffCause::Links => FindingKind::Communication,
+        DiffCause::Transfers | DiffCause::Links | DiffCause::Overlap => FindingKind::Communication,
         DiffCause::Files => FindingKind::Io,
         DiffCause::Tracer => FindingKind::Tracer,
     }

@@ -6,11 +6,13 @@
 
 use itertools::Itertools;
 
-use crate::summary::{Kind, RankTime, Series, TraceSummary};
+use crate::stats::toward_zero;
+use crate::summary::{Aside, Kind, RankTime, Series, TraceSummary};
 use crate::thresholds::LEAST_COUNT_SHARE;
 
-/// The kind whose pieces count a region's calls.
-fn counted_by(runs: &[TraceSummary; 2], region: &str) -> Kind {
+/// The kind whose pieces count a region's calls. None if its calls that block changed far more than all its calls, as
+/// where one wait for four sums has become four blocking sums.
+fn counted_by(runs: &[TraceSummary; 2], region: &str) -> Option<Kind> {
     let factor = |kinds: &[Kind], of: fn(&RankTime, f64) -> f64| {
         let [old, new] = runs.each_ref().map(|run| {
             let series = kinds.iter().filter_map(|&kind| run.series(&(region.to_owned(), kind)));
@@ -20,14 +22,16 @@ fn counted_by(runs: &[TraceSummary; 2], region: &str) -> Kind {
         libm::log(new / old)
     };
     let [pieces, waits] = [Kind::Calls, Kind::Transfers]
-        .map(|it| factor(&[it], |time, steps| time.pieces as f64 / steps));
+        .map(|it| factor(&[it], |time, steps| time.weighed_pieces() / steps));
     let time = factor(&[Kind::Calls, Kind::Transfers], |time, steps| time.steady_ns as f64 / steps);
     let has_same_ranks = factor(&[Kind::Transfers], |_, _| 1.).abs() < LEAST_COUNT_SHARE;
     let fits_better =
         waits.abs() < LEAST_COUNT_SHARE || (waits - time).abs() < (pieces - time).abs();
-    match has_same_ranks && pieces.abs() >= LEAST_COUNT_SHARE && fits_better {
-        true => Kind::Transfers,
-        false => Kind::Calls,
+    let is_of_all_calls = (waits - toward_zero(waits, 2. * pieces)).abs() < LEAST_COUNT_SHARE;
+    match has_same_ranks && fits_better {
+        true if !is_of_all_calls => None,
+        true if pieces.abs() >= LEAST_COUNT_SHARE => Some(Kind::Transfers),
+        _ => Some(Kind::Calls),
     }
 }
 
@@ -36,18 +40,28 @@ pub fn align(runs: &mut [TraceSummary; 2]) {
     let aligned = runs.each_ref().map(|run| {
         let of_calls = |calls: &Series| {
             let series = |kind| run.series(&(calls.region.clone(), kind));
-            let counted = series(counted_by(runs, &calls.region)).unwrap_or(calls);
+            let counted_by = counted_by(runs, &calls.region);
+            let counted = counted_by.and_then(series).unwrap_or(calls);
             [Kind::Calls, Kind::Transfers].map(|kind| {
                 let known = series(kind);
                 let ranks = calls.ranks.iter().map(|time @ &RankTime { rank, .. }| {
                     let own = known.and_then(|series| series.of(rank)).copied().unwrap_or_default();
-                    let pieces = counted.of(rank).unwrap_or(time).pieces;
-                    RankTime { rank, pieces, steady_ns: own.steady_ns.max(pieces as i64), ..own }
+                    let RankTime { pieces, aside, .. } = *counted.of(rank).unwrap_or(time);
+                    let steady_ns = own.steady_ns.max((pieces as f64 - aside.pieces) as i64);
+                    let aside = Aside { pieces: aside.pieces, ..own.aside };
+                    RankTime { rank, pieces, steady_ns, aside, ..own }
                 });
                 let (region, steps) = (calls.region.clone(), counted.steps.clone());
-                let mut once = known.map(|series| series.once).unwrap_or_default();
-                once.pieces = counted.once.pieces;
-                Series { region, kind, ranks: ranks.collect(), steps, once }
+                let (ranks, departures) = (ranks.collect(), Vec::new());
+                Series {
+                    region,
+                    kind,
+                    ranks,
+                    steps,
+                    departures,
+                    weighed: counted.weighed,
+                    is_reordered: counted_by.is_none(),
+                }
             })
         };
         run.series.iter().filter(|it| it.kind == Kind::Calls).flat_map(of_calls).collect_vec()

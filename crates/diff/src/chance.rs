@@ -11,6 +11,9 @@ use crate::stats::median;
 use crate::summary::{Kind, TraceSummary};
 use crate::thresholds::{ERRORS, RANK_ERRORS};
 
+/// Time has only moved if its sum changed by under one part in so many of it.
+const MOVED_PARTS: f64 = 4.;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Chance,
@@ -64,7 +67,12 @@ impl Noise {
     /// On one of a pair's factors, which is chance up to `margin`.
     pub fn judge_factor(self, factors: &Factors, pair: &Pair, factor: f64, margin: f64) -> Verdict {
         let is_spikes = factor.abs() <= factors.margins.with_spikes;
-        if factor.abs() <= margin {
+        // What all ranks once had in the same steps is in the median, and the same at other times is delay.
+        let has_moved =
+            MOVED_PARTS * (pair.ns(factor) + pair.delay_ns()).abs() < pair.ns(factor).abs();
+        if has_moved && factors.are_most_delayed {
+            Verdict::Noise
+        } else if factor.abs() <= margin {
             Verdict::Chance
         } else if is_spikes && pair.ns(factor).abs() <= self.most_ns() {
             Verdict::Noise

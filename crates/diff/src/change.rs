@@ -58,6 +58,8 @@ pub struct Change {
     pub sizes_ns: BTreeMap<SeriesKey, f64>,
     /// The same for its delays alone, in all.
     pub delays_ns: f64,
+    /// The most that it adds to a step of NEW by the order of its calls, which no replay changes.
+    pub unreplayed_ns: f64,
     /// For transfers, if none was seen to be slower.
     pub uncovered: Option<Uncovered>,
     /// For links, all the ranks of their nodes.
@@ -100,6 +102,7 @@ impl Change {
             |side: usize| delayed.clone().map(|pair| pair.times[side].delay_error_ns.powi(2)).sum();
         Self {
             label,
+            unreplayed_ns: 0.,
             uncovered: None,
             culprits: BTreeSet::new(),
             cuts,
@@ -127,10 +130,21 @@ impl Change {
         self.uncovered = self.uncovered.min(other.uncovered);
         self.culprits.append(&mut other.culprits);
         self.delays_ns += other.delays_ns;
+        self.unreplayed_ns += other.unreplayed_ns;
     }
 
     pub fn size_ns(&self) -> f64 {
         self.sizes_ns.values().sum()
+    }
+
+    /// About the most that it can cost. Time that only moved to other steps has no size.
+    pub fn reach_ns(&self) -> f64 {
+        self.size_ns().max(self.delays_ns) + self.unreplayed_ns.abs()
+    }
+
+    /// The run in which its ranks take longer in all.
+    pub fn slower_run(&self) -> usize {
+        usize::from(self.ranks[NEW].values().sum::<f64>() > 0.)
     }
 
     /// Whether it may cost enough for a finding without the other changes of its cause.
@@ -138,7 +152,7 @@ impl Change {
         let is_of_calls = matches!(self.label.cause, DiffCause::Transfers | DiffCause::Links);
         let least_share =
             if is_of_calls || self.label.is_brief { PRICED_SHARE } else { LISTED_SHARE };
-        !self.label.is_waiting && self.size_ns() >= least_share * step_ns
+        !self.label.is_waiting && self.reach_ns() >= least_share * step_ns
     }
 
     pub fn is_mostly_delays(&self) -> bool {
@@ -151,9 +165,23 @@ impl Change {
         let most_ns = self.ranks[side].values().fold(0f64, |most, ns| most.max(sign * ns));
         let least_ns = match self.label.cause {
             DiffCause::Imbalance | DiffCause::Noise | DiffCause::Transfers => most_ns / 2.,
+            // The others only call the rank that does the work.
+            DiffCause::Iterations => LISTED_SHARE * most_ns,
             _ => 0.,
         };
         self.ranks[side].iter().filter(|it| sign * it.1 > least_ns).map(|it| *it.0).collect()
+    }
+
+    /// For noise: the ranks with delays in one run and how much longer those are, if about as much time only moved
+    /// there from steps in which all ranks had it.
+    pub fn moved_apart(&self, side: usize) -> Option<(Vec<u32>, [f64; 2])> {
+        let cuts = self.cuts[side].iter().filter(|cut| cut.taken == Taken::Delays);
+        let ranks = BTreeSet::from_iter(cuts.flat_map(|cut| &cut.ranks).copied());
+        let more_ns = self.delay_sums_ns[side] - self.delay_sums_ns[1 - side];
+        let has_moved = 2. * self.ranks[side].values().sum::<f64>().abs() < more_ns;
+        let mean_ns = self.delay_sums_ns.map(|ns| ns / ranks.len() as f64);
+        (self.label.cause == DiffCause::Noise && has_moved)
+            .then(|| (ranks.into_iter().collect(), mean_ns))
     }
 
     /// The region that has most of it, if any does.

@@ -3,18 +3,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use ripplecast_wire::{DiffCause, Route};
+use ripplecast_wire::{DiffCause, Network};
 
 use crate::chance::{Chance, Noise, Verdict};
 use crate::change::{Change, Label, Part, joined};
+use crate::common_steps::Lengths;
 use crate::factors::{Factors, Pair};
+use crate::flights::Flights;
 use crate::links::{Affected, Links, slower_run};
 use crate::scatter::Scatter;
 use crate::stats::{common, spread};
 use crate::summary::{Kind, RankTime, TraceSummary};
 use crate::thresholds::{LISTED_PART_SHARE, NAMED_PARTS, RANK_ERRORS};
 use crate::uncovered::Uncovered;
-use crate::{NEW, OLD, Plan, SIDES, UnlikeSteps, calls, like_steps, once, renames, words};
+use crate::waiting::AddedWaits;
+use crate::{
+    NEW, OLD, Plan, SIDES, UnlikeSteps, calls, common_steps, like_steps, overlap, own_work,
+    renames, words,
+};
 
 /// What differs between two runs.
 #[derive(Debug)]
@@ -22,6 +28,8 @@ pub struct Comparison {
     runs: [TraceSummary; 2],
     factors: Vec<Factors>,
     noise: Noise,
+    lengths: Lengths,
+    added_waits: AddedWaits,
 }
 
 type Ranks = [Option<u32>; 2];
@@ -30,14 +38,17 @@ impl Comparison {
     pub fn new(mut runs: [TraceSummary; 2]) -> Result<Self, UnlikeSteps> {
         renames::align(&mut runs);
         like_steps::choose(&mut runs)?;
-        once::set_aside(&mut runs);
+        runs.iter_mut().for_each(own_work::take_lone_visits);
+        let lengths = common_steps::align(&mut runs);
+        own_work::take_recurring_delays(&mut runs);
+        let added_waits = AddedWaits::new(&runs);
         calls::align(&mut runs);
         let all = runs.iter().flat_map(|run| &run.series);
         let keys = BTreeSet::from_iter(all.map(|series| (series.region.clone(), series.kind)));
         let noise = Noise::of(&runs);
         let factors =
             keys.into_iter().map(|key| Factors::new(runs.each_ref(), key, noise)).collect_vec();
-        Ok(Self { runs, factors, noise })
+        Ok(Self { runs, factors, noise, lengths, added_waits })
     }
 
     /// About the most memory that it and the making of its plan take.
@@ -51,24 +62,26 @@ impl Comparison {
         has_same_ranks.then(|| Affected::new(&self.runs[side], side, &self.factors))?
     }
 
-    /// Whether the runs' routes could tell whether transfers changed, and whose links.
-    pub fn needs_routes(&self) -> bool {
+    /// Whether the runs' networks could tell whether transfers changed, and whose links.
+    pub fn needs_networks(&self) -> bool {
         SIDES.into_iter().any(|side| self.affected(side).is_some())
     }
 
-    /// `has_events` says which runs can be replayed. The others have no routes.
-    pub fn plan(mut self, mut routes: [Vec<Route>; 2], has_events: [bool; 2]) -> Plan {
-        let paths =
-            BTreeMap::from_iter(self.runs[OLD].own_paths.iter().map(|(new, old)| (old, new)));
-        for route in &mut routes[OLD] {
-            if let Some(path) = paths.get(&route.region_path) {
-                route.region_path.clone_from(path);
-            }
-        }
-        let between_nodes = routes
-            .each_ref()
-            .map(|all| all.iter().filter(|it| !it.class.is_local).cloned().collect_vec());
-        let links = SIDES.into_iter().filter_map(|side| self.affected(side)?.links(&between_nodes));
+    /// `has_events` says which runs can be replayed. The others have empty networks.
+    pub fn plan(mut self, mut networks: [Network; 2], has_events: [bool; 2]) -> Plan {
+        renames::align_network(&self.runs[OLD], &mut networks[OLD]);
+        let between_nodes = networks.each_ref().map(|network| {
+            network.routes.iter().filter(|route| !route.class.is_local).cloned().collect_vec()
+        });
+        let flights = SIDES.map(|side| Flights::new([&networks[side], &networks[1 - side]]));
+        let links = SIDES.into_iter().filter_map(|side| {
+            let affected = self.affected(side)?;
+            let by_flights = || flights[side].slower_node().filter(|_| has_events == [true; 2]);
+            affected
+                .links(&between_nodes)
+                .filter(|links| !links.may_be_of_late_ranks(&flights[side]))
+                .or_else(|| affected.links_of(by_flights()?))
+        });
         let links = links.collect_vec();
         let delayed = self.delayed_ranks();
         let (mut changes, mut chance_ns) = (Vec::new(), 0.);
@@ -108,8 +121,10 @@ impl Comparison {
             (Label { slower: None, ..it.label }, region(it), self.slower_hosts(it))
         });
         for change in changes.iter_mut().filter(|it| it.label.cause == DiffCause::Transfers) {
-            change.uncovered = Uncovered::of(change, &self.runs, &routes);
+            change.uncovered = Uncovered::of(change, &self.runs, &flights);
         }
+        self.added_waits.hand_to(&mut changes);
+        changes.extend(overlap::changes(&self.runs, &changes, has_events));
         let note = words::other_pieces(&self.runs, &self.factors);
         let has_other_pieces = note.is_some();
         self.runs[NEW].notes.extend(note);
@@ -120,7 +135,7 @@ impl Comparison {
             Chance::new(chance_ns, self.noise, &self.factors),
             has_events,
         );
-        plan.has_other_pieces = has_other_pieces;
+        (plan.has_other_pieces, plan.lengths) = (has_other_pieces, self.lengths);
         plan
     }
 

@@ -125,15 +125,22 @@ pub fn most_ns(run: &TraceSummary, cuts: &[Cut]) -> f64 {
     cuts.iter().map(of_cut).sum()
 }
 
-/// The share of what some cuts take off `replayed` that lies in its mean step, and not in what it does once.
+/// What some cuts take off the [weighed](crate::common_steps) steps of `replayed`, as a share of what they take
+/// off its recorded ones.
 pub fn share_in_steps(run: &TraceSummary, cuts: &[Cut], replayed: &TraceSummary) -> f64 {
     let (mut own_ns, mut all_ns) = (0., 0.);
     for cut in cuts {
-        let once = replayed.series(&cut.series).map(|it| it.once).unwrap_or_default();
-        let share = if cut.taken == Taken::Delays { once.delays } else { once.steady };
+        let series = replayed.series(&cut.series);
+        let times = cut.ranks.iter().filter_map(|&rank| series?.of(rank));
+        let [weighed_ns, aside_ns] = match cut.taken {
+            Taken::Delays => times.fold([0; 2], |[weighed_ns, aside_ns], time| {
+                [weighed_ns + time.delay_ns, aside_ns + time.aside.delay_ns]
+            }),
+            _ => times.map(|time| [time.steady_ns, time.aside.steady_ns]).max().unwrap_or_default(),
+        };
         let ns = most_ns(run, std::slice::from_ref(cut));
         own_ns += ns;
-        all_ns += ns / (1. - share).max(1. / MILLION);
+        all_ns += ns * (1. + aside_ns as f64 / weighed_ns.max(1) as f64);
     }
     if all_ns > 0. { own_ns / all_ns } else { 1. }
 }

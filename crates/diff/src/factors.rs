@@ -11,10 +11,10 @@ use crate::stats::{
     common, median, quantile, relative_error, relative_error_with_spikes, spread, toward_zero,
     wander,
 };
-use crate::summary::{Kind, RankTime, Role, Series, SeriesKey, StepTime, TraceSummary};
+use crate::summary::{Kind, RankTime, Role, Series, SeriesKey, StepTime, TraceSummary, Visits};
 use crate::thresholds::{
     ALIKE_SHARE, ERRORS, LEAST_COUNT_SHARE, LEAST_RANK_SHARE, LEAST_SHARE, LONGEST_SHARE,
-    MAIN_SHARE, RANK_ERRORS, WANDERINGS,
+    RANK_ERRORS, WANDERINGS,
 };
 use crate::{NEW, OLD, SIDES, farm};
 
@@ -50,9 +50,9 @@ impl PerStep {
         Self { steady_ns: self.all_ns(), ..self.without_delays() }
     }
 
-    fn new(time: &RankTime, steps: f64, kept_pieces: f64) -> Self {
+    fn new(time: &RankTime, steps: f64) -> Self {
         Self {
-            pieces: kept_pieces * time.pieces as f64 / steps,
+            pieces: time.weighed_pieces() / steps,
             steady_ns: time.steady_ns as f64 / steps,
             steady_error_ns: time.steady_error_ns as f64 / steps,
             deviation_ns: time.steady_error_ns as f64 / steps.sqrt(),
@@ -136,6 +136,8 @@ pub struct Factors {
     pub is_farm: bool,
     /// Whether pieces have mostly gone from some ranks to others.
     pub has_moved: bool,
+    /// Whether most ranks have delays in one of the runs.
+    pub are_most_delayed: bool,
     /// What other numbers of pieces add to the mean rank's step, if they are within their own scatter.
     pub chance_ns: f64,
     /// What they add to the median rank's step beyond its count, if each is the same work as before.
@@ -169,7 +171,6 @@ struct Both<'a> {
 
 impl Both<'_> {
     fn pairs(&self) -> Vec<Pair> {
-        let kept_pieces = self.series.map(|series| series.map_or(1., |it| 1. - it.once.pieces));
         let times = SIDES.map(|side| {
             let steps = self.runs[side].step_count();
             let ranks = self.series[side].into_iter().flat_map(|series| &series.ranks);
@@ -178,14 +179,14 @@ impl Both<'_> {
                 self.runs[side].ranks[time.rank as usize].role == Role::Stepping
                     || time.pieces as f64 >= steps.min(FEWEST as f64)
             });
+            // Nor does what it does only in steps that the other run lacks count.
             ranks
-                .map(|time| (time.rank, PerStep::new(time, steps, kept_pieces[side])))
+                .filter(|time| time.steady_ns + time.delay_ns > 0 || time.weighed_pieces() > 0.)
+                .map(|time| (time.rank, PerStep::new(time, steps)))
                 .collect_vec()
         });
-        let visit_pieces = SIDES.map(|side| {
-            let pieces = self.steps(side).iter().map(|step| step.pieces).sum::<u64>();
-            kept_pieces[side] * pieces as f64 / self.runs[side].step_count()
-        });
+        let visit_pieces =
+            SIDES.map(|side| self.visits(side).pieces / self.runs[side].step_count());
         let travels = |side: usize| {
             2. * median(times[side].iter().map(|time| time.1.pieces)) < visit_pieces[side]
         };
@@ -213,6 +214,14 @@ impl Both<'_> {
         self.series[side].map_or(&[], |series| &series.steps)
     }
 
+    fn visits(&self, side: usize) -> Visits {
+        self.series[side].map(Series::visits).unwrap_or_default()
+    }
+
+    fn is_rare(&self, side: usize) -> bool {
+        (1..self.runs[side].steps_ns.len()).contains(&(self.visits(side).steps.ceil() as usize))
+    }
+
     /// How far the factor of a figure of the median rank can be off by chance.
     fn chance(&self, of: fn(&StepTime) -> f64) -> f64 {
         let [old, new] =
@@ -237,9 +246,9 @@ impl Both<'_> {
 
     /// A region that runs in only some steps may fit once more into a run of another length.
     fn rounding(&self) -> f64 {
-        let share = |side: usize| match self.steps(side).len() {
-            visits if (1..self.runs[side].steps_ns.len()).contains(&visits) => 1. / visits as f64,
-            _ => 0.,
+        let share = |side: usize| match self.is_rare(side) {
+            true => 1. / self.steps(side).len() as f64,
+            false => 0.,
         };
         let is_as_long = self.runs[OLD].steps_ns.len() == self.runs[NEW].steps_ns.len();
         if is_as_long { 0. } else { libm::log1p(share(OLD).max(share(NEW))) }
@@ -333,9 +342,19 @@ impl Factors {
             margins.of_ranks = margins.of_ranks.min(ALIKE_SHARE);
         }
         let (has_moved, chance_ns, uncounted_ns) = Default::default();
-        let mut factors = Self { key, pairs, is_farm, has_moved, chance_ns, uncounted_ns, margins };
-        factors.fold_delays_of_every_visit(&both);
-        factors.drop_like_delays(runs.map(TraceSummary::step_count));
+        let are_most_delayed = SIDES.into_iter().any(|side| {
+            2 * pairs.iter().filter(|pair| pair.times[side].delay_ns > 0.).count() > pairs.len()
+        });
+        let mut factors = Self {
+            key,
+            pairs,
+            is_farm,
+            has_moved,
+            are_most_delayed,
+            chance_ns,
+            uncounted_ns,
+            margins,
+        };
         factors.drop_wandering_delays(noise);
         factors.split_off_counts(&both);
         let shared = factors.split_paces();
@@ -345,43 +364,6 @@ impl Factors {
             farm::share_out(&mut factors.pairs);
         }
         factors
-    }
-
-    /// A rank that is above its peers whenever it enters a rare region has work there, such as writing for all.
-    fn fold_delays_of_every_visit(&mut self, both: &Both) {
-        let visits = SIDES.map(|side| both.steps(side).len() as f64);
-        let rates = SIDES.map(|side| visits[side] / both.runs[side].step_count());
-        if factor(rates).abs() <= both.rounding().max(LEAST_COUNT_SHARE) {
-            return;
-        }
-        for pair in &mut self.pairs {
-            // So many equal delays would have the same sum and variance.
-            let counts =
-                pair.times.map(|it| (it.delay_ns / it.delay_error_ns.max(NOTHING)).powi(2));
-            if SIDES.into_iter().all(|side| counts[side] >= MAIN_SHARE * visits[side]) {
-                pair.times = pair.times.map(PerStep::with_steady_delays);
-            }
-        }
-    }
-
-    /// A stall that recurs in both runs may fit once more into a run of another length.
-    fn drop_like_delays(&mut self, steps: [f64; 2]) {
-        let mut most_ns = 0f64;
-        for pair in self.pairs.iter_mut().filter(|it| it.times.iter().all(|it| it.delay_ns > 0.)) {
-            // So many equal delays would have the same sum and variance.
-            let counts = pair.times.map(|time| (time.delay_ns / time.delay_error_ns).powi(2));
-            let lengths_ns = SIDES.map(|it| pair.times[it].delay_ns * steps[it] / counts[it]);
-            let more = (counts[NEW] / steps[NEW] - counts[OLD] / steps[OLD]).abs();
-            if steps[OLD] != steps[NEW]
-                && factor(lengths_ns).abs() < ALIKE_SHARE
-                && more * steps[OLD].min(steps[NEW]) < 1.
-            {
-                most_ns =
-                    std::cmp::max_by(most_ns, pair.delay_ns(), |a, b| a.abs().total_cmp(&b.abs()));
-                pair.times = pair.times.map(PerStep::without_delays);
-            }
-        }
-        self.chance_ns += most_ns;
     }
 
     /// Where paces wander, each rank is above its peers now and then. That is part of its pace, but for a stall.
@@ -408,7 +390,7 @@ impl Factors {
         let share = match kind {
             Kind::OffCpu | Kind::Tracer => return,
             _ if self.is_farm || kind == Kind::Polling => 1.,
-            _ if pieces == 0. => 0.,
+            _ if pieces == 0. || both.series.iter().flatten().any(|it| it.is_reordered) => 0.,
             _ => both.of_pieces(kind, steady, pieces) / pieces,
         };
         for pair in &mut self.pairs {

@@ -6,7 +6,7 @@
 //! asks the runs:
 //!
 //! 1. [`Comparison::new`] finds what differs, by rank and region.
-//! 2. [`Comparison::plan`] takes the runs' routes if some ranks' calls changed, and sorts it all into causes.
+//! 2. [`Comparison::plan`] takes the runs' routes and flights if some ranks' calls changed, and sorts it all into causes.
 //! 3. [`Plan::answer`] takes the gains of the plan's [replays](Plan::replays).
 //!
 //! `nodes` sorts traces into [`Jobs`], and adds up one [`JobHosts`] for each.
@@ -15,17 +15,21 @@ mod answer;
 mod calls;
 mod chance;
 mod change;
+mod common_steps;
 mod compare;
 mod cut;
 mod factors;
 mod farm;
 mod fingerprint;
+mod flights;
 mod hosts;
 mod like_steps;
 mod links;
 mod measure;
 mod nodes;
-mod once;
+mod older;
+mod overlap;
+mod own_work;
 mod plan;
 mod renames;
 mod same_job;
@@ -36,6 +40,7 @@ mod summary;
 mod thresholds;
 mod uncovered;
 mod verdict;
+mod waiting;
 mod words;
 
 pub use answer::Source;

@@ -11,6 +11,7 @@ use ripplecast_wire::{Route, RouteClass, RouteKind};
 
 use crate::NEW;
 use crate::factors::Factors;
+use crate::flights::Flights;
 use crate::summary::{Kind, TraceSummary};
 use crate::thresholds::{LISTED_PART_SHARE, MAIN_SHARE};
 
@@ -208,10 +209,23 @@ impl<'a> Affected<'a> {
         let cells = cells.into_iter().filter_map(|it| Some((it, self.cells.get(&it)?.step_ns)));
         // Slower links do not account for calls that are far longer in the other run.
         let cells = cells.filter(|&(_, ns)| ns > -least_ns).collect();
-        let nodes = BTreeSet::from_iter(culprits.iter().map(|culprit| culprit.node));
+        Some(self.of_nodes(culprits.iter().map(|culprit| culprit.node).collect(), cells))
+    }
+
+    /// Takes a node whose flights are slower, and the regions that those reach.
+    pub fn links_of(&self, (node, regions): (u32, BTreeSet<&str>)) -> Option<Links<'a>> {
+        let cells = self
+            .cells
+            .iter()
+            .filter(|(cell, longer)| regions.contains(cell.0) && longer.step_ns > 0.);
+        let cells = cells.map(|(&cell, longer)| (cell, longer.step_ns)).collect();
+        (!self.late_nodes.contains(&node)).then(|| self.of_nodes([node].into(), cells))
+    }
+
+    fn of_nodes(&self, nodes: BTreeSet<u32>, cells: BTreeMap<Cell<'a>, f64>) -> Links<'a> {
         let ranks =
             (0..self.run.ranks.len() as u32).filter(|&it| nodes.contains(&self.run.node_of(it)));
-        Some(Links { slower: self.slower, ranks: ranks.collect(), run: self.run, cells })
+        Links { slower: self.slower, ranks: ranks.collect(), run: self.run, cells }
     }
 
     /// Picks the nodes that account for most of the cells, and takes those cells out.
@@ -247,6 +261,25 @@ impl<'a> Affected<'a> {
             left_ns.retain(|cell, _| !culprit.cells.contains(cell));
         }
         culprits
+    }
+}
+
+impl Links<'_> {
+    /// Whether most of it lies where late ranks lengthen calls too, in polls or collectives, and no flight there is
+    /// proven slower.
+    pub fn may_be_of_late_ranks(&self, flights: &Flights) -> bool {
+        let is_doubtful = |region| {
+            flights.shown(region).is_some_and(|shown| {
+                (shown.is_polled || !shown.has_messages)
+                    && shown.added_ns == 0
+                    && !shown.has_later_collective
+            })
+        };
+        let regions =
+            self.cells.iter().map(|(cell, ns)| (cell.0, ns.max(0.))).into_grouping_map().sum();
+        let regions = BTreeMap::from_iter(regions);
+        let doubtful_ns = regions.iter().filter(|it| is_doubtful(it.0)).map(|it| it.1).sum::<f64>();
+        doubtful_ns > MAIN_SHARE * regions.values().sum::<f64>()
     }
 }
 

@@ -5,12 +5,16 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use ripplecast_sim::Outline;
 use ripplecast_sim::loss::{Column, Delay, LossTable, Stage, TimeKind};
-use ripplecast_tile::GraphPlan;
-use ripplecast_trace::RankId;
+use ripplecast_tile::{GraphPlan, StepGroup};
+use ripplecast_trace::{Nanos, RankId};
 
 use crate::summary::{
-    Groups, Kind, OutsideSteps, Rank, RankTime, Role, Series, StepTime, Steps, TraceSummary,
+    Departure, Groups, Kind, OutsideSteps, Rank, RankTime, Role, Series, StepTime, Steps,
+    TraceSummary, Waiting,
 };
+
+/// So many of a column are listed in any job.
+const FEW_DEPARTURES: usize = 4096;
 
 const KINDS: [(TimeKind, Kind); TimeKind::ALL.len()] = [
     (TimeKind::Compute, Kind::Compute),
@@ -62,6 +66,7 @@ fn by_rank(plan: &GraphPlan, table: &LossTable) -> BTreeMap<Column, Vec<RankTime
                     steady_ns: (outside.ns - outside_delay_ns).max(0),
                     delay_ns: outside_delay_ns,
                 },
+                ..RankTime::default()
             });
         }
     }
@@ -84,16 +89,61 @@ fn by_step(plan: &GraphPlan, table: &LossTable) -> BTreeMap<Column, Vec<StepTime
     all.into_iter().map(|((column, _), (_, steps))| (column, steps)).collect()
 }
 
+/// A column has no more than the job has ranks and steps, so that a summary does not grow with their product.
+fn departures(plan: &GraphPlan, table: &LossTable) -> BTreeMap<Column, Vec<Departure>> {
+    let lulls = table.levels.iter().flat_map(|level| {
+        let ratio = level.spent.ns as f64 / level.reference.ns.max(1) as f64;
+        let ns = move |lull: &Delay| lull.spent.ns - (ratio * lull.reference.ns as f64) as i64;
+        level.lulls().iter().map(move |lull| (lull, ns(lull).min(0)))
+    });
+    let mut columns = BTreeMap::<Column, Vec<Departure>>::new();
+    for (delay, ns) in table.delays.iter().map(|delay| (delay, delay.excess_ns)).chain(lulls) {
+        if let Some(step) = plan.step_of(*delay.phases.start()).filter(|_| ns != 0) {
+            let departure =
+                Departure { rank: delay.rank.0, step: step.0, steps: delay.steps(), ns };
+            columns.entry(delay.column).or_default().push(departure);
+        }
+    }
+    let steps = plan.groups.iter().map(|group| group.steps.len()).sum::<usize>();
+    for all in columns.values_mut() {
+        all.sort_by_key(|departure| -departure.ns.abs());
+        all.truncate(FEW_DEPARTURES.max(plan.ranks() as usize + steps));
+        all.sort_by_key(|departure| (departure.rank, departure.step));
+    }
+    columns
+}
+
+fn waiting(plan: &GraphPlan, outline: &Outline, ranks: &[Rank], regions: &[Nanos]) -> Waiting {
+    let regions = plan.regions.iter().zip(regions).filter(|(_, ns)| ns.0 > 0);
+    let stepping =
+        plan.rank_group.iter().zip(ranks).filter(|(_, rank)| rank.role == Role::Stepping);
+    let sizes = stepping.map(|(&group, _)| usize::from(group)).counts();
+    let of_group = |(at, ranks): (usize, usize)| {
+        let group = &plan.groups[at];
+        let steps =
+            (0..group.steps.len()).map(|step| &outline.phases[group.phase_at(step).index()]);
+        outline.step_durations(group).map(|ns| ns.0 as f64).sum::<f64>() * ranks as f64
+            - steps.map(|step| step.waits.total().0 as f64).sum::<f64>()
+    };
+    Waiting {
+        regions_ns: regions.map(|(region, ns)| (region.path.clone(), ns.0)).collect(),
+        unwaited_ns: Some(sizes.into_iter().sorted().map(of_group).sum()),
+    }
+}
+
 impl TraceSummary {
-    pub fn new(plan: &GraphPlan, outline: &Outline, table: &LossTable) -> Self {
-        let mut steps = by_step(plan, table);
+    /// `waits` has, by region, how long all ranks together waited for others.
+    pub fn new(plan: &GraphPlan, outline: &Outline, table: &LossTable, waits: &[Nanos]) -> Self {
+        let (mut steps, mut departures) = (by_step(plan, table), departures(plan, table));
         let series =
             Vec::from_iter(by_rank(plan, table).into_iter().map(|(column, ranks)| Series {
                 region: plan.regions[column.region.index()].path.clone(),
                 kind: Kind::of(column.kind),
                 ranks,
                 steps: steps.remove(&column).unwrap_or_default(),
-                once: Default::default(),
+                departures: departures.remove(&column).unwrap_or_default(),
+                weighed: None,
+                is_reordered: false,
             }));
         let ranks = Vec::from_iter((0..).zip(&plan.rank_node).map(|(rank, &node)| {
             let peers = table.peers_of(RankId(rank));
@@ -124,6 +174,9 @@ impl TraceSummary {
         let groups = Groups { steps_ns: plan.groups.iter().map(durations_ns).collect(), of_ranks };
         let mut summary =
             Self { steps_ns, steps, total_ns, nodes, ranks, series, groups, ..Self::default() };
+        let numbers = |group: &StepGroup| group.steps.iter().map(|step| step.0).collect();
+        summary.step_numbers = plan.groups.iter().map(numbers).collect();
+        summary.waiting = Some(waiting(plan, outline, &summary.ranks, waits));
         summary.sort();
         summary
     }

@@ -10,14 +10,17 @@ use ripplecast_wire::DiffCause;
 
 use crate::chance::Chance;
 use crate::change::{Change, joined};
+use crate::common_steps::Lengths;
 use crate::scatter::Scatter;
-use crate::stats::toward_zero;
 use crate::summary::TraceSummary;
-use crate::thresholds::{MOST_PRICED, MOST_REORDERED, PRICED_SHARE, PRICED_TRANSFER_SHARE};
-use crate::uncovered::Uncovered;
-use crate::{NEW, OLD, SIDES, cut};
+use crate::thresholds::{
+    LISTED_SHARE, MOST_PRICED, MOST_REORDERED, PRICED_SHARE, PRICED_TRANSFER_SHARE,
+};
+use crate::{NEW, OLD, SIDES, cut, overlap, uncovered};
 
 const HIDING_PARTS: f64 = 4.;
+/// A price counts as replayed if no more than one part in so many of it was only measured.
+const MEASURED_PARTS: f64 = 20.;
 
 /// Scenarios whose gains are wanted: how much shorter each makes one recording.
 #[derive(Debug)]
@@ -36,6 +39,8 @@ struct Pricing {
     orders: [Vec<usize>; 2],
     /// Where each [`Turn`] but the first and the last ends in the orders.
     ends: [usize; 3],
+    /// The steady changes that cut a series in which both runs have delays.
+    beside_delays: Vec<usize>,
     /// By change: what no replay can price.
     measured_ns: Vec<f64>,
 }
@@ -50,6 +55,7 @@ pub struct Plan {
     pub(crate) chance: Chance,
     /// Whether some compute comes in other pieces that have two readings.
     pub(crate) has_other_pieces: bool,
+    pub(crate) lengths: Lengths,
     pricings: [Pricing; 2],
 }
 
@@ -59,6 +65,18 @@ pub(crate) struct Price {
     pub step_ns: f64,
     /// The size of the parts of that which were not replayed.
     pub measured_ns: f64,
+    /// Its part of what the replays leave.
+    pub unreplayed_ns: f64,
+    /// What it gave to the changes that uncovered it.
+    pub passed_on_ns: f64,
+    /// What taking it out of each run gains a step.
+    pub of_runs_ns: [f64; 2],
+}
+
+impl Price {
+    pub fn is_measured(&self) -> bool {
+        self.measured_ns * MEASURED_PARTS > self.step_ns.abs()
+    }
 }
 
 /// When a change is taken back.
@@ -75,6 +93,8 @@ enum Turn {
     Moved,
     /// Longer calls with no slower transfer. They cost only what is left once all that uncovered them is taken back.
     Uncovered,
+    /// All that is left of some transfers, in both runs.
+    Overlap,
 }
 
 impl Turn {
@@ -86,6 +106,7 @@ impl Turn {
         let is_in_both = 2. * old_ns.min(new_ns) > old_ns.max(new_ns);
         match change.is_mostly_delays() {
             _ if change.label.is_waiting => Self::Waiting,
+            _ if change.label.cause == DiffCause::Overlap => Self::Overlap,
             _ if change.uncovered.is_some() => Self::Uncovered,
             true if is_in_both => Self::DelaysOfBoth,
             false if is_in_both => Self::Moved,
@@ -134,11 +155,16 @@ impl Pricing {
         };
         let forward = Vec::from_iter((0..changes.len()).filter(is_worth_a_replay));
         let mut reverse = forward.clone();
-        let ends @ [first, end, _] = [Turn::Delays, Turn::Steady, Turn::DelaysOfBoth]
+        let ends @ [first, end, last] = [Turn::Delays, Turn::Steady, Turn::DelaysOfBoth]
             .map(|turn| forward.partition_point(|&at| Turn::of(&changes[at], runs) <= turn));
         let is_large = |&at: &usize| changes[at].may_be_listed_alone(step_ns);
         let large = forward[first..end].iter().rposition(is_large).map_or(0, |last| last + 1);
         reverse[first..first + large.min(MOST_REORDERED)].reverse();
+        let has_delays =
+            |key| forward[end..last].iter().any(|&at| changes[at].sizes_ns.contains_key(key));
+        let steady = forward[first..end].iter().copied();
+        let beside_delays =
+            steady.filter(|&at| changes[at].sizes_ns.keys().any(has_delays)).collect();
         let orders = [forward, reverse];
         let mut sets = Vec::from_iter(orders.iter().flat_map(|order| beginnings(order)));
         sets.extend(Some(all_delays(&orders[0], ends)).filter(|set| !set.is_empty()));
@@ -153,7 +179,7 @@ impl Pricing {
             |set: &Vec<usize>| set.iter().fold(base.clone(), |all, &at| all.and(&clauses[at]));
         let run = if has_events[side] { side } else { other };
         let replays = Replays { run, scenarios: sets.iter().map(together).collect() };
-        Self { replays, sets, orders, ends, measured_ns }
+        Self { replays, sets, orders, ends, beside_delays, measured_ns }
     }
 
     /// By change, what taking it back gains the whole run.
@@ -177,7 +203,13 @@ impl Pricing {
         let most_ns = of_set(&order[..last]) - of_set(&all_delays(order, self.ends));
         let steady_ns = of_set(&order[..end]) - of_set(&order[..first]);
         if (0.0..steady_ns).contains(&most_ns) {
-            order[first..end].iter().for_each(|&at| gains_ns[at] *= most_ns / steady_ns);
+            let sum_ns = |changes: &[usize]| changes.iter().map(|&at| gains_ns[at]).sum::<f64>();
+            let takers = match sum_ns(&self.beside_delays) >= steady_ns - most_ns {
+                true => &self.beside_delays,
+                false => &order[first..end],
+            };
+            let kept = 1. - (steady_ns - most_ns) / sum_ns(takers);
+            takers.iter().for_each(|&at| gains_ns[at] *= kept);
             gains_ns[order[end]] += steady_ns - most_ns;
         }
         gains_ns
@@ -211,9 +243,11 @@ impl Plan {
         let step_ns = shorter_step_ns(&runs);
         let may_matter = |change: &Change| match change.label.cause {
             DiffCause::Transfers => change.size_ns() >= PRICED_TRANSFER_SHARE * step_ns,
-            _ => change.size_ns() >= PRICED_SHARE * step_ns,
+            // A cut of steady time takes its share of the delays that both runs have, too.
+            _ if change.delay_sums_ns.iter().all(|&ns| ns >= LISTED_SHARE * step_ns) => true,
+            _ => change.reach_ns() >= PRICED_SHARE * step_ns,
         };
-        let by_size = |a: &Change, b: &Change| b.size_ns().total_cmp(&a.size_ns());
+        let by_size = |a: &Change, b: &Change| b.reach_ns().total_cmp(&a.reach_ns());
         changes.sort_by(by_size);
         // Each replay reads a whole run, so what is too slight to be listed alone is priced with its like.
         let (mut changes, mut rest): (Vec<_>, Vec<_>) =
@@ -224,7 +258,8 @@ impl Plan {
         changes.sort_by(by_size);
         changes.sort_by_cached_key(|change| Turn::of(change, &runs));
         let pricings = SIDES.map(|side| Pricing::new(&runs, &changes, side, has_events));
-        Self { runs, changes, scatters, has_events, chance, has_other_pieces: false, pricings }
+        let (has_other_pieces, lengths) = Default::default();
+        Self { runs, changes, scatters, has_events, chance, has_other_pieces, lengths, pricings }
     }
 
     /// Those for what got faster, and those for what got slower. Either may have no scenario.
@@ -243,7 +278,8 @@ impl Plan {
             {
                 let share =
                     cut::share_in_steps(&self.runs[side], &change.cuts[side], &self.runs[run]);
-                price.step_ns += sign(run) * share * gain_ns / self.runs[run].step_count();
+                price.of_runs_ns[side] = share * gain_ns / self.runs[run].step_count();
+                price.step_ns += sign(run) * price.of_runs_ns[side];
             }
             for (price, ns) in prices.iter_mut().zip(&pricing.measured_ns) {
                 price.step_ns += sign(side) * ns;
@@ -253,16 +289,26 @@ impl Plan {
         if let Some(waiting) = self.changes.iter().position(|change| change.label.is_waiting) {
             share_out(std::mem::take(&mut prices[waiting]), &mut prices);
         }
-        // A replay keeps what a polling rank overslept, though that came of its longer wait.
-        for (at, change) in self.changes.iter().enumerate() {
-            if change.uncovered == Some(Uncovered::Pauses) {
-                let (others, own) = prices.split_at_mut(at);
-                own[0].step_ns -= share_out(own[0], others);
-            }
-        }
+        uncovered::give_to_causes(&self.changes, &mut prices);
         let [old_ns, new_ns] = self.runs.each_ref().map(TraceSummary::mean_step_ns);
+        overlap::keep_clear(self, &mut prices, new_ns - old_ns);
         take_off_slack(&mut prices, new_ns - old_ns);
         prices
+    }
+}
+
+impl Plan {
+    /// Gives some of the step's change to the changes that may cost more than their replays show.
+    pub(crate) fn hand_out(&self, left_ns: f64, prices: &mut [Price]) {
+        let most_ns = |change: &Change| (change.unreplayed_ns * left_ns.signum()).max(0.);
+        let all_ns = self.changes.iter().map(most_ns).sum::<f64>();
+        if left_ns.abs().min(all_ns) < LISTED_SHARE * shorter_step_ns(&self.runs) {
+            return;
+        }
+        for (change, price) in self.changes.iter().zip(prices) {
+            price.unreplayed_ns = most_ns(change) * (left_ns / all_ns).clamp(-1., 1.);
+            price.step_ns += price.unreplayed_ns;
+        }
     }
 }
 
@@ -278,12 +324,11 @@ fn take_off_slack(prices: &mut [Price], change_ns: f64) {
 }
 
 /// Gives the price of more polls to the changes that ranks waited for, which it at most doubles. Unless it was
-/// replayed, most of it is slack. Returns what it gave.
-fn share_out(polls: Price, prices: &mut [Price]) -> f64 {
+/// replayed, most of it is slack.
+fn share_out(polls: Price, prices: &mut [Price]) {
     let is_alike = |price: &Price| price.step_ns * polls.step_ns > 0. && polls.measured_ns == 0.;
     let alike_ns = prices.iter().filter(|it| is_alike(it)).map(|it| it.step_ns).sum::<f64>();
     for price in prices.iter_mut().filter(|it| is_alike(it)) {
         price.step_ns *= 1. + (polls.step_ns / alike_ns).min(1.);
     }
-    toward_zero(polls.step_ns, alike_ns)
 }

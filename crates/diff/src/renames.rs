@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use ripplecast_wire::Network;
 
 use crate::factors::factor;
 use crate::stats::median;
-use crate::summary::{Kind, Series, TraceSummary};
+use crate::summary::{Kind, Series, TraceSummary, Waiting};
 use crate::{NEW, OLD, SIDES};
 
 /// A region with a new name or place of its own must take as long as before, to within this factor.
@@ -129,9 +130,24 @@ pub fn align(runs: &mut [TraceSummary; 2]) {
         }
     }
     old.sort();
+    if let Some(Waiting { regions_ns, .. }) = &mut old.waiting {
+        let renamed = |(path, ns): (String, i64)| (pairs.get(&path).cloned().unwrap_or(path), ns);
+        *regions_ns = std::mem::take(regions_ns).into_iter().map(renamed).collect();
+    }
     let named = pairs.iter().take(NAMED).map(|(old, new)| format!("{old} with {new}"));
     let more = (pairs.len() > NAMED).then(|| format!("and {} more", pairs.len() - NAMED));
     old.notes
         .push(format!("Compared as regions that were renamed: {}.", named.chain(more).join(", ")));
     old.own_paths = pairs.into_iter().map(|(old, new)| (new, old)).collect();
+}
+
+/// The same for the regions of its network.
+pub fn align_network(old: &TraceSummary, network: &mut Network) {
+    let paths = BTreeMap::from_iter(old.own_paths.iter().map(|(new, old)| (old, new)));
+    let renamed = |path: &String| paths.get(path).map_or(path, |new| new).clone();
+    let routes = network.routes.iter_mut().map(|route| &mut route.region_path);
+    let flights = network.flights.iter_mut().map(|flights| &mut flights.region_path);
+    routes.chain(flights).for_each(|path| *path = renamed(path));
+    network.polled = network.polled.iter().map(renamed).collect();
+    network.spells_ns = network.spells_ns.iter().map(|(path, &ns)| (renamed(path), ns)).collect();
 }

@@ -1,7 +1,7 @@
 //! How summaries are stored: a byte for the version, and then postcard.
 //!
 //! A summary outlives its trace's events, so it cannot be made again. A new layout gets a new version,
-//! and every earlier one must still be read. What is only added follows the value, where release 0.5 does not look.
+//! and every earlier one must still be read. What is only added follows the value, where earlier releases do not look.
 
 use serde::{Deserialize, Serialize};
 
@@ -27,14 +27,30 @@ pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Unrea
 pub(crate) fn decode_with_addition<'a, T: Deserialize<'a>, A: Deserialize<'a> + Default>(
     bytes: &'a [u8],
 ) -> Result<(T, A), Unreadable> {
-    let both = |bytes| match postcard::take_from_bytes(bytes)? {
-        (value, []) => Ok((value, A::default())),
-        (value, rest) => postcard::from_bytes(rest).map(|addition| (value, addition)),
-    };
-    match bytes {
-        [VERSION, rest @ ..] => both(rest).or(Err(Unreadable::Damaged)),
-        &[version, ..] if version > VERSION => Err(Unreadable::Later(version)),
-        _ => Err(Unreadable::Damaged),
+    let mut parts = Parts::of(bytes)?;
+    Ok((parts.next()?.ok_or(Unreadable::Damaged)?, parts.next()?.unwrap_or_default()))
+}
+
+/// A value and its additions, which are read in turn.
+pub(crate) struct Parts<'a>(&'a [u8]);
+
+impl<'a> Parts<'a> {
+    pub fn of(bytes: &'a [u8]) -> Result<Self, Unreadable> {
+        match bytes {
+            [VERSION, rest @ ..] => Ok(Self(rest)),
+            &[version, ..] if version > VERSION => Err(Unreadable::Later(version)),
+            _ => Err(Unreadable::Damaged),
+        }
+    }
+
+    /// None if its writer knew no more.
+    pub fn next<T: Deserialize<'a>>(&mut self) -> Result<Option<T>, Unreadable> {
+        if self.0.is_empty() {
+            return Ok(None);
+        }
+        let (value, rest) = postcard::take_from_bytes(self.0).or(Err(Unreadable::Damaged))?;
+        self.0 = rest;
+        Ok(Some(value))
     }
 }
 
@@ -68,6 +84,7 @@ mod tests {
             stretch_ns: 6,
             delay_step: Some(7),
             outside: OutsideSteps { pieces: 12, steady_ns: 13, delay_ns: 14 },
+            ..RankTime::default()
         };
         assert_eq!(series.ranks, [time]);
         assert_eq!(series.steps, [StepTime { step: 8, ns: 9, pieces: 10, longest_ns: 11 }]);

@@ -1,60 +1,81 @@
 //! Tells calls that are longer because transfers are, from those that other changes have lengthened.
 
-use std::collections::BTreeMap;
+use ripplecast_wire::DiffCause;
 
-use itertools::Itertools;
-use ripplecast_wire::Route;
-
-use crate::NEW;
 use crate::change::Change;
+use crate::flights::{Flights, Shown};
+use crate::plan::Price;
 use crate::summary::TraceSummary;
 
 /// Transfers are cleared if they grew by under one part in so many of what the calls did.
 const CLEAR_PARTS: f64 = 4.;
 
-/// How calls can take longer on the same network.
+/// How calls can take longer though no flight is slower.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Uncovered {
-    /// Work hides less of their transfers.
-    Transfers,
-    /// Or a rank that polls for longer sleeps longer too.
-    Pauses,
-}
-
-fn in_region<'a>(routes: &'a [Route], region: &str) -> impl Iterator<Item = &'a Route> {
-    routes.iter().filter(move |route| route.region_path == region)
-}
-
-/// The most that any route's fastest transfer grew. None if the faster run lacks a whole class of them.
-fn grown_ns(routes: &[Vec<Route>; 2], region: &str, slower: usize) -> Option<i64> {
-    let [now, before] = [slower, 1 - slower].map(|side| {
-        let own = in_region(&routes[side], region);
-        BTreeMap::from_iter(own.filter_map(|it| Some(((it.class, &it.nodes), it.fastest_ns?.0))))
-    });
-    // A loop that doubles its pauses sees the same transfer up to twice as late.
-    let leeway = 1 + i64::from(in_region(&routes[slower], region).any(|it| it.overslept_ns.0 > 0));
-    let each =
-        now.iter().map(|(key, ns)| (key.0, before.get(key).map(|it| (ns - leeway * it).max(0))));
-    Option::<Vec<_>>::from_iter(each.into_grouping_map().max().into_values())?.into_iter().max()
+    /// The library takes longer on all ranks, or less work lies beside the transfers.
+    Calls,
+    /// The program no longer puts its work beside them, or that work is shorter.
+    Overlap,
+    /// Other ranks enter a collective last, whose data has a longer way.
+    LastEntry,
+    /// Ranks come to their calls in another order, or poll for longer and so sleep longer too.
+    Order,
 }
 
 impl Uncovered {
-    /// Takes a change of calls. None if slower transfers may account for much of it.
-    pub fn of(change: &Change, runs: &[TraceSummary; 2], routes: &[Vec<Route>; 2]) -> Option<Self> {
-        let slower = usize::from(change.ranks[NEW].values().sum::<f64>() > 0.);
-        let (mut most_ns, mut overslept_ns) = (0., 0);
-        for key in change.sizes_ns.keys() {
-            let calls = runs[slower].series(key)?.ranks.iter().map(|it| it.pieces).max()?;
-            most_ns += grown_ns(routes, &key.0, slower)? as f64 * calls as f64;
-            let [now, before] = [slower, 1 - slower]
-                .map(|side| in_region(&routes[side], &key.0).map(|it| it.overslept_ns.0).max());
-            overslept_ns += now? - before?;
+    /// Takes a change of calls, and for each run its flights against the other's. None if slower flights may account
+    /// for much of it.
+    pub fn of(change: &Change, runs: &[TraceSummary; 2], flights: &[Flights; 2]) -> Option<Self> {
+        let slower = change.slower_run();
+        let (run, mut proven_ns, mut kinds) = (&runs[slower], 0., Vec::new());
+        let is_of_few = |ranks: usize| 2 * change.slower_ranks(slower).len() <= ranks;
+        for key @ (region, _) in change.sizes_ns.keys() {
+            let (shown, series) = (flights[slower].shown(region)?, run.series(key)?);
+            let calls = series.ranks.iter().map(|time| time.pieces).max()?;
+            proven_ns += shown.added_ns as f64 * calls as f64 + shown.spells_ns as f64;
+            kinds.push(match shown {
+                Shown { is_polled: true, .. } => Self::Order,
+                _ if shown.was_hidden || series.is_reordered => Self::Overlap,
+                _ if !is_of_few(series.ranks.len()) => Self::Calls,
+                Shown { has_later_collective: true, .. } => Self::LastEntry,
+                _ => Self::Order,
+            });
         }
-        let all_ns = change.size_ns() * runs[slower].step_count();
-        match CLEAR_PARTS * most_ns < all_ns {
-            true if CLEAR_PARTS * overslept_ns as f64 > change.size_ns() => Some(Self::Pauses),
-            true => Some(Self::Transfers),
-            false => None,
+        let is_cleared = CLEAR_PARTS * proven_ns < change.size_ns() * run.step_count();
+        kinds.into_iter().min().filter(|_| is_cleared && !flights[slower].are_most_slower())
+    }
+
+    /// Whether another change, with this price, can have brought it about.
+    fn may_follow(self, own: Price, other: &Change, price: Price) -> bool {
+        let is_uneven =
+            matches!(other.label.cause, DiffCause::Nodes | DiffCause::Imbalance | DiffCause::Noise);
+        let is_work =
+            is_uneven || matches!(other.label.cause, DiffCause::Compute | DiffCause::Iterations);
+        match self {
+            Self::Calls => false,
+            Self::Overlap => is_work && own.step_ns * price.step_ns < 0.,
+            Self::LastEntry => is_uneven,
+            Self::Order => is_work,
+        }
+    }
+}
+
+/// Gives the price of uncovered transfers to the changes of work that uncovered them. Work that moves by some time
+/// uncovers no more than that time, so a larger price stays their own.
+pub fn give_to_causes(changes: &[Change], prices: &mut [Price]) {
+    for (at, change) in changes.iter().enumerate() {
+        let (Some(uncovered), own) = (change.uncovered, prices[at]) else { continue };
+        let causes = changes.iter().zip(prices.iter_mut());
+        let causes = Vec::from_iter(
+            causes.filter(|(other, price)| uncovered.may_follow(own, other, **price)),
+        );
+        let all_ns = causes.iter().map(|(_, price)| price.step_ns.abs()).sum::<f64>();
+        if own.step_ns.abs() < all_ns {
+            for (_, price) in causes {
+                price.step_ns += own.step_ns * price.step_ns.abs() / all_ns;
+            }
+            prices[at] = Price { passed_on_ns: own.step_ns, ..Price::default() };
         }
     }
 }

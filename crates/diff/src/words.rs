@@ -7,8 +7,10 @@ use ripplecast_wire::{Diff, DiffCause, DiffFinding, FindingKind};
 
 use crate::answer::nanos;
 use crate::change::Change;
+use crate::common_steps::Growth;
 use crate::factors::Factors;
-use crate::summary::{Kind, SeriesKey, Steps, TraceSummary};
+use crate::plan::Price;
+use crate::summary::{Kind, RankTime, SeriesKey, Steps, TraceSummary};
 use crate::thresholds::{LEAST_RANK_SHARE, LISTED_SHARE};
 use crate::{NEW, OLD, Plan, SIDES, Source};
 
@@ -50,6 +52,17 @@ fn who(run: &TraceSummary, finding: &DiffFinding) -> String {
     }
 }
 
+/// Ascending ranks, or their number if they are many and scattered.
+pub fn some_ranks(run: &TraceSummary, some: &[u32]) -> String {
+    match some.len() {
+        named @ 2.. if named == run.ranks.len() => "all ranks".to_owned(),
+        named if some.chunk_by(|rank, next| rank + 1 == *next).count() > NAMED_HOSTS => {
+            counted(named as u64, "rank")
+        }
+        _ => ranks(some.iter().copied()),
+    }
+}
+
 /// Such as "20% longer". Neither value is zero.
 fn compared([old, new]: [f64; 2], [less, more]: [&str; 2]) -> String {
     let percent = 100. * (new / old - 1.).abs();
@@ -61,7 +74,7 @@ fn compared([old, new]: [f64; 2], [less, more]: [&str; 2]) -> String {
 }
 
 /// The recorder names unmarked compute by the call that follows it.
-fn within(region: &str) -> String {
+pub fn within(region: &str) -> String {
     format!("{} {region}", if region.starts_with("before ") { "" } else { " in" })
 }
 
@@ -114,7 +127,7 @@ pub fn finding(plan: &Plan, change: &Change, finding: &DiffFinding) -> String {
         let ranks = plan.counterparts(&finding.ranks, slower);
         let largest_first = change.sizes_ns.iter().sorted_by(|a, b| b.1.total_cmp(a.1));
         let mut pieces = largest_first.map(|(series, _)| {
-            SIDES.map(|side| plan.mean((ranks[side], side), series, |it| it.pieces as f64))
+            SIDES.map(|side| plan.mean((ranks[side], side), series, RankTime::weighed_pieces))
         });
         match pieces.find(|pieces| pieces[slower] > pieces[1 - slower]) {
             Some([0., _]) => format!("{who} had new {work}{place}: {times}"),
@@ -147,10 +160,32 @@ pub fn finding(plan: &Plan, change: &Change, finding: &DiffFinding) -> String {
                 if is_slower || finding.first_step.is_none() { "" } else { " of the old run" };
             format!("{who} computed {longer}{place}{}{whose}: {times}", step(", mainly from"))
         }
+        (DiffCause::Iterations, _) if change.sizes_ns.keys().all(|key| key.1.is_call()) => {
+            of_counts("calls", "calls or iterations")
+        }
         (DiffCause::Iterations, _) => of_counts("work", "calls or iterations"),
         (DiffCause::Imbalance, _) => {
             format!("compute{place} changed unevenly, and took {longer} on {who}: {times}")
         }
+        (DiffCause::Noise, _) if change.moved_apart(slower).is_some() => {
+            let how = if is_slower { "no longer fall" } else { "now fall" };
+            format!(
+                "long steps{place} {how} together on {who}. Their time there is about the same, and {} of it a \
+                 step lies apart from their peers', against {}",
+                time(finding.new_spent_ns),
+                time(finding.old_spent_ns)
+            )
+        }
+        (DiffCause::Overlap, _) if change.uncovered.is_some() => {
+            let how = if is_slower { "lost" } else { "gained" };
+            format!("overlap was {how}, so calls{place} waited {longer} for transfers: {times}")
+        }
+        (DiffCause::Overlap, _) => format!(
+            "overlap was {}, so transfers{place} add {more} to a step: {} against {}",
+            if is_slower { "lost" } else { "gained" },
+            time(finding.new_spent_ns),
+            time(finding.old_spent_ns)
+        ),
         (DiffCause::Noise | DiffCause::Scatter, _) => {
             let change = size(finding.spent_change_ns);
             format!("scattered delays{place} took {change} {more} a step on {who}")
@@ -166,6 +201,16 @@ pub fn finding(plan: &Plan, change: &Change, finding: &DiffFinding) -> String {
         (DiffCause::Files, _) if change.label.is_count => of_counts("file calls", "file calls"),
         (DiffCause::Files, _) => format!("file calls{place} took {longer} on {who}: {times}"),
         (DiffCause::Tracer, _) => format!("the tracer took {longer}{place}: {times}"),
+    }
+}
+
+/// What follows a finding of calls, if that much of its price is waiting.
+pub fn waiting(step_ns: f64) -> String {
+    let cost = size(nanos(step_ns));
+    match step_ns {
+        0. => String::new(),
+        ..0. => format!(", and ranks wait less for each other there, which saves {cost} of a step"),
+        _ => format!(", and ranks wait more for each other there, which costs {cost} of a step"),
     }
 }
 
@@ -222,27 +267,26 @@ pub fn answer(plan: &Plan, diff: &Diff) -> String {
             }
         }
     }
-    with_both_readings(plan, answer)
+    let rest = diff.rest.as_ref().and_then(|rest| rest.text.clone());
+    [with_both_readings(plan, answer)].into_iter().chain(rest).join(" ")
 }
 
-/// Makes an answer depend on what it takes to grow with the run, if that matters.
+/// Makes an answer depend on whether the runs' ending grows with them, if that matters.
 fn with_both_readings(plan: &Plan, answer: String) -> String {
-    let Some(both) = plan.two_readings_ns() else { return answer };
-    let [fixed, grown] = both.map(|[old_ns, new_ns]| {
-        let share = new_ns / old_ns.max(1.) - 1.;
-        format!("{:.1}% {}", 100. * share.abs(), if share < 0. { "less" } else { "more" })
-    });
-    let [growing, others] = [true, false].map(|grow| plan.runs[NEW].growth.regions(grow));
-    let (premise, otherwise) = match (&*growing, &*others) {
-        (_, "") => (format!("{growing} grows"), format!("If it does not, a step took {fixed}")),
-        ("", _) => (format!("{others} does not grow"), format!("If it does, a step took {grown}")),
-        _ => (
-            format!("{growing}, and not in {others}, grows"),
-            format!("If none does, a step took {fixed}, and if all does, {grown}"),
-        ),
+    let Some((growth, [old_ns, new_ns])) =
+        plan.lengths.growth.as_ref().zip(plan.other_reading_ns())
+    else {
+        return answer;
     };
+    let share = new_ns / old_ns.max(1.) - 1.;
+    let [premise, otherwise] =
+        if growth.seems_to_grow { ["grows", "does not"] } else { ["does not grow", "does"] };
     format!(
-        "The runs fit two readings. Suppose that the time in {premise} with the number of steps. {answer} {otherwise}."
+        "The runs fit two readings. Suppose that the time in {} {premise} with the number of steps. {answer} \
+         If it {otherwise}, a step took {:.1}% {}.",
+        growth.regions,
+        100. * share.abs(),
+        if share < 0. { "less" } else { "more" }
     )
 }
 
@@ -276,6 +320,15 @@ pub fn notes(plan: &Plan, diff: &Diff, sources: &[Source; 2]) -> Vec<String> {
             counted(old.ranks, "rank"),
             new.trace,
             count(new.ranks)
+        ));
+    }
+    notes.extend(plan.lengths.growth.as_ref().map(Growth::note));
+    if let Some(rest) = &diff.rest {
+        notes.push(format!(
+            "The runs are compared over their first {}. Each kind of step, such as the first, or one with \
+             output, weighs in both mean steps as it does in {}.",
+            counted(old.steps.min(new.steps), "step"),
+            rest.trace
         ));
     }
     let outside_ns = (new.outside_steps_ns - old.outside_steps_ns).0.abs();
@@ -323,25 +376,54 @@ pub fn notes(plan: &Plan, diff: &Diff, sources: &[Source; 2]) -> Vec<String> {
                 .to_owned(),
         );
     }
-    let (scatter, measured): (Vec<_>, Vec<_>) = diff
-        .findings
-        .iter()
-        .filter(|it| !it.replayed)
-        .partition(|it| it.cause == DiffCause::Scatter);
-    if !scatter.is_empty() {
+    if diff.findings.iter().any(|it| it.cause == DiffCause::Transfers && !it.ranks.is_empty()) {
         notes.push(
-            "The price of compute that varies is what the replays leave of the change, as far as such \
-             variation can cost that much."
-                .to_owned(),
-        );
-    }
-    if !measured.is_empty() {
-        notes.push(
-            "A price with ~ could not be replayed. It is the change on the rank that changed most, \
-             as far as the step's change leaves room for it, and is too much if that rank had slack."
+            "Calls changed on only some ranks, and no flights single out a node. Either the links of a node that \
+             they or their partners are on have changed, or the whole network has, and other transfers had slack."
                 .to_owned(),
         );
     }
     notes.dedup();
     notes
+}
+
+/// On the prices that no replay gave. Takes those of the findings.
+pub fn on_prices<'a>(diff: &Diff, prices: impl Iterator<Item = &'a Price> + Clone) -> Vec<String> {
+    let notes = [
+        (
+            diff.findings.iter().any(|finding| finding.cause == DiffCause::Scatter),
+            "The price of compute that varies is what the replays leave of the change, as far as such \
+             variation can cost that much.",
+        ),
+        (
+            prices.clone().any(|price| price.unreplayed_ns != 0.),
+            "No replay changes the order of calls. A price with ~ for waiting or overlap is what the replays \
+             leave of the change, up to the time that was measured for it.",
+        ),
+        (
+            prices.into_iter().any(|price| price.is_measured()),
+            "A price with ~ could not be replayed. It is the change on the rank that changed most, \
+             as far as the step's change leaves room for it, and is too much if that rank had slack.",
+        ),
+    ];
+    notes.into_iter().filter(|note| note.0).map(|note| note.1.to_owned()).collect()
+}
+
+/// A transfer that was hidden in one run has no time there, so this gives the second reading.
+pub fn on_uncovered(plan: &Plan, priced: &[(&Change, Price)]) -> Option<String> {
+    let least_ns = LISTED_SHARE * plan.runs[OLD].mean_step_ns();
+    let passed_on = priced.iter().filter(|(_, price)| price.passed_on_ns.abs() >= least_ns);
+    let each = passed_on.take(NAMED_REGIONS).map(|(change, price)| {
+        let sign = if price.passed_on_ns > 0. { "+" } else { "-" };
+        let place = change.region().filter(|path| !path.is_empty()).map_or(String::new(), within);
+        format!("{sign}{}{place}", size(nanos(price.passed_on_ns)))
+    });
+    let each = each.into_iter().join(", ");
+    (!each.is_empty()).then(|| {
+        format!(
+            "The prices of the work include calls that it changed by hiding or uncovering transfers: {each} a \
+             step. No message is proven slower there. If one that was hidden has changed too, that part is the \
+             network's."
+        )
+    })
 }

@@ -327,7 +327,9 @@ impl Pair {
 
     /// Takes the JSON of a `diff` of its two runs.
     pub fn score_reply(&self, diff: &Value) -> Result<PairScore> {
-        let step_ns = diff["old"]["mean_step_ns"].as_f64().context("a diff with no step")?;
+        // The true parts are shares of the step as it was recorded. `mean_step_ns` is weighed as in the longer run.
+        let old = |key: &str| diff["old"][key].as_f64().context("a diff with no step");
+        let step_ns = (old("total_ns")? - old("outside_steps_ns")?) / old("steps")?;
         let (mut told, mut wrong) = (vec![0.; self.changes.len()], 0.);
         let (mut findings, mut names_links) = (Vec::new(), false);
         let all = diff["findings"].as_array().context("a diff with no findings")?;

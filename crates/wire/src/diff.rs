@@ -1,5 +1,7 @@
 //! `diff`: why one recording's steps are slower than another's.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use ripplecast_trace::{Nanos, NodeId, RankId, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -26,7 +28,7 @@ pub struct DiffQuery {
 pub enum DiffCause {
     /// Most ranks that compute in the region took longer there, or less long.
     Compute,
-    /// The region has more calls or iterations in a step, or fewer.
+    /// The region has more calls or iterations in a step, or fewer. The price includes the waiting that they add.
     Iterations,
     /// The compute of particular ranks, steadily or in some steps.
     Nodes,
@@ -44,6 +46,8 @@ pub enum DiffCause {
     Files,
     /// The tracer's own time.
     Tracer,
+    /// Transfers of which work hides less than before, or more.
+    Overlap,
 }
 
 /// One of the two recordings.
@@ -59,6 +63,7 @@ pub struct DiffSide {
     pub group: u32,
     /// Of that group. A trace without steps counts as one.
     pub steps: u32,
+    /// Over the steps that both runs have, each kind of which weighs as in the longer run.
     pub mean_step_ns: Nanos,
     pub median_step_ns: Nanos,
     /// Start-up and shut-down, which no finding is about.
@@ -74,7 +79,7 @@ pub struct DiffFinding {
     pub kind: FindingKind,
     /// The finding in words, without its price.
     pub text: String,
-    /// Ascending. They are NEW's, or OLD's if the finding got faster. Transfers, scatter and the tracer have
+    /// Ascending. They are NEW's, or OLD's if the finding got faster. Transfers, overlap, scatter and the tracer have
     /// none if they are the whole job's.
     pub ranks: Vec<RankId>,
     /// The nodes of those ranks in that run, ascending, and their names.
@@ -90,7 +95,8 @@ pub struct DiffFinding {
     /// The same for one step.
     pub step_ns: Nanos,
     /// What was measured: the time that the mean of its ranks spent on it in a step. For scatter, it is
-    /// the standard deviation of that time. For links, the ranks are those at both ends.
+    /// the standard deviation of that time. For links, the ranks are those at both ends. For overlap, it is what
+    /// the transfers add to a step.
     pub old_spent_ns: Nanos,
     pub new_spent_ns: Nanos,
     /// This cause's part of the change between those two, which has the sign of its price. Other causes in
@@ -102,6 +108,21 @@ pub struct DiffFinding {
     pub scenario: Vec<String>,
     /// Those that make `ripplecast run OLD` take out what got faster.
     pub old_scenario: Vec<String>,
+}
+
+/// The steps that only the longer run has, against like earlier steps of that run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DiffRest {
+    pub trace: String,
+    pub first_step: Option<Step>,
+    pub steps: u32,
+    /// What they took beyond those steps, in all. It is in no mean step and in no finding.
+    pub extra_ns: Nanos,
+    /// The answer's sentences on that. Null if it is slight, or within chance.
+    pub text: Option<String>,
+    /// Where most of it lies, if that is in one region.
+    pub ranks: Vec<RankId>,
+    pub region_path: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -119,14 +140,51 @@ pub struct Diff {
     /// Largest first, whether it got slower or faster.
     pub findings: Vec<DiffFinding>,
     pub unexplained_ns: Nanos,
+    /// Null if the runs have equally many steps.
+    #[serde(default)]
+    pub rest: Option<DiffRest>,
     /// Whether the change is over `max_slowdown_percent`. Null without one.
     pub over_limit: Option<bool>,
     /// Sentences on how the two runs differ otherwise, and on what was left out.
     pub notes: Vec<String>,
 }
 
-/// Like transfers between some nodes in one region, as a few steps of a run show them. Servers exchange
-/// these for a `diff`. Nodes go by their places in the trace.
+/// What a run shows of its network. Servers exchange these for a `diff`. Nodes go by their places in the trace.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Network {
+    pub routes: Vec<Route>,
+    pub flights: Vec<FlightBounds>,
+    /// By region: the time lost to flights that were slower than at other times of the run.
+    pub spells_ns: BTreeMap<String, Nanos>,
+    /// The regions in which ranks poll.
+    pub polled: BTreeSet<String>,
+    /// The most by which estimated clocks can be off.
+    pub clock_slack_ns: Nanos,
+}
+
+/// Like flights that end on one node and come from one other, around the middle of a run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlightBounds {
+    pub region_path: String,
+    pub class: FlightClass,
+    pub node: u32,
+    /// None in a collective.
+    pub peer_node: Option<u32>,
+    /// Those of the quickest pair of ranks took no longer.
+    pub at_most_ns: Nanos,
+    /// Those of the slowest pair took so long in the mean, where they blocked a call.
+    pub at_least_ns: Nanos,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FlightClass {
+    pub kind: RouteKind,
+    /// Rounded down to four bits.
+    pub bytes: u64,
+    pub is_local: bool,
+}
+
+/// Like transfers between some nodes in one region, as a run's middle step shows them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {
     pub region_path: String,
@@ -137,8 +195,6 @@ pub struct Route {
     pub waiting_nodes: Vec<u32>,
     /// The shortest time from a transfer's start to the end of a call that needed it: on another node, unless it is local.
     pub fastest_ns: Option<Nanos>,
-    /// The most that a loop of polls in this region can have overslept.
-    pub overslept_ns: Nanos,
 }
 
 /// Transfers of one class take about as long as each other on like links.

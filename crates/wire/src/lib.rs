@@ -17,7 +17,10 @@ mod why;
 pub use diagnosis::{
     Bound, Diagnosis, DiagnosisQuery, Finding, FindingKind, LeastEvidence, MoreWork, Spell,
 };
-pub use diff::{Diff, DiffCause, DiffFinding, DiffQuery, DiffSide, Route, RouteClass, RouteKind};
+pub use diff::{
+    Diff, DiffCause, DiffFinding, DiffQuery, DiffRest, DiffSide, FlightBounds, FlightClass,
+    Network, Route, RouteClass, RouteKind,
+};
 pub use doubt::{Doubt, DoubtKind};
 pub use evidence::{Evidence, Outside, Reference, TimeSpent};
 pub use hang::{Hang, HangLink, RankPlace, RankState};

@@ -232,9 +232,8 @@ fn a_slow_spell_of_polled_transfers_is_not_taken_for_oversleeping() {
     );
 }
 
-/// The open part of diff-names-wrong-cause. Only node 2's compute has changed, in a job with fences.
+/// Only node 2's compute has changed, in a job with fences.
 #[test]
-#[should_panic(expected = "another cause has a tenth of the price")]
 fn waiting_for_a_slower_node_is_not_told_as_slower_calls() {
     let product = Product::start(Path::new(env!("CARGO_BIN_EXE_ripplecast"))).unwrap();
     let score = Pair::draw(63_000_145).score(&product, 63_000_145).unwrap();

@@ -32,7 +32,7 @@ fn tasks_of_unlike_lengths_hide_no_fault_and_make_none() {
         open(&execute(&program, &Machine { seed, ..Machine::draw(1) }, faults))
     };
     let old = record(0, &[]);
-    let extra_ns = old.summary.outline.total().0 / 2;
+    let extra_ns = old.run.summary.outline.total().0 / 2;
     let faults = [
         (Fault::Slow { ranks: (1..9).collect(), percent: 10 }, DiffCause::Compute),
         (Fault::Slow { ranks: vec![3], percent: 100 }, DiffCause::Nodes),
@@ -44,7 +44,7 @@ fn tasks_of_unlike_lengths_hide_no_fault_and_make_none() {
     for (seed, (fault, cause)) in (1..).zip(faults) {
         let (same, new) = (record(seed, &[]), record(seed, &[fault]));
         assert_eq!(diff([&old, &same], [true; 2]).findings, []);
-        let true_ns = (new.summary.outline.total() - same.summary.outline.total()).0;
+        let true_ns = (new.run.summary.outline.total() - same.run.summary.outline.total()).0;
         let diff = diff([&old, &new], [true; 2]);
         let share = step_ns(&diff, cause) as f64 / true_ns as f64;
         assert!((0.85..1.15).contains(&share), "{diff:?}");

@@ -6,13 +6,13 @@ use ripplecast_trace::RankId;
 use ripplecast_wire::{Finding, FindingKind};
 use serde_json::json;
 
-use crate::record;
+use crate::{Recorded, record};
 
 #[test]
 fn a_hang_is_charged_to_its_host_unless_it_is_a_deadlock() {
-    let run = record(1, Scale::SIMULATED, &[]);
+    let Recorded { run, summary } = record(1, Scale::SIMULATED, &[]);
     let (plan, mut diagnosis) = (&run.summary.plan, run.diagnose().unwrap());
-    let summary = TraceSummary::new(plan, &run.summary.outline, &run.losses().unwrap());
+    let summary = TraceSummary::decode(&summary).unwrap();
     let node_of = |rank| (plan.node_of(rank).id, plan.node_of(rank).host.clone());
     diagnosis.findings = vec![Finding::of_ranks(FindingKind::Hang, vec![RankId(5)], node_of)];
     for (is_deadlock, harm) in [(false, (1, 9_000)), (true, (0, 0))] {

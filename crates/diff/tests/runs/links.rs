@@ -39,3 +39,19 @@ fn no_other_node_is_named_for_one_whose_links_changed() {
         assert!(!score.causes.is_empty() && score.names_links == Some(names_any));
     }
 }
+
+#[test]
+fn a_node_at_one_end_of_all_slower_flights_is_named() {
+    // The node is also the last to enter each sum, so no other waits longer there.
+    let score = judged(63_000_283);
+    assert!(score.holds() && score.names_links == Some(true));
+}
+
+#[test]
+fn calls_that_only_waited_for_another_change_are_no_cause() {
+    // Behind slow links in a sum and in a tree, and two jobs whose polls oversleep.
+    for score in [63_000_145, 63_000_053, 63_000_154, 63_000_297].map(judged) {
+        let is_of_calls = |cause: &String| ["transfers", "links", "overlap"].contains(&&**cause);
+        assert!(!score.causes.is_empty() && !score.causes.iter().any(is_of_calls));
+    }
+}

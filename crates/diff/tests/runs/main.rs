@@ -4,8 +4,12 @@ mod expired;
 mod farms;
 mod hangs;
 mod hidden;
+mod jobs;
+mod lengths;
 mod links;
 mod noise;
+mod older;
+mod order;
 
 use std::sync::LazyLock;
 
@@ -16,18 +20,35 @@ use ripplecast_judge::{
     Execution, Fault, Machine, Pair, PairScore, Scale, Shape, execute, generate, opposes_its_price,
 };
 use ripplecast_sim::{MemoryGraph, Protocol, Scenario};
-use ripplecast_wire::{Diff, DiffCause};
+use ripplecast_trace::MemoryTrace;
+use ripplecast_wire::{Diff, DiffCause, Network};
 use serde_json::json;
 
-fn open(execution: &Execution) -> Run {
-    let trace = execution.table.import_with(Some(Clocks::Agree)).unwrap();
-    let built = ripplecast_graph::build_in_memory(&trace).unwrap();
-    let graph = MemoryGraph::encoded(built.plan, built.tiles);
-    Run::alone(graph.run(&Scenario::default(), 1, Protocol::Ahead).unwrap().replayer)
+/// A recording, and its summary as it is stored.
+struct Recorded {
+    run: Run,
+    summary: Vec<u8>,
+}
+
+impl Recorded {
+    fn of(trace: &MemoryTrace) -> Self {
+        let built = ripplecast_graph::build_in_memory(trace).unwrap();
+        let graph = MemoryGraph::encoded(built.plan, built.tiles);
+        let done = graph.run(&Scenario::default(), 1, Protocol::Ahead).unwrap();
+        let run = Run::alone(done.replayer);
+        let waits = run.waits_by_region(&(&*run.summary, &done.totals)).unwrap();
+        let (plan, outline) = (&run.summary.plan, &run.summary.outline);
+        let summary = TraceSummary::new(plan, outline, &run.losses().unwrap(), &waits).encode();
+        Self { run, summary }
+    }
+}
+
+fn open(execution: &Execution) -> Recorded {
+    Recorded::of(&execution.table.import_with(Some(Clocks::Agree)).unwrap())
 }
 
 /// A stencil code on eight nodes.
-fn record(noise: u64, scale: Scale, faults: &[Fault]) -> Run {
+fn record(noise: u64, scale: Scale, faults: &[Fault]) -> Recorded {
     static SEED: LazyLock<u64> = LazyLock::new(|| {
         let scale = Scale { ranks: 16..=16, steps: 1..=1, ..Scale::SIMULATED };
         let mut programs = (0..).map(|seed| generate(seed, scale.clone()));
@@ -38,21 +59,23 @@ fn record(noise: u64, scale: Scale, faults: &[Fault]) -> Run {
     open(&execute(&generate(*SEED, Scale { ranks: 16..=16, ..scale }), &machine, faults))
 }
 
-fn diff(runs: [&Run; 2], has_events: [bool; 2]) -> Diff {
-    let summaries = runs.map(|run| {
-        let summary =
-            TraceSummary::new(&run.summary.plan, &run.summary.outline, &run.losses().unwrap());
-        TraceSummary::decode(&summary.encode()).unwrap()
-    });
-    let routes =
-        [OLD, NEW].map(|it| if has_events[it] { runs[it].routes().unwrap() } else { Vec::new() });
-    let plan = Comparison::new(summaries).unwrap().plan(routes, has_events);
+fn diff(both: [&Recorded; 2], has_events: [bool; 2]) -> Diff {
+    gated(both, has_events, None)
+}
+
+fn gated(both: [&Recorded; 2], has_events: [bool; 2], most_percent: Option<f64>) -> Diff {
+    let summaries = both.map(|recorded| TraceSummary::decode(&recorded.summary).unwrap());
+    let runs = both.map(|recorded| &recorded.run);
+    let networks = [OLD, NEW]
+        .map(|it| if has_events[it] { runs[it].network().unwrap() } else { Network::default() });
+    let plan = Comparison::new(summaries).unwrap().plan(networks, has_events);
     let gains_ns = plan.replays().map(|replays| {
         assert!(has_events[replays.run] || replays.scenarios.is_empty());
         runs[replays.run].gains_of(&replays.scenarios).unwrap()
     });
-    let diff = plan.answer(&gains_ns, &Default::default(), None);
-    assert!(!diff.findings.iter().any(|finding| opposes_its_price(&json!(finding))), "{diff:?}");
+    let diff = plan.answer(&gains_ns, &Default::default(), most_percent);
+    let opposed = diff.findings.iter().find(|finding| opposes_its_price(&json!(finding)));
+    assert_eq!(opposed, None);
     diff
 }
 

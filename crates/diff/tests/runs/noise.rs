@@ -1,13 +1,12 @@
 //! Runs on a busy machine, where paces wander and ranks are interrupted.
 
 use fastrand::Rng;
-use ripplecast_blame::Run;
 use ripplecast_judge::{Fault, Scale, opposes_its_price};
 use ripplecast_trace::RankId;
 use ripplecast_wire::DiffCause;
 use serde_json::json;
 
-use crate::{diff, judged, record};
+use crate::{Recorded, diff, judged, record};
 
 const STEPS: u32 = 200;
 const RANKS: u32 = 16;
@@ -26,7 +25,7 @@ fn neighbours(rng: &mut Rng) -> Vec<Fault> {
     (0..60).map(neighbour).collect()
 }
 
-fn run(seed: u64, noise: fn(&mut Rng) -> Vec<Fault>, faults: &[Fault]) -> Run {
+fn run(seed: u64, noise: fn(&mut Rng) -> Vec<Fault>, faults: &[Fault]) -> Recorded {
     let scale = Scale { steps: STEPS..=STEPS, work_ns: 1_000_000..=1_000_000, ..Scale::SIMULATED };
     record(seed, scale, &[&noise(&mut Rng::with_seed(seed)), faults].concat())
 }
@@ -57,7 +56,7 @@ fn a_change_beyond_the_noise_is_named_alone() {
         let (old, same) = (run(1, noise, &[]), run(2, noise, &[]));
         for (ranks, cause) in [(0..RANKS, DiffCause::Compute), (4..6, DiffCause::Nodes)] {
             let new = run(2, noise, &[pace(ranks.clone(), 0..STEPS, 60)]);
-            let true_ns = (new.summary.outline.total() - same.summary.outline.total()).0;
+            let true_ns = (new.run.summary.outline.total() - same.run.summary.outline.total()).0;
             let findings = diff([&old, &new], [true; 2]).findings;
             let ranks = Vec::from_iter(ranks.map(RankId));
             assert!(

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Query, State};
-use ripplecast_api::queries::{Diff, DiffQuery, Route};
+use ripplecast_api::queries::{Diff, DiffQuery, Network};
 use ripplecast_api::{ApiError, RunId};
 use ripplecast_diff::{Comparison, Replays, Source, TraceSummary};
 use ripplecast_trace::StepChoice;
 use tokio::try_join;
 
-use super::questions::{FindRoutes, Price, Summarise, ask};
+use super::questions::{Price, ReadNetwork, Summarise, ask};
 use super::summary::BYTES_PER_STORED_BYTE;
 use crate::auth::{Auth, Caller};
 use crate::http::Answer;
@@ -102,17 +102,17 @@ pub(crate) async fn diff(
     memory::check_fits(&server, "this diff", bytes)?;
     let memory = memory::reserve_within(&server, User::Other, bytes, QUESTION_WAIT).await?;
     let has_events = runs.map(|run| run.is_some());
-    let compare = move || Comparison::new(summaries).map(|it| (it.needs_routes(), it));
-    let (needs_routes, comparison) = server.compute(compare).await.map_err(|unlike| {
+    let compare = move || Comparison::new(summaries).map(|it| (it.needs_networks(), it));
+    let (needs_networks, comparison) = server.compute(compare).await.map_err(|unlike| {
         let [old, new] = sources.each_ref().map(|source| &source.trace);
         ApiError::invalid(format!("{old} and {new} have no like steps: {unlike}")).cure(
             "give both the same loop with `ripplecast restep TRACE --name NAME` and --step-count or \
              --step-region, and compare those",
         )
     })?;
-    let [old, new] = runs.map(|run| routes(&server, run.filter(|_| needs_routes)));
-    let routes = try_join!(old, new)?.into();
-    let plan = server.compute(move || comparison.plan(routes, has_events)).await;
+    let [old, new] = runs.map(|run| network(&server, run.filter(|_| needs_networks)));
+    let networks = try_join!(old, new)?.into();
+    let plan = server.compute(move || comparison.plan(networks, has_events)).await;
     drop(memory);
     let [faster, slower] = plan.replays().map(|replays| gains_ns(&server, runs, replays));
     let gains_ns = try_join!(faster, slower)?.into();
@@ -127,10 +127,10 @@ pub(crate) async fn diff(
     Ok(Json(diff))
 }
 
-async fn routes(server: &Arc<Server>, run: Option<RunId>) -> Result<Vec<Route>, ApiError> {
+async fn network(server: &Arc<Server>, run: Option<RunId>) -> Result<Network, ApiError> {
     match run {
-        Some(run) => Ok(ask(server, run, FindRoutes).await?.routes),
-        None => Ok(Vec::new()),
+        Some(run) => ask(server, run, ReadNetwork).await,
+        None => Ok(Network::default()),
     }
 }
 

@@ -21,7 +21,7 @@ use crate::{Server, query};
 pub(crate) fn register(server: &Arc<Server>) {
     query::accept::<questions::Summarise>(server);
     query::accept::<fingerprint::TakeFingerprint>(server);
-    query::accept::<questions::FindRoutes>(server);
+    query::accept::<questions::ReadNetwork>(server);
     query::accept::<questions::Price>(server);
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
-use ripplecast_api::queries::Route;
+use ripplecast_api::queries::Network;
 use ripplecast_api::{ApiError, Scenario};
 use ripplecast_blame::Summary;
 use ripplecast_diff::TraceSummary;
@@ -46,7 +46,9 @@ impl Question for Summarise {
         let work = Work::Sweep { events: opened.summary.plan.events() };
         let answer = opened.ask(&self, work, |opened, run| {
             let Summary { plan, outline, .. } = &*opened.summary;
-            let summary = TraceSummary::new(plan, outline, &*run?.losses()?);
+            let run = run?;
+            let waits = run.waits_by_region(opened)?;
+            let summary = TraceSummary::new(plan, outline, &*run.losses()?, &waits);
             Ok(Summarised { base64: BASE64_STANDARD.encode(summary.encode()).into() })
         });
         answer.await
@@ -54,25 +56,18 @@ impl Question for Summarise {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct FindRoutes;
+pub(super) struct ReadNetwork;
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct FoundRoutes {
-    pub routes: Vec<Route>,
-}
-
-impl Question for FindRoutes {
-    const NAME: &'static str = "query.routes";
-    type Answer = FoundRoutes;
+impl Question for ReadNetwork {
+    const NAME: &'static str = "query.network";
+    type Answer = Network;
 
     fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {
         Some(0..summary.plan.windows.len() as u32)
     }
 
-    async fn answer(self, opened: Opened) -> Result<FoundRoutes, ApiError> {
-        let answer = opened.ask(&self, Work::Detail { events: 0 }, move |_, run| {
-            Ok(FoundRoutes { routes: run?.routes()? })
-        });
+    async fn answer(self, opened: Opened) -> Result<Network, ApiError> {
+        let answer = opened.ask(&self, Work::Detail { events: 0 }, move |_, run| run?.network());
         answer.await
     }
 }

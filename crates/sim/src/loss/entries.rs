@@ -23,6 +23,12 @@ pub struct Level {
     pub(super) lulls: Vec<Delay>,
 }
 
+impl Level {
+    pub fn lulls(&self) -> &[Delay] {
+        &self.lulls
+    }
+}
+
 /// A rank's time lies above its level, in one phase or evenly through a stretch of steps.
 ///
 /// For a rank without steps it is the long pieces alone, against as many ordinary ones.
