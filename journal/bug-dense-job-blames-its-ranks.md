@@ -11,7 +11,7 @@ Most say that a rank was preempted, or computed longer in some steps. Whether th
 **Traced.** Commit 2fe0de15 listed every stall of half a step, since floors had denied real losses in long runs. With steps of 50 us, any interrupt is such a stall.
 
 **Fixed.** A stall is news only if other ranks seldom have its like. The others are one line, which has their sum and blames no rank. See [one set of cells](findings-of-one-set-of-cells.md).
-A rank that loses far more than its peers is still named, also if the recorder's agent took its core. In recordings on a machine that was itself overloaded, such findings remained, with 3 to 9% of the run each.
+A rank that loses far more than its peers is still named, also if the recorder's agent took its core. In three recordings on a machine that was itself overloaded, the ranks' faults fell from 20, 21 and 19% of the run to 0, 6 and 15%.
 
 **Tests.** `findings::lengthening_a_sound_run_adds_no_faults_and_one_line_has_its_small_delays` and `findings::a_stall_that_stands_out_from_such_noise_is_named_however_long_the_run`.
 They replace a script that recorded a real job, and depended on the machine's load. That recording was not repeated on a quiet machine.
