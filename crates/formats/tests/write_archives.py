@@ -10,6 +10,7 @@ write_archives.py files FOLDER   waits and tests for file requests, with and wit
 write_archives.py deep FOLDER    130 levels of long names, and two that differ only at the end
 write_archives.py mixed FOLDER   waits for a message and a file request together
 write_archives.py tree FOLDER    a recursion of long names that branches 256 ways, around one region
+write_archives.py gpu FOLDER     what tests/data/gpu holds: kernels, hidden and waited for
 """
 
 import importlib
@@ -372,9 +373,44 @@ def tree(job: Job) -> None:
         now = 40 * leaf + 40
 
 
+def gpu(job: Job) -> None:
+    """Rank 0's kernel takes 8 ms beside 10 ms of work, and rank 1's 9 ms beside 6, but 59 in step 10."""
+    accelerator = {"location_group_type": otf2.LocationGroupType.ACCELERATOR}
+    made_by = {"creating_location_group": job.processes[1]}
+    node = job.processes[1].system_tree_parent
+    groups = [
+        job.processes[0],
+        job.defs.location_group("GPU", system_tree_parent=node, **accelerator, **made_by),
+    ]
+    kind = otf2.LocationType.ACCELERATOR_STREAM
+    streams = [job.defs.location("CUDA[0:7]", type=kind, group=group) for group in groups]
+    devices, now = [job.trace.event_writer_from_location(stream) for stream in streams], 0
+    for step in range(1, 21):
+        kernels = [8000, 59000 if step == 10 else 9000]
+        end = now + 10 + max(10000, *kernels) + 10
+        for host, device, kernel, work in zip(
+            job.ranks, devices, kernels, [10000, 6000], strict=True
+        ):
+            with job.visit(device, "stencil", now + 10, now + 10 + kernel):
+                pass
+            with job.visit(host, "step", now, end):
+                worked, synced = now + 10 + work, now + 15 + max(work, kernel)
+                calls = [("cuLaunchKernel", now, now + 10), ("host_work", now + 10, worked)]
+                for name, start, stop in [*calls, ("cuCtxSynchronize", worked, synced)]:
+                    with job.visit(host, name, start, stop):
+                        pass
+                with job.visit(host, "MPI_Allreduce", synced, end):
+                    host.mpi_collective_begin(synced)
+                    host.mpi_collective_end(
+                        end, otf2.CollectiveOp.ALLREDUCE, job.world, NO_ROOT, 8, 8
+                    )
+        now = end
+
+
 def main() -> None:
     archives = ((odd, 4), (eight, 3), (long, 2), (gaps, 2), (tau, 1), (race, 2))
     archives += ((overtaken, 2), (polling, 2), (files, 2), (deep, 1), (mixed, 2), (tree, 1))
+    archives += ((gpu, 2),)
     write, ranks = next(one for one in archives if one[0].__name__ == sys.argv[1])
     with otf2.writer.open(sys.argv[2], archive_name="job", timer_resolution=10**6) as trace:
         write(Job(trace, ranks))

@@ -192,7 +192,8 @@ fn effect(rules: &Rules, holding: &[usize], class: Class, mut noise: u32) -> Eff
             Change::SlowComm { factor, kind } => {
                 let slows = |own| kind.is_none_or(|kind| kind == own);
                 let mut slows = [CommKind::PointToPoint, CommKind::Collective].map(slows);
-                slows[1] &= class.kind != WorkKind::File;
+                // Such edges have the time of a file, or of a GPU's kernels.
+                slows[1] &= !matches!(class.kind, WorkKind::File | WorkKind::LocalCall);
                 let slows_work = match class.kind {
                     _ if kind == Some(CommKind::Residual) => Kinds::CALLS_BUT_FILES.has(class.kind),
                     WorkKind::PointToPoint | WorkKind::Poll => slows[0],

@@ -3,6 +3,7 @@
 use std::iter::successors;
 
 use ripplecast_blame::answer::{Diagnosis, FindingKind};
+use ripplecast_formats::{ImportOptions, import};
 use ripplecast_trace::{Nanos, OffCpu, Op, Part, PartKind, Step};
 
 use crate::job::Job;
@@ -242,4 +243,17 @@ fn two_stalls_in_start_up_are_priced_without_a_later_one() {
     let found = diagnosis(&built).findings;
     assert_near(found[0].gain_ns.0, 600 * MS, MS);
     assert_near(found[1].gain_ns.0, 200 * MS, MS);
+}
+
+/// Rank 1's kernel takes 59 ms in step 10, where 9 are usual, and rank 0 needs 10.
+#[test]
+fn a_stall_of_a_gpu_is_its_ranks() {
+    let archive =
+        std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../formats/tests/data/gpu");
+    let options = ImportOptions { step_region: Some("step".into()), ..ImportOptions::default() };
+    let trace = ripplecast_trace::MemoryTrace::default();
+    import(&archive, &options, &trace, &|_| {}).unwrap();
+    let found = diagnosis(&Built::new(&trace));
+    assert_eq!(outline(&found)[0], (FindingKind::Stall, vec![1], Some(10), None));
+    assert_near(found.findings[0].gain_ns.0, 49 * MS, 2 * MS);
 }

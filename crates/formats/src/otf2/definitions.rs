@@ -9,6 +9,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::anchor::Anchor;
 use super::clock::Timer;
+use super::devices::DeviceCall;
 use super::file::{ChunkedFile, Damage, Fields};
 use crate::ImportError;
 use crate::import::refuse;
@@ -44,7 +45,7 @@ pub(super) struct Process {
     pub main: Location,
     /// The other CPU threads.
     pub workers: Vec<Location>,
-    pub gpu_streams: u64,
+    pub gpu_streams: Vec<Location>,
 }
 
 #[derive(Clone, Copy)]
@@ -59,6 +60,7 @@ pub(super) struct Region {
     pub name: String,
     /// `None` for a region of the program's own.
     pub function: Option<MpiCall>,
+    pub device_call: Option<DeviceCall>,
     pub is_step: bool,
     /// Whether another has the same name only because it is clipped.
     pub is_confused: bool,
@@ -117,6 +119,8 @@ struct Raw {
     /// The MPI ranks' locations, or with `true` their location groups.
     world: Option<(Vec<u64>, bool)>,
     groups: FxHashMap<u32, Members>,
+    /// By location group, those that it made. From OTF2 3 on, a GPU's streams have a group of their own.
+    devices: FxHashMap<u32, Vec<u32>>,
     comms: Vec<RawComm>,
     handle_comms: FxHashMap<Handle, u32>,
 }
@@ -169,6 +173,9 @@ impl Raw {
             13 => {
                 let (id, _name, _kind, node) = (f.id()?, f.id()?, f.byte()?, f.id()?);
                 self.placement.insert(id, node);
+                if let Some(creator) = f.id().ok().filter(|&creator| creator != UNDEFINED) {
+                    self.devices.entry(creator).or_default().push(id);
+                }
             }
             14 => {
                 let (id, _name, kind) = (f.number()?, f.id()?, f.byte()?);
@@ -259,11 +266,14 @@ impl Raw {
         };
         let mains: Vec<Location> = world.iter().map(main).collect::<Option<_>>()?;
         let is_main: FxHashSet<u64> = mains.iter().map(|main| main.id).collect();
-        let hosts = self.hosts(&mains);
+        let (hosts, mut devices) = (self.hosts(&mains), self.devices.clone());
         let process = |(main, host): (Location, String)| {
             // Should ranks share a group, its other locations go to the first of them.
             let mut workers = groups.remove(&main.group).unwrap_or_default();
-            let gpu_streams = workers.iter().filter(|l| l.kind == GPU_STREAM).count() as u64;
+            let on_devices = devices.remove(&main.group).unwrap_or_default().into_iter();
+            let on_devices = on_devices.flat_map(|group| groups.remove(&group).unwrap_or_default());
+            let all = workers.iter().copied().chain(on_devices);
+            let gpu_streams = all.filter(|l| l.kind == GPU_STREAM).collect();
             workers.retain(|other| other.kind == CPU_THREAD && !is_main.contains(&other.id));
             Process { host, main, workers, gpu_streams }
         };
@@ -318,6 +328,7 @@ impl Raw {
             Region {
                 name,
                 function,
+                device_call: DeviceCall::of(names[0]),
                 is_step,
                 is_confused: wholes.get(clip(names[0])) == Some(&None),
             }

@@ -8,6 +8,7 @@ mod acts;
 mod anchor;
 mod clock;
 mod definitions;
+mod devices;
 mod file;
 mod file_requests;
 mod rank;
@@ -50,7 +51,7 @@ impl Archive {
 }
 
 /// Goes up in any release that reads an archive otherwise, so that no trace mixes two readings.
-const READING: u32 = 5;
+const READING: u32 = 6;
 
 pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError> {
     let anchor = Anchor::read(path)?;

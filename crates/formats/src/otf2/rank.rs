@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::Archive;
 use super::definitions::Region;
+use super::devices::Devices;
 use super::stream::{MAIN, Stream};
 use super::thread::{Call, Item, Thread, UNBALANCED};
 use crate::ImportError;
@@ -85,6 +86,7 @@ pub(super) fn convert(
     };
     workers.iter().for_each(|(number, worker)| line.stream.announce(*number, &worker.call));
 
+    let mut devices = Devices::open(archive, &process.gpu_streams, &mut line.stream)?;
     let mut reported_bytes = 0;
     loop {
         if item == Item::Call && !workers.is_empty() {
@@ -102,8 +104,16 @@ pub(super) fn convert(
             }
         }
         match item {
-            Item::Enter(region) => line.enter(region, main.now)?,
-            Item::Leave(region) => line.leave(region, &main)?,
+            Item::Enter(region) => {
+                line.enter(region, main.now)?;
+                if let Some(call) = line.regions[region as usize].device_call {
+                    devices.enter((region, call), main.now, &mut line.stream)?;
+                }
+            }
+            Item::Leave(region) => {
+                devices.leave(region, main.now, &mut line.stream)?;
+                line.leave(region, &main)?;
+            }
             Item::Call if main.call.is_step => {
                 line.enter_step(main.call.start)?;
                 line.stream.call(MAIN, &main.call)?;
@@ -123,10 +133,7 @@ pub(super) fn convert(
         line.stack.iter().for_each(|_| line.stream.counters().add(UNBALANCED));
     }
     close(main, line.stream.counters())?;
-    if process.gpu_streams > 0 {
-        let writer = &mut line.stream.timeline.output.writer;
-        writer.count("GPU streams, seen only as their rank's compute", process.gpu_streams);
-    }
+    devices.finish(&mut line.stream);
     Ok(Totals { events: line.stream.finish()?, records, steps: line.steps })
 }
 

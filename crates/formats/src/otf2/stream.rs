@@ -5,7 +5,8 @@
 
 use ripplecast_timeline::{Ending, Output, Request, Site, Slot, Thread, Timeline, op_of_parts};
 use ripplecast_trace::{
-    ChunkSink, Event, Nanos, Op, Part, PartKind, Quirk, RankWriter, Reserved, Step, WriteError,
+    ChunkSink, DeviceWork, Event, Nanos, Op, Part, PartKind, Quirk, RankId, RankWriter, Reserved,
+    Step, WriteError,
 };
 use rustc_hash::FxHashMap;
 
@@ -152,6 +153,23 @@ impl<'a> Stream<'a> {
         };
         self.add(thread, op, start, end.max(start))?;
         flush_after.map_or(Ok(()), |stop| self.flush(thread, end, stop))
+    }
+
+    /// Opens the two requests of a GPU's work, in a call of no length.
+    pub fn launch(&mut self, at: Nanos) -> Result<[Request; 2], ImportError> {
+        let requests = [(); 2].map(|()| self.timeline.post(DeviceWork::LAUNCH));
+        self.add(MAIN, Op::Other, at, at).map(|()| requests)
+    }
+
+    pub fn end_device_work(
+        &mut self,
+        request: Request,
+        work: DeviceWork,
+        at: Nanos,
+    ) -> Result<(), ImportError> {
+        self.timeline.end(request, Ending::Complete);
+        self.timeline.part(work.part());
+        self.add(MAIN, Op::Other, at, at)
     }
 
     fn flush(&mut self, thread: Thread, start: Nanos, stop: Nanos) -> Result<(), ImportError> {
@@ -353,6 +371,9 @@ fn op_of(named: Op, parts: &[Part]) -> Op {
         | (Op::Icollective(_), [Part { kind: Collective(_), request: Some(_), .. }]) => named,
         (Op::Named(function), _) if function.is_on_file() => named,
         _ if named.is_file_call() && parts.iter().all(|part| part.kind.ends_request()) => named,
+        (Op::Other, [.., last]) if last.kind == PartKind::Send && last.peer == RankId::NONE => {
+            named
+        }
         _ => op_of_parts(parts),
     }
 }

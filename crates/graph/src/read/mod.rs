@@ -6,6 +6,7 @@
 
 mod batch;
 mod buffered;
+mod devices;
 mod files;
 mod keys;
 mod listening;
@@ -21,10 +22,11 @@ mod vain;
 
 use std::ops::Range;
 
-use ripplecast_trace::{ChunkBody, Collective, Op, Part, PartKind, RankId, Shape};
+use ripplecast_trace::{ChunkBody, Collective, DeviceWork, Op, Part, PartKind, RankId, Shape};
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::batch::{Batch, Call, Half, Kind};
+use self::devices::DeviceWaits;
 use self::files::FileCalls;
 pub(crate) use self::files::FileWait;
 pub(crate) use self::keys::{Keys, collective_channel, key, side_of};
@@ -74,6 +76,7 @@ pub(crate) struct Reader<'a> {
     cancelled: Vec<Cancelled>,
     listening: Listening,
     files: FileCalls,
+    devices: DeviceWaits,
     pub counters: Vec<Counter>,
     /// By channel, with all bits flipped for the sending side.
     counter_of: FxHashMap<u64, u32>,
@@ -113,6 +116,7 @@ impl<'a> Reader<'a> {
             cancelled: Vec::new(),
             listening: Listening::default(),
             files: FileCalls::default(),
+            devices: DeviceWaits::default(),
             counters,
             counter_of,
             reserved,
@@ -204,6 +208,7 @@ impl<'a> Reader<'a> {
             self.polling.merge(&mut self.batch);
         }
         self.files.mark(&mut self.batch);
+        self.devices.mark(&mut self.batch);
         self.note_loose_ends();
         Ok(true)
     }
@@ -243,6 +248,7 @@ impl<'a> Reader<'a> {
             let (opens, closes, receives) = Deed::likely_outcome(&self.deeds[first as usize..]);
             let listens = parts.contains(&Part::LISTENING);
             self.has_listener |= listens;
+            let device = parts.last().and_then(DeviceWork::of);
             let kind = Kind {
                 op,
                 region,
@@ -251,7 +257,11 @@ impl<'a> Reader<'a> {
                 closes,
                 off_cpu_us,
                 receives,
-                doubt: if listens { Doubt::of_listening(op) } else { Doubt::default() },
+                doubt: if listens {
+                    Doubt::of_listening(op)
+                } else {
+                    Doubt { device, ..Doubt::default() }
+                },
                 vain: Vain::No,
             };
             let kind = self.batch.kinds.number(kind);
@@ -306,7 +316,7 @@ impl<'a> Reader<'a> {
     }
 
     pub fn has_idle_polls(&self) -> bool {
-        self.polling.has_idle || self.listening.total.compute_ns > 0
+        self.polling.has_idle || self.devices.has_any || self.listening.total.compute_ns > 0
     }
 
     pub fn listened(&self) -> ripplecast_tile::Listened {

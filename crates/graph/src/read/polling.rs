@@ -65,6 +65,8 @@ pub(crate) struct Doubt {
     /// It is a pause or a poll that counts as work, in a run that may have been one wait for the test
     /// that ends it. That test has the run's length before its own start, and the others have 0.
     pub idle_ns: Option<i64>,
+    /// It ends the work of a GPU.
+    pub device: Option<ripplecast_trace::DeviceWork>,
     /// As in an [`Action`](ripplecast_tile::Action).
     pub last_pause_us: u32,
     /// It ends a file request.
@@ -478,7 +480,7 @@ impl Polling {
         let events = self.held.drain(..).map(|call| call.kind.events).sum();
         let kind = Kind {
             events,
-            doubt: Doubt { may_be_work, idle_ns, last_pause_us, file: None },
+            doubt: Doubt { may_be_work, idle_ns, last_pause_us, file: None, device: None },
             ..last.kind
         };
         self.held.push(Call { start_ns, kind, ..last });

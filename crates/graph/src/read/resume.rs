@@ -137,7 +137,7 @@ impl Reader<'_> {
         assert_eq!(self.read, self.body.len(), "a reader is saved between chunks");
         let ordinal = self.batch.first_ordinal + self.batch.halves.len() as u32;
         let state = (
-            (&self.trail, &self.requests, &self.polling, &self.files),
+            (&self.trail, &self.requests, &self.polling, &self.files, &self.devices),
             (&self.cancelled, &self.listening),
             (&self.counters, &self.counter_of, &self.reserved, self.events, ordinal),
             (self.has_loose_receives, self.let_go, self.most_let_go, self.nameless),
@@ -152,7 +152,7 @@ impl Reader<'_> {
         let (state, rest) = postcard::take_from_bytes(saved).ok()?;
         let labeller;
         (
-            (self.trail, self.requests, self.polling, self.files),
+            (self.trail, self.requests, self.polling, self.files, self.devices),
             (self.cancelled, self.listening),
             (self.counters, self.counter_of, self.reserved, self.events, self.batch.first_ordinal),
             (self.has_loose_receives, self.let_go, self.most_let_go, self.nameless),

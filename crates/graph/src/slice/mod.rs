@@ -129,6 +129,7 @@ impl Keyed for Kind {
             ^ u64::from(self.closes) << 4
             ^ u64::from(self.opens) << 14
             ^ u64::from(self.events ^ self.off_cpu_us) << 24
+            ^ self.doubt.device.map_or(0, |work| work.busy_ns)
             ^ self.doubt.idle_ns.unwrap_or(0) as u64
             ^ self.doubt.file.and_then(|file| file.since_test_ns).unwrap_or(0) as u64
     }

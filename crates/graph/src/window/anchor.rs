@@ -4,7 +4,7 @@
 //! A call is anchored once, which also notes how the [ends](super::ends) of a range differ in it.
 
 use ripplecast_tile::{End, Group, Link, LinkKind};
-use ripplecast_trace::{Collective, Op};
+use ripplecast_trace::{Collective, DeviceWork, Op};
 
 use super::Matched;
 use super::actions::Linked;
@@ -198,6 +198,9 @@ impl<'a> Anchor<'a> {
         first_close: usize,
     ) -> Option<(i64, Linked)> {
         self.current.begin(index, call, self.draft);
+        if let Some(work) = kind.device {
+            return Some(self.close_device_work(work, (call, kind), first_close));
+        }
         let unlinked = match self.close_plainly((call, kind), first_close, 0) {
             Some((latest_ns, hop_ns)) => {
                 if is_far_over(call.end_ns - self.current.ready_ns, hop_ns) {
@@ -232,6 +235,46 @@ impl<'a> Anchor<'a> {
             self.note_high_end((call, kind), edges);
         }
         Some((call.end_ns - self.current.ready_ns, Linked { edges: edges as u32, unlinked }))
+    }
+
+    /// A wait for a GPU counts as compute, so that its stalls are the rank's. It begins only once the device has done
+    /// what it had done by then. At the low end it takes no time, and ends once the device has done all.
+    #[cold]
+    fn close_device_work(
+        &mut self,
+        work: DeviceWork,
+        (call, kind): (&Call, &Kind),
+        first_close: usize,
+    ) -> (i64, Linked) {
+        let Self { window, layout, rank, track, .. } = *self;
+        let link = self.prices.of(window, Link::new(LinkKind::File, false, 0)).link;
+        let launch =
+            track.closed_half(first_close).filter(|&at| track.halves[at].start_ns < call.start_ns);
+        let edge = launch.map(|at| {
+            let since_ns = call.start_ns - track.halves[at].start_ns;
+            let cost_ns = work.busy_ns.min(since_ns as u64) as i64;
+            (Edge { slot: layout.half(rank, track, at), link, cost_ns }, since_ns - cost_ns)
+        });
+        let (first_edge, length_ns) = (self.current.first_edge, call.end_ns - call.start_ns);
+        self.draft.rests_on_times = true;
+        match (edge, kind.idle_ns) {
+            (Some((edge, _)), _) if !work.ends_wait => self.draft.push_edge(edge),
+            (_, Some(idle_ns)) => {
+                let low = &mut self.draft.ends[End::Low as usize];
+                edge.inspect(|&(edge, _)| low.add_edge(first_edge, edge));
+                let left_ns = edge.map_or(idle_ns, |(_, left_ns)| left_ns.min(idle_ns));
+                low.set_entry(
+                    self.first_entry + self.current.index,
+                    edge.iter().len(),
+                    length_ns + left_ns,
+                );
+            }
+            _ => {}
+        }
+        (
+            length_ns,
+            Linked { edges: (self.draft.edge_slot.len() - first_edge) as u32, unlinked: false },
+        )
     }
 
     /// Says whether the call may lack an edge.

@@ -34,6 +34,7 @@ pub(super) struct Kind {
     /// As in its [`Doubt`](crate::read::Doubt).
     pub idle_ns: Option<i64>,
     pub file: Option<FileWait>,
+    pub device: Option<ripplecast_trace::DeviceWork>,
 }
 
 pub(super) fn op_code(op: Op) -> u8 {
@@ -69,6 +70,7 @@ impl Kind {
             may_be_work: doubt.may_be_work && closes > 0,
             idle_ns: doubt.idle_ns,
             file: doubt.file,
+            device: doubt.device,
         }
     }
 

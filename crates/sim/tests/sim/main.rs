@@ -2,6 +2,7 @@
 
 mod composition;
 mod damage;
+mod devices;
 mod difference;
 mod ends;
 mod engine;
