@@ -331,7 +331,7 @@ impl<'a> Evidence<'a> {
         connect(self.met().chain(quick.map(|pair| (pair[0].from, pair[0].to))))
     }
 
-    fn pair(&self, from: u32, to: u32) -> &[Message] {
+    pub(super) fn pair(&self, from: u32, to: u32) -> &[Message] {
         let first = self.messages.partition_point(|it| (it.to, it.from) < (to, from));
         let rest = &self.messages[first..];
         &rest[..rest.partition_point(|it| (it.to, it.from) == (to, from))]

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::evidence::Evidence;
+use super::evidence::{Evidence, Message};
 use super::least_change::{Change, Order};
 
 /// A level is the median of so many readings. One that no causality confirms needs at least the second many.
@@ -41,6 +41,10 @@ pub(super) struct Step {
     /// The levels of [`Reading::call_ns`], before and after.
     calls_ns: [i64; 2],
     is_lasting: bool,
+    /// Whether its tie changes by as much only there. A slow spell has a start and an end.
+    is_single: bool,
+    /// Whether its link's first messages were waited for too, so that they cannot hide the start of a spell.
+    is_seen_from_start: bool,
 }
 
 pub(super) struct Ties {
@@ -57,6 +61,17 @@ impl Step {
     /// What the clock on one side gained, if the other stayed.
     fn gain_ns(&self, side: usize) -> i64 {
         [-self.ns, self.ns][side]
+    }
+
+    /// Whether none of its link's messages is quick on its slower side.
+    fn keeps_slow(&self, readings: &[Reading]) -> bool {
+        let (before, after) =
+            readings.split_at(readings.partition_point(|it| it.local_ns[0] < self.within[0][1]));
+        let [before_ns, after_ns] =
+            [before, after].map(|side| side.iter().map(|it| it.apart_ns).min());
+        before_ns.zip(after_ns).is_some_and(|(before_ns, after_ns)| {
+            are_alike(self.ns, after_ns.saturating_sub(before_ns))
+        })
     }
 
     /// Holds its readings together, on both sides of it, so that only a jump can explain it.
@@ -103,7 +118,7 @@ impl Ties {
         for (key, mut readings) in all {
             readings.sort_by_key(|reading| reading.local_ns);
             take_out_drift(&mut readings);
-            let mut first = 0;
+            let (mut first, first_step) = (0, steps.len());
             for end in 1..=readings.len() {
                 let step = step(key, readings.split_at(end));
                 if step.is_some() || end == readings.len() {
@@ -114,6 +129,16 @@ impl Ties {
                     first = end;
                 }
                 steps.extend(step);
+            }
+            let mut sizes_ns = Vec::from_iter(steps[first_step..].iter().map(|step| step.ns.abs()));
+            sizes_ns.sort_unstable();
+            let second_ns = sizes_ns.iter().rev().nth(1).copied().unwrap_or(0);
+            let mut early = evidence.pair(key.0[0], key.0[1]).iter().take(LEVEL_READINGS.1);
+            let is_seen_from_start = early.any(Message::has_waited);
+            for step in &mut steps[first_step..] {
+                step.is_single = step.ns.abs() / 2 > second_ns
+                    && (step.is_of_meetings || step.keeps_slow(&readings));
+                step.is_seen_from_start = is_seen_from_start;
             }
         }
         let mut sides = BTreeMap::<_, Vec<_>>::new();
@@ -137,7 +162,7 @@ impl Ties {
     /// no other message quicker, and is seldom on one link alone. Nor is a link slow from the start.
     pub fn of_clocks(&self) -> impl Iterator<Item = &Step> {
         self.steps.iter().filter(|step| match step.is_of_meetings {
-            _ if !step.is_lasting => false,
+            _ if !step.is_lasting || !step.is_single => false,
             true => step.calls_ns[0].abs_diff(step.calls_ns[1]) < step.ns.unsigned_abs() / 4,
             false => {
                 self.is_undone(step)
@@ -153,26 +178,34 @@ impl Ties {
         lone.max_by_key(|step| step.ns.abs())
     }
 
-    /// Whether the messages on the other side of one of its clocks step back by as much.
+    /// Whether the messages on the other side of one of its clocks step back by as much, and no other link's do
+    /// either. A network that turns slow and recovers has steps of both signs too.
     fn is_undone(&self, step: &Step) -> bool {
         (0..2).any(|side| {
-            self.of_clock(step.clocks[side]).any(|(other, other_side)| {
-                other_side != side
-                    && other.is_lasting
-                    && !other.is_of_meetings
-                    && are_alike(step.ns, -other.ns)
+            let (clock, gain_ns) = (step.clocks[side], step.gain_ns(side));
+            let is_of_jump = |other: &Step, other_side: usize| {
+                other.clocks[other_side] == clock
+                    && are_alike(gain_ns, other.gain_ns(other_side))
                     && overlap(step.within[side], other.within[other_side]).is_some()
-            })
+            };
+            self.like(step).all(|other| is_of_jump(other, 0) || is_of_jump(other, 1))
+                && self.like(step).any(|other| other.is_single && is_of_jump(other, 1 - side))
         })
+    }
+
+    /// The lasting steps of messages that are about as large, in either direction.
+    fn like(&self, step: &Step) -> impl Iterator<Item = &Step> + Clone {
+        let size_ns = step.ns.abs();
+        let lasting = self.steps.iter().filter(|other| other.is_lasting && !other.is_of_meetings);
+        lasting.filter(move |other| are_alike(size_ns, other.ns.abs()))
     }
 
     /// Whether all like steps are of one of its clocks, and either half of the links have none or it is the only link.
     fn is_lone(&self, step: &Step) -> bool {
-        let is_like = |it: &&Step| {
-            it.is_lasting && !it.is_of_meetings && are_alike(step.ns.abs(), it.ns.abs())
-        };
-        let like = self.steps.iter().filter(is_like);
-        (0..2).any(|side| like.clone().all(|it| it.clocks[side] == step.clocks[side]))
+        let like = self.like(step);
+        step.is_single
+            && (step.ns > 0 || step.is_seen_from_start)
+            && (0..2).any(|side| like.clone().all(|it| it.clocks[side] == step.clocks[side]))
             && like.count() <= (self.links / 2).max(1)
     }
 
@@ -224,6 +257,8 @@ fn step(
         within: [0, 1].map(|side| [last.local_ns[side], next.local_ns[side]]),
         calls_ns: sides.map(|side| level(side, |reading| reading.call_ns).0),
         is_lasting: sides.iter().all(|side| side.len() >= least),
+        is_single: true,
+        is_seen_from_start: true,
     })
 }
 

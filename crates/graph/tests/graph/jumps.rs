@@ -2,7 +2,7 @@
 
 use ripplecast_formats::Clocks;
 use ripplecast_graph::{MemoryGraph, build_in_memory};
-use ripplecast_judge::{Case, Disguise};
+use ripplecast_judge::{Case, Disguise, Mixed};
 use ripplecast_synth::{Pattern, Spec};
 use ripplecast_trace::{MemoryTrace, TraceBuilder};
 
@@ -63,6 +63,18 @@ fn no_planted_fault_is_a_jump_under_drifting_clocks() {
         let case = Case::simulated(seed);
         let mut table = case.disturbed.table.clone();
         Disguise::ClockDrift.apply(seed, &mut table, &mut case.truth(true));
+        let graph = build_in_memory(&table.import_with(Some(Clocks::Differ)).unwrap()).unwrap();
+        assert!(!has_jumps(&graph), "seed {seed}");
+    }
+}
+
+/// In the first only the spell's end is seen, and in the second one link seems to recover as another turns slow.
+/// In the third the members of a collective leave it further apart.
+#[test]
+fn a_network_that_is_slow_for_a_while_is_no_jump() {
+    for seed in [132000118, 136000771, 136001306] {
+        let mut table = Mixed::draw(seed).execution.table;
+        Disguise::ClockDrift.apply(seed, &mut table, &mut Case::simulated(1).truth(true));
         let graph = build_in_memory(&table.import_with(Some(Clocks::Differ)).unwrap()).unwrap();
         assert!(!has_jumps(&graph), "seed {seed}");
     }
