@@ -1,12 +1,11 @@
-# Calls behind a stall are a finding of their own (open)
+# Calls behind a stall were a finding of their own (fixed)
 
 **Found by** the judge, on seeds 130000000..130004999.
 
-**It shows** as a small finding that a few ranks' calls took longer, in a job whose network did not change. In 130001117 and 130003223 they follow another rank's stall. In 130003014 and 130004333 polls end late, which the finding gives as one of two readings.
-The calls did take that long, so the checker accepts each.
+**It showed** as a small finding that a few ranks' calls took longer, in a job whose network did not change. In 130001117 and 130003223 they follow another rank's stall. In 130003014 and 130004333 polls end late.
 
-**Cause.** Calls are a stall's wake only if their steps match its own, or if they follow one single stall. Here they match only in part.
+**Cause.** Time in calls was taken for the network's, unless a rule tied it to a stall's steps. Here the steps matched only in part, and looser rules [had lost slower networks](bug-no-fault-beside-a-loss.md).
 
-**No fix was built.** Slower networks [have been lost](bug-no-fault-beside-a-loss.md) to looser rules of this kind.
+**Closed in the first way: it is fixed.** A loss in calls is a finding only where [flights](flights.md) may have been slower. The rules are deleted.
 
-**Test.** The expected failure is `judged::calls_behind_a_stall_are_a_finding`.
+**Tests.** `flights::longer_calls_without_slower_flights_are_no_finding` has these four seeds and seven fresh ones, and `judged::calls_without_slower_flights_are_no_origin` two more for `stalls` and `why`.

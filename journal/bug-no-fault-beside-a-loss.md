@@ -1,4 +1,4 @@
-# "No fault was found" beside a large loss (partly fixed)
+# "No fault was found" beside a large loss (fixed)
 
 **Found by** testers of the answers (models) that had not written the code, and by the judge. `diagnose` said that under 1% was lost where 32 to 85% was.
 
@@ -32,8 +32,9 @@ Going by that group's lengths alone made a loss of its waiting for a slower mode
 In seed 122000386 a coupling is slower from its seventh time, which costs 340 ms. A tester (a model) found that `why` said only "more work", and it now gives both readings too.
 The slower network is a finding on one of the two models alone, since the other's table takes it for usual. Its gain stays 9 ns, but its range now holds what the other model's calls have lost since their quick times.
 
-**Open.** The judge found two more networks that turn slow early. In 132001037 the steps between the rare calls lose 2% and are healthy, and `diagnose` says that under 1% was lost beyond those calls.
-In 132002335 without regions, `stalls` says that 178 steps have more work. Nothing was tried. The expected failure is `judged::a_network_that_turns_slow_early_is_not_denied`.
+**The last part, closed in the first way.** The judge found two more networks that turn slow early. In 132001037 the steps between the rare calls lost 2% and were healthy, and in 132002335 `stalls` said that 178 steps had more work.
+[Flights](flights.md) now show both, and price 122000386 to within a tenth. They tell a coupling whose messages grow from a slower one by its bytes. They also replace the reading of the critical path in the table above.
+The tests are `judged::slower_flights_are_not_denied` and `flights::a_network_that_turns_slow_early_is_found_and_priced`.
 
 **Tests.** `denials::` in `crates/blame`, and the judge's marks `Denied` and `Counted`. `judged::` has the seeds.
 

@@ -13,9 +13,12 @@ use rustc_hash::FxHashMap;
 
 use crate::answer::Evidence;
 use crate::evidence;
+use crate::flights::{Flights, explains};
 
 /// A call that lost under one part in so many of a stall did not wait for it.
 const HELD_PARTS: i64 = 16;
+/// Where a call is known to do without a partner, the build gives no shorter wait for it an edge.
+const UNLINKED_WAIT_NS: i64 = 500_000;
 
 /// One step's part of a delay or of a slowdown.
 #[derive(Clone, Copy, Debug)]
@@ -204,6 +207,15 @@ impl<'a> Incident<'a> {
     /// Whether it lies mostly in calls.
     pub fn is_in_calls(&self) -> bool {
         self.entries[0].is_in_calls()
+    }
+
+    /// Whether it lies mostly in calls whose flights were no slower than their like, or that may have waited unseen.
+    pub fn is_cleared(&self, flights: &Flights) -> bool {
+        let open_ns = flights.in_phase(self.phase).iter().map(|slower| {
+            slower.most_ns
+                + Some(slower.unlinked_ns).filter(|&ns| ns > UNLINKED_WAIT_NS).unwrap_or(0)
+        });
+        self.is_in_calls() && !explains(open_ns.sum(), self.entries[0].excess_ns())
     }
 
     /// Whether it lies mostly in calls or between polls.

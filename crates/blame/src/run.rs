@@ -19,7 +19,7 @@ use ripplecast_tile::{GraphPlan, Phase, ShardId, Tile, WindowId};
 use rustc_hash::FxHashMap;
 
 use crate::bounds::Bounds;
-use crate::flights::Flights;
+use crate::flights::{FlightCache, Flights};
 use crate::mend_tables::MendTables;
 use crate::view::View;
 use crate::{BlameError, Chunks, Cluster, Mend, Removal, Result, Summary};
@@ -35,7 +35,6 @@ const PATH_SHARDS: usize = 16;
 const LOG_BYTES_PER_EVENT: u64 = 6;
 
 const PLACES_BYTES: usize = 64 << 20;
-const FLIGHTS_BYTES: usize = 32 << 20;
 /// Keeps the parts few, since all are weighed again for each view.
 const LEAST_PART_BYTES: usize = 64 << 10;
 
@@ -89,7 +88,7 @@ pub struct Cache {
     parts: Memo<(u64, WindowId, Part), Kept>,
 
     pub(crate) losses: Memo<TableOf, Arc<LossTable>>,
-    flights: Memo<TableOf, Arc<Flights>>,
+    pub(crate) flights: FlightCache,
     /// Of the tables that are being made.
     pub cells: CellCache,
 }
@@ -100,7 +99,7 @@ impl Cache {
         Self {
             parts: Memo::new(limit_bytes / 4 * 3),
             losses: Memo::new(limit_bytes / 4),
-            flights: Memo::new(FLIGHTS_BYTES),
+            flights: FlightCache::default(),
             cells: CellCache::new(cell_bytes),
         }
     }
@@ -130,7 +129,7 @@ impl Cache {
             }
         };
         self.losses.retain(is_kept);
-        self.flights.retain(is_kept);
+        self.flights.whole.retain(is_kept);
     }
 }
 
@@ -164,6 +163,8 @@ pub struct Run {
     workspaces: Workspaces,
     /// Its loss table, once a question has asked for it.
     losses: OnceLock<Arc<LossTable>>,
+    /// In a question about some steps, their flights.
+    pub(crate) step_flights: Option<Arc<Flights>>,
     /// By phase, the size of its largest incident in calls.
     pub(crate) in_calls_ns: Mutex<FxHashMap<Phase, Option<i64>>>,
     /// By its first window and the fingerprint of some cuts there, what they take off a segment.
@@ -188,6 +189,7 @@ impl Run {
             places,
             workspaces: Workspaces::default(),
             losses: OnceLock::new(),
+            step_flights: None,
             in_calls_ns: Mutex::default(),
             segment_gains_ns: Mutex::default(),
             abandoned,
@@ -243,6 +245,7 @@ impl Run {
             chunks: self.chunks.clone(),
             tables: self.tables.clone(),
             mend_tables: self.mend_tables.clone(),
+            step_flights: self.step_flights.clone(),
             ..run
         };
         run.until(self.abandoned.clone()).on(self.cluster.clone())
@@ -392,33 +395,12 @@ impl Run {
         })
     }
 
-    fn table_key(&self, of_recording: bool) -> TableOf {
+    pub(crate) fn table_key(&self, of_recording: bool) -> TableOf {
         match (of_recording, &self.tables) {
             (true, Some(tables)) => TableOf::Trace(tables.trace_key()),
             (true, None) => TableOf::RecordingOf(self.key),
             (false, _) => TableOf::Run(self.key),
         }
-    }
-
-    /// Its own flights or the recording's, which are measured only if nobody has them.
-    pub(crate) fn kept_flights(
-        &self,
-        of_recording: bool,
-        measure: impl FnOnce() -> Result<Flights>,
-    ) -> Result<Arc<Flights>> {
-        let key = self.table_key(of_recording);
-        if let Some(known) = self.cache.flights.peek(&key) {
-            return Ok(known);
-        }
-        // No entry is locked meanwhile, since a question may first ask for them on several of rayon's threads.
-        let stored = self.tables.as_ref().and_then(|tables| tables.load_flights(of_recording));
-        let is_new = stored.is_none();
-        let flights = Arc::new(stored.map_or_else(measure, Ok)?);
-        self.cache.flights.insert(&key, flights.clone(), flights.bytes());
-        if let Some(tables) = self.tables.as_ref().filter(|_| is_new) {
-            tables.save_flights(of_recording, flights.clone());
-        }
-        Ok(flights)
     }
 
     /// Its own table or the recording's, which is made only if nobody has it.

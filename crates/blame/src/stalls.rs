@@ -22,6 +22,7 @@ use crate::answer::{
 use crate::bounds::{Bounds, OTHER_KIND, routine_ns};
 use crate::denial::{Claim, Scope};
 use crate::diagnose::LEAST_PARTS;
+use crate::flights::Flights;
 use crate::incident::{Entry, Incident};
 use crate::rhythm::notable_ns;
 use crate::stats::median_ns;
@@ -189,6 +190,7 @@ struct Listing<'a> {
     bounds: Bounds,
     /// By phase: how much shorter it is in the replay.
     lost_ns: Arc<Vec<i64>>,
+    flights: Arc<Flights>,
     /// That of the median step.
     usual_loss_ns: i64,
     group_ranks: usize,
@@ -384,6 +386,7 @@ impl<'a> Listing<'a> {
                 (0..group.steps.len()).map(|it| lost_ns[group.phase_at(it).index()]),
             ),
             lost_ns,
+            flights: run.flights()?,
             group_ranks: run.summary.plan.group_ranks(run.summary.group_index).count(),
             items: Vec::new(),
             series: BTreeMap::new(),
@@ -440,11 +443,17 @@ impl<'a> Listing<'a> {
             (excess_ns >= bound_ns, summary.outline.phases[phase.index()].longest);
         let (waited_ns, least_wait_ns) =
             (wait.length.0 - usual_wait_ns, notable_ns(summary.lengths.usual_ns));
-        if !is_long && replayed_ns < bounds.notable_ns && 2 * waited_ns < least_wait_ns {
+        let flights_ns = self.flights.lengthen_ns(summary, step);
+        if !is_long
+            && replayed_ns.max(flights_ns) < bounds.notable_ns
+            && 2 * waited_ns < least_wait_ns
+        {
             return self.add_doubted(phase);
         }
         let incidents = Incident::all_in(table, phase);
-        let stall = incidents.iter().find(|incident| !incident.is_network(self.run, table));
+        let stall = incidents.iter().find(|incident| {
+            !incident.is_network(self.run, table) && !incident.is_cleared(&self.flights)
+        });
         let stall_ns = stall.map_or(0, Incident::size_ns);
         let shared_ns = Entry::all_in(table, phase).map(Entry::excess_ns).sum::<i64>() - stall_ns;
         // What each rank of a pipeline loses adds up along it.
@@ -475,6 +484,7 @@ impl<'a> Listing<'a> {
                 .sum::<i64>()
         };
         let is_heavier = is_long
+            && !self.flights.prove(phase..=phase, excess_ns)
             && MORE_WORK_PARTS * more_ns() >= excess_ns
             && (is_lost || 2 * shared_ns < excess_ns);
         // The first step also holds a pipeline's fill, and some step of many is the longest by a little.
@@ -485,6 +495,8 @@ impl<'a> Listing<'a> {
             excess_ns
         } else if is_lost {
             replayed_ns
+        } else if flights_ns >= bounds.notable_ns.max(excess_ns / 2) {
+            excess_ns
         } else {
             self.heavier.extend(is_heavier.then_some(step));
             // It cost no step anything, so it must be more than any machine's hiccup.
@@ -705,6 +717,7 @@ impl<'a> Listing<'a> {
                 || (is_in_step || group.steps.is_empty() || peers.master.is_some())
                     && !incident.is_network(self.run, self.table)
                     && !is_late_poll
+                    && !incident.is_cleared(&self.flights)
                     && !(incident.is_in_calls() && (plan.clocks_are_estimated || may_have_queued))
                     && (has_cost
                         || peers.master.is_some()

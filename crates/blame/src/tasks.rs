@@ -396,17 +396,15 @@ impl Run {
         Ok(self.gather(Job::Leavings(phases, ranks), parts)?.leavings_ns)
     }
 
-    /// The bounds of every path's flights. This reads all single events, and nothing keeps it.
-    pub fn flight_bounds(&self) -> Result<LinkBounds> {
-        Ok(self.gather(Job::FlightBounds, self.all_parts())?.flight_bounds)
+    pub(crate) fn gather_bounds(&self, windows: Range<u32>) -> Result<LinkBounds> {
+        Ok(self.gather(Job::FlightBounds, self.parts_of(windows))?.flight_bounds)
     }
 
-    pub(crate) fn gather_held(&self, limits: Limits) -> Result<Held> {
-        Ok(self.gather(Job::Held(Arc::new(limits)), self.all_parts())?.held)
+    pub(crate) fn gather_held(&self, limits: Arc<Limits>, windows: Range<u32>) -> Result<Held> {
+        Ok(self.gather(Job::Held(limits), self.parts_of(windows))?.held)
     }
 
-    fn all_parts(&self) -> Vec<Range<u32>> {
-        let windows = 0..self.summary.plan.windows.len() as u32;
+    fn parts_of(&self, windows: Range<u32>) -> Vec<Range<u32>> {
         self.joined(self.replayer.pieces(windows, PART_EVENTS.start))
     }
 

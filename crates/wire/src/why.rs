@@ -294,6 +294,9 @@ pub enum CauseKind {
     /// A rank without peers takes longer over the same pieces at a fixed period, or one without steps has
     /// only one or two. The trace cannot tell whether it has more work then, or stalls.
     WorkOrStall,
+    /// Calls took longer, but no message is seen to have been slower than its like. Less work hid the transfers, the
+    /// path crossed more of them, or a poll ended late.
+    UsualTransfers,
 }
 
 /// A part of the lost time, when no one piece explains it.

@@ -13,9 +13,8 @@ use ripplecast_trace::RankId;
 
 use super::case::Case;
 use super::lines::{Line, Span, divide, lost_in};
-use super::thresholds::{ALIKE, DENSE_SHARE, FEWEST, WIDEST_LINE};
+use super::thresholds::{DENSE_SHARE, FEWEST, WIDEST_LINE};
 use crate::ranges::{joined, runs};
-use crate::stats::median_ns;
 
 /// A wait is passed on within so many steps.
 const ECHO_STEPS: u32 = 2;
@@ -138,8 +137,6 @@ impl Calls {
             .iter()
             .filter(|it| !matches!(it.column.kind, TimeKind::Tracer | TimeKind::Transfers));
         let calls = case.spans(own.clone().filter(|it| it.column.kind == TimeKind::Calls));
-        let overslept =
-            case.spans(own.clone().filter(|it| case.may_oversleep(it.column, it.longest_ns)));
         // A rank that is slower for long is so in its compute too, where its links are not.
         let mut stretches = joined(calls.iter().map(|it| it.phases.clone()));
         stretches.retain(|it| it.clone().count() > FEWEST && case.plan.nodes.len() > 1);
@@ -165,10 +162,10 @@ impl Calls {
             let is_like = |at: u32| 2 * lost_in(&calls, at) >= ns;
             let is_of_links = stretches.iter().any(|it| it.contains(&first))
                 && (is_like(first.saturating_sub(1)) || is_like(first + 1));
-            let is_asleep = 2 * lost_in(&overslept, first) > calls_ns;
+            let is_usual = !case.may_be_slower(&Span { step_ns: calls_ns, ..span.clone() });
             let near_ns = self.near(first).map(|at| self.worst[at as usize].outside_ns);
             let is_shared = 2 * near_ns.fold(self.others_ns(rank, first), i64::max) >= ns;
-            let is_own = 3 * calls_ns <= 2 * ns || !(is_shared || is_of_links || is_asleep);
+            let is_own = 3 * calls_ns <= 2 * ns || !(is_shared || is_of_links || is_usual);
             for at in span.phases.clone().filter(|_| !is_own) {
                 self.share(at, calls_ns);
             }
@@ -194,27 +191,6 @@ impl Calls {
         });
         let transfers_ns = self.worst[at as usize].transfers_ns.iter().sum::<i64>();
         near.or(passed_on.map(|echo| echo.source)).filter(|_| 3 * transfers_ns < ns)
-    }
-
-    /// Whether a line fills a stretch, and losses like those that it may echo also come without it, or most
-    /// ranks have it without those.
-    fn is_independent(&self, line: &Line, echoes: &[Echo], phases: RangeInclusive<u32>) -> bool {
-        let sources = BTreeSet::from_iter(echoes.iter().map(|echo| echo.source));
-        let source_ns = median_ns(sources.iter().map(|&at| self.worst[at as usize].outside_ns));
-        let has_none = |&at: &u32| {
-            ALIKE * self.worst[at as usize].outside_ns as f64 >= source_ns as f64
-                && !sources.contains(&at)
-                && (at..=*self.near(at).end()).all(|it| 2 * self.unowned_ns(it) < line.step_ns())
-        };
-        let is_alone = |&&Span { ref phases, step_ns }: &&Span| {
-            4 * self.worst[*phases.start() as usize].slowdown_ns >= step_ns
-                && self
-                    .near(*phases.start())
-                    .all(|at| 2 * self.worst[at as usize].outside_ns < step_ns)
-        };
-        line.phases().into_iter().any(|it| it.count() >= FEWEST)
-            && (phases.filter(has_none).count() >= FEWEST.min(sources.len() + 1)
-                || line.spans.iter().filter(is_alone).count() >= FEWEST)
     }
 
     fn unowned_ns(&self, phase: u32) -> i64 {
@@ -243,7 +219,8 @@ impl Calls {
                 let is_brief = line.phases().into_iter().all(|it| it.count() <= longest);
                 let (mut own, mut left) = (Vec::<Echo>::new(), Vec::new());
                 for span in line.spans.iter().cloned() {
-                    match self.source(&span, own.last().filter(|_| is_unlinked), is_brief) {
+                    let source = self.source(&span, own.last().filter(|_| is_unlinked), is_brief);
+                    match source.filter(|_| !case.are_slower(&span)) {
                         Some(source) => own.push(Echo { source, span }),
                         None => left.push(span),
                     }
@@ -253,8 +230,7 @@ impl Calls {
                 let may_echo = echo_ns as f64 >= DENSE_SHARE * line.lost_ns as f64
                     && (is_unlinked || is_brief)
                     || is_brief && line.steps < 2 * ECHO_STEPS;
-                let phases = group.start_up.0..=group.shut_down().0;
-                match may_echo && !are_sums && !self.is_independent(&line, &own, phases) {
+                match may_echo && !are_sums {
                     true => echoes.extend(own),
                     false => left = line.spans,
                 }

@@ -1,12 +1,14 @@
 //! What every stage of a diagnosis reads.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use ripplecast_sim::loss::LossTable;
 use ripplecast_tile::{GraphPlan, Phase};
 use ripplecast_trace::{RankId, Step};
 
-use crate::answer::{Finding, Interval};
+use crate::answer::Interval;
+use crate::flights::Flights;
 use crate::{Result, Run};
 
 /// A run, its table, and the steps that are judged.
@@ -15,6 +17,7 @@ pub(super) struct Case<'a> {
     pub run: &'a Run,
     pub plan: &'a GraphPlan,
     pub table: &'a LossTable,
+    pub flights: Arc<Flights>,
     /// `None` is the whole run.
     pub steps: Option<Interval>,
     /// By step group.
@@ -43,7 +46,8 @@ impl<'a> Case<'a> {
         let mut node_sizes = vec![0; plan.nodes.len()];
         plan.rank_node.iter().for_each(|&node| node_sizes[node as usize] += 1);
         let judged_ns = judged_ns.unwrap_or(summary.outline.total().0);
-        Ok(Self { run, plan, table, steps, phases: phases.collect(), judged_ns, node_sizes })
+        let (flights, phases) = (run.flights()?, phases.collect());
+        Ok(Self { run, plan, table, flights, steps, phases, judged_ns, node_sizes })
     }
 
     /// The part of some phases that is judged.
@@ -52,18 +56,6 @@ impl<'a> Case<'a> {
         let all = all.as_ref()?;
         Some(phases.start().max(all.start()).0..=phases.end().min(all.end()).0)
             .filter(|it| !it.is_empty())
-    }
-
-    /// What a finding's calls lost if the other step groups, for which they are usual, met the same slower network.
-    pub fn usual_elsewhere_ns(&self, finding: &Finding) -> i64 {
-        let surpluses = self.table.surpluses(self.plan, |phase| self.judges(phase.0));
-        let theirs = surpluses.iter().filter(|it| {
-            it.column.kind.is_call()
-                && self.table.peers[it.peers as usize].group != finding.group as usize
-                && finding.region_path.as_deref()
-                    == Some(self.run.summary.region_path(it.column.region))
-        });
-        theirs.map(|it| it.excess_ns).max().unwrap_or(0)
     }
 
     /// The share of a rank's steps that is judged.

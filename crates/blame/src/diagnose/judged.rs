@@ -17,7 +17,8 @@ use super::case::Case;
 use super::price::{Priced, together};
 use super::suspects::{Entries, Suspect, Suspects};
 use super::thresholds::{LEAST_PARTS, SLIGHT_PARTS};
-use crate::answer::FindingKind;
+use crate::answer::{FindingKind, TimeSpent};
+use crate::flights::Flights;
 use crate::{Mend, Result};
 
 /// What a mend takes off the judged steps.
@@ -113,6 +114,21 @@ impl Case<'_> {
         loss: &StepsLoss,
         listed: &[Priced],
     ) -> Result<(Vec<Candidate>, i64)> {
+        let (found, left_ns) = self.causes_by(self.flights.clone(), loss, listed)?;
+        let mut evidence = found.iter().flat_map(|it| &it.finding.evidence);
+        // Only a loss in calls is worth measuring the other steps' flights.
+        match evidence.any(|it| matches!(it.time, TimeSpent::Calls | TimeSpent::Transfers)) {
+            true => self.causes_by(self.run.all_flights()?, loss, listed),
+            false => Ok((found, left_ns)),
+        }
+    }
+
+    fn causes_by(
+        &self,
+        flights: Arc<Flights>,
+        loss: &StepsLoss,
+        listed: &[Priced],
+    ) -> Result<(Vec<Candidate>, i64)> {
         let least_ns = (self.judged_ns / LEAST_PARTS).max(1);
         let explained = |Priced { candidate, .. }: &Priced| match &candidate.all_work {
             Some(entries) if candidate.line.is_some() => entries.clone(),
@@ -125,7 +141,8 @@ impl Case<'_> {
         if left_ns < least_ns {
             return Ok((Vec::new(), left_ns));
         }
-        let whole = Case { judged_ns: self.judged_ns, ..Case::new(self.run, self.table, None)? };
+        let whole =
+            Case { judged_ns: self.judged_ns, flights, ..Case::new(self.run, self.table, None)? };
         let Suspects { apart, noise, .. } = whole.suspects();
         let (known, mut others): (Vec<_>, Vec<_>) = self
             .before_their_end([apart, noise].concat())?

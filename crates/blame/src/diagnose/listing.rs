@@ -114,6 +114,7 @@ impl Case<'_> {
         }
         let mends = candidates.iter().map(|it| it.mend.clone()).collect_vec();
         candidates.extend(bottlenecks.into_iter().chain(self.tracer()).chain(self.file_calls()));
+        self.join_networks(&mut candidates);
         candidates.push(self.communication());
         candidates.extend(self.slow_majorities()?);
         let listed = pricer.add_listed(Vec::new(), candidates)?;

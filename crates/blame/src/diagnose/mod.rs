@@ -17,6 +17,7 @@ mod judged;
 mod lines;
 mod listing;
 mod majority;
+mod network;
 mod noise;
 mod overheads;
 mod paces;
@@ -29,7 +30,6 @@ mod stages;
 mod stretches;
 mod suspects;
 mod thresholds;
-mod unbooked;
 mod wake;
 mod words;
 
@@ -128,7 +128,7 @@ impl Case<'_> {
         pricer.remember(ideal.clone(), replay.gain_ns);
         let with =
             |all: &[Candidate]| together([&ideal].into_iter().chain(all.iter().map(|it| &it.mend)));
-        bottlenecks.extend(self.unbooked_transfers()?);
+        bottlenecks.extend(self.slower_flights(pricer, [&ideal, &with(&bottlenecks)])?);
         bottlenecks.extend(self.serial_work(pricer, &with(&bottlenecks))?);
         Ok((with(&bottlenecks), bottlenecks))
     }
@@ -242,6 +242,8 @@ impl Run {
 
     /// Judges some steps alone, against the whole run's references.
     pub fn diagnose_steps(&self, steps: Option<Interval>) -> Result<Diagnosis> {
-        Case::new(self, &*self.losses()?, steps)?.diagnose()
+        let (table, of_steps) =
+            (self.losses()?, steps.map(|it| self.with_flights_of(it)).transpose()?);
+        Case::new(of_steps.as_ref().unwrap_or(self), &table, steps)?.diagnose()
     }
 }

@@ -9,7 +9,7 @@ use super::case::Case;
 use super::sharing::add_reading_as_work;
 use super::thresholds::OTHER_KIND;
 use crate::Result;
-use crate::answer::TimeSpent;
+use crate::answer::{FindingKind, TimeSpent};
 
 /// A finding is behind no more clauses than this, so that its flags stay short.
 const MOST_AHEAD: usize = 4;
@@ -63,6 +63,13 @@ impl Priced {
         self.candidate.line.as_ref().filter(|_| is_of_ranks).map_or(0, |line| line.lost_ns)
     }
 
+    /// The same, or what a slower network added to calls.
+    fn measured_ns(&self) -> i64 {
+        let Candidate { finding, line, .. } = &self.candidate;
+        let line = line.as_ref().filter(|_| finding.kind == FindingKind::Communication);
+        line.map_or(self.excess_ns(), |line| line.lost_ns)
+    }
+
     /// A large excess is listed if the real job may gain that much, though no replay does.
     fn is_listed(&self) -> bool {
         let Candidate { finding, line, least_ns, .. } = &self.candidate;
@@ -80,7 +87,7 @@ impl Priced {
             return finding.gain_ns.0 >= *least_ns;
         }
         let most_ns = finding.gain_range_ns.map_or(0, |[_, most]| most.0);
-        self.worth_ns().max(most_ns.min(self.excess_ns())) >= *least_ns
+        self.worth_ns().max(most_ns.min(self.measured_ns())) >= *least_ns
     }
 }
 
@@ -184,7 +191,7 @@ impl<'a> Pricer<'a> {
         let is_slight = |it: &Priced| !it.is_listed() && it.candidate.all_work.is_some();
         self.price_alone(&mut all, is_slight, |it| &it.mend)?;
         self.add_ranges(&mut all, 0, |it| {
-            !it.is_listed() && it.excess_ns() >= it.candidate.least_ns
+            !it.is_listed() && it.measured_ns() >= it.candidate.least_ns
         })?;
         all.retain(Priced::is_listed);
         Ok(all)

@@ -167,6 +167,14 @@ impl Pricer<'_> {
         ends_ns.extend(
             at_ends_ns.filter(|ns| ERROR_PARTS * (ns - gain_ns.max(0)).abs() > gain_ns.max(0)),
         );
+        // Polls oversleep in a slower network's steps as they do in the others, and its mend takes that too.
+        if let Some(line) = line.filter(|_| is_network && !case.table.polled.is_empty()) {
+            let others =
+                case.plan.groups[finding.group as usize].steps.len() as i64 - i64::from(line.steps);
+            let asleep_ns = unexplained_ns / others.max(1) * i64::from(line.steps);
+            ends_ns
+                .extend((SURE_PARTS * asleep_ns > gain_ns).then(|| (gain_ns - asleep_ns).max(0)));
+        }
         // Estimated clocks may have taken the time of transfers for an offset.
         let slack_ns = case.plan.clock_slack_ns.min(case.run.summary.outline.total().0 / 2);
         if is_network && SURE_PARTS * slack_ns > gain_ns.max(0) {
@@ -185,11 +193,6 @@ impl Pricer<'_> {
         let hidden_ns = if may_hide { case.unsure_waits_ns(&all[at]) } else { 0 };
         if ERROR_PARTS * hidden_ns > gain_ns.max(0) {
             ends_ns.push((gain_ns - hidden_ns).max(0));
-        }
-        let elsewhere_ns =
-            if is_network && line.is_some() { case.usual_elsewhere_ns(finding) } else { 0 };
-        if SURE_PARTS * elsewhere_ns > gain_ns.max(0) {
-            ends_ns.push(gain_ns + elsewhere_ns);
         }
         // Had the job gone on, the groups that hide this one's loss might have waited for it.
         if case.run.ends_amid_groups()

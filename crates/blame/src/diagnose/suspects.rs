@@ -566,12 +566,18 @@ impl Case<'_> {
         {
             suspect.hidden_ns = unowned.iter().map(|it| self.hidden_ns(&it.1, &suspect.line)).sum();
         }
-        let unusual = |(group, line)| Some((group, self.unusual_part(line, &apart)?));
-        let mut of_calls = self.of_calls(unowned.into_iter().filter_map(unusual).collect());
-        of_calls.retain(|calls| {
+        let (mut slower, mut usual) = (Vec::new(), Vec::new());
+        for (group, line) in unowned {
+            let [own, rest] = self.by_flights(line).map(|part| part.map(|line| (group, line)));
+            slower.extend(own);
+            usual.extend(rest);
+        }
+        let mut is_no_wake = |calls: &Suspect| {
             let awaited = apart.iter_mut().find(|it| self.is_wake_of(calls, it));
             awaited.map(|it| it.wake_ns += calls.line.lost_ns).is_none()
-        });
+        };
+        self.of_calls(usual).iter().for_each(|calls| _ = is_no_wake(calls));
+        let of_calls = self.of_calls(slower).into_iter().filter(is_no_wake).collect_vec();
         apart.extend(of_calls);
         apart.sort_by_key(|it| (Reverse(it.line.lost_ns), it.ranks[0]));
         let usual = Noise::new(self, apart.iter().chain(&load).chain(&left));

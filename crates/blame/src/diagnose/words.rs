@@ -81,7 +81,7 @@ fn steps_of(evidence: &[Evidence]) -> usize {
         .count()
 }
 
-fn during(case: &Case, finding: &Finding) -> String {
+pub(super) fn during(case: &Case, finding: &Finding) -> String {
     let (Some(first), Some(last)) = (finding.first_step, finding.last_step) else {
         return match finding.evidence.first().and_then(|evidence| evidence.outside) {
             Some(Outside::StartUp) => ", before the first step".into(),
@@ -229,15 +229,6 @@ pub(super) fn loss(case: &Case, finding: &Finding, is_unmodelled: bool) -> Strin
         }
         TimeSpent::Compute => format!("{who} computed {amount} longer {than}{place}{during}"),
     }
-}
-
-pub(super) fn slow_transfers(case: &Case, finding: &Finding) -> String {
-    format!(
-        "the calls and transfers on the critical path took longer than in the usual step{}{}, as on a slower \
-         network",
-        place(finding),
-        during(case, finding)
-    )
 }
 
 /// `is_seldom` says that it has too few pieces to know their usual length.

@@ -6,10 +6,11 @@ use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::closing::{Class, Closing, Path};
+use super::closing::{Class, Closing, FlightKind, Path};
 use crate::stats::median_ns;
 
-/// Flights on one path differ by a quarter, and by this, for no reason that anybody could mend.
+/// Flights on one path differ by one part in so many, and by this time, for no reason that anybody could mend.
+const SCATTER_PARTS: i64 = 10;
 const SCATTER_NS: i64 = 1_000;
 /// Sound paths of one class differ by so many times, and by this, with their hops and sockets.
 const UNLIKE_TIMES: i64 = 4;
@@ -18,12 +19,12 @@ const UNLIKE_NS: i64 = 20_000;
 const UNSEEN_WAIT_NS: i64 = 50_000;
 
 fn with_scatter(ns: i64) -> i64 {
-    ns + ns / 4 + SCATTER_NS
+    ns + ns / SCATTER_PARTS + SCATTER_NS
 }
 
-/// Whether a lower bound proves a flight slower than others that had an upper bound.
+/// Whether a lower bound proves a flight slower than those of another run, which may differ by a quarter.
 pub fn is_slower(at_least_ns: i64, at_most_ns: i64) -> bool {
-    at_least_ns > with_scatter(at_most_ns)
+    at_least_ns > at_most_ns + at_most_ns / 4 + SCATTER_NS
 }
 
 /// The lowest level that two times in a row keep. A single quick one may be luck.
@@ -58,6 +59,9 @@ pub struct Bounds {
     stay: Level,
     /// The most that a call was blocked after a flight had set out, and after all its causes.
     longest_ns: [i64; 2],
+    /// The least of its lower bounds.
+    shortest_ns: i64,
+    may_wait_unseen: bool,
     pub messages: u64,
     /// The calls that were blocked and whose last flight to set out was on this path, and the sum of their lower bounds.
     /// Each bound is true of some flight of its call.
@@ -82,6 +86,8 @@ impl Bounds {
         self.flight.append(later.flight);
         self.stay.append(later.stay);
         self.longest_ns = [0, 1].map(|at| self.longest_ns[at].max(later.longest_ns[at]));
+        self.shortest_ns = self.shortest_ns.min(later.shortest_ns);
+        self.may_wait_unseen |= later.may_wait_unseen;
         self.messages += later.messages;
         self.blocked += later.blocked;
         self.at_least_ns += later.at_least_ns;
@@ -106,6 +112,8 @@ impl Gathering {
                 flight: Level::of(call.end_ns - flight.earliest_ns),
                 stay: Level::of((call.blocked_until_ns - call.ready_ns).max(0)),
                 longest_ns: if blocked_ns > 0 { [at_least_ns, blocked_ns] } else { [0; 2] },
+                shortest_ns: if blocked_ns > SCATTER_NS { at_least_ns } else { i64::MAX },
+                may_wait_unseen: flight.may_wait_unseen,
                 messages: 1,
                 blocked: is_counted.into(),
                 at_least_ns: if is_counted { at_least_ns } else { 0 },
@@ -128,7 +136,12 @@ impl LinkBounds {
 
     /// Ascending.
     pub fn iter(&self) -> impl Iterator<Item = (&Path, &Bounds)> {
-        self.0.iter().map(|(path, bounds)| (path, bounds))
+        let linked = self.0.iter().filter(|(path, _)| path.class.kind != FlightKind::Unlinked);
+        linked.map(|(path, bounds)| (path, bounds))
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        size_of_val(&*self.0)
     }
 
     /// Takes in those of the windows that follow.
@@ -157,30 +170,47 @@ impl LinkBounds {
 
     pub(super) fn limits(&self, plan: &GraphPlan) -> Limits {
         let medians_ns = self.medians_ns();
-        let limit = |(path, bounds): (&Path, &Bounds)| {
-            let own_ns = [bounds.at_most_ns(), bounds.stay_ns()].map(with_scatter);
+        let limit = |&(path, bounds): &(Path, Bounds)| {
+            if path.class.kind == FlightKind::Unlinked {
+                return Some((path, Limit::UNLINKED));
+            }
+            let levels_ns = [bounds.at_most_ns(), bounds.stay_ns()];
+            let mut own_ns = levels_ns.map(with_scatter);
+            // If no flight near its level blocked a call, that level is the length of the work that hid them.
+            if bounds.shortest_ns > levels_ns[0] + SCATTER_NS {
+                own_ns[0] = levels_ns[0] + SCATTER_NS;
+            }
             let like_ns = medians_ns.get(&path.class).filter(|_| path.peer.is_some());
             let any_ns = like_ns.map_or(own_ns, |like_ns| {
                 [0, 1].map(|at| own_ns[at].min(UNLIKE_TIMES * like_ns[at] + UNLIKE_NS))
             });
-            let unseen_ns = if path.class.may_wait_unseen() { UNSEEN_WAIT_NS } else { 0 };
+            let quickest_ns = [0, 1].map(|at| any_ns[at].min(levels_ns[at] + SCATTER_NS));
+            let unseen_ns = if bounds.may_wait_unseen { UNSEEN_WAIT_NS } else { 0 };
             let doubt_ns = plan.clock_slack_ns + unseen_ns;
-            let is_passed = (0..2).all(|at| bounds.longest_ns[at] > any_ns[at]);
-            is_passed.then_some((*path, Limit { own_ns, any_ns, doubt_ns }))
+            let is_passed = (0..2).all(|at| bounds.longest_ns[at] > quickest_ns[at]);
+            is_passed.then_some((path, Limit { quickest_ns, own_ns, any_ns, doubt_ns }))
         };
-        Limits(self.iter().filter_map(limit).collect())
+        Limits(self.0.iter().filter_map(limit).collect())
     }
 }
 
 /// The most that a flight takes, and that its call stays after its causes, unless it is slower.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Limit {
+    /// With no room for scatter. A flight within this was certainly no slower.
+    pub quickest_ns: [i64; 2],
     /// By the path's own other flights.
     pub own_ns: [i64; 2],
     /// By those, or by like paths.
     pub any_ns: [i64; 2],
     /// So much more may be the error of estimated clocks, or a wait that has no edge.
     pub doubt_ns: i64,
+}
+
+impl Limit {
+    /// Such a call proves nothing, and clears nothing.
+    const UNLINKED: Self =
+        Self { quickest_ns: [0; 2], own_ns: [0; 2], any_ns: [0; 2], doubt_ns: i64::MAX / 2 };
 }
 
 /// Those of the paths on which a flight may have been slower, ascending.
@@ -192,11 +222,8 @@ impl Limits {
         self.0.is_empty()
     }
 
-    pub(super) fn has(&self, rank: RankId) -> bool {
-        self.0.binary_search_by_key(&rank, |(path, _)| path.rank).is_ok()
-    }
-
-    pub(super) fn of(&self, path: &Path) -> Option<&Limit> {
-        self.0.binary_search_by(|(known, _)| known.cmp(path)).ok().map(|at| &self.0[at].1)
+    pub(super) fn of(&self, rank: RankId) -> &[(Path, Limit)] {
+        let later = &self.0[self.0.partition_point(|(path, _)| path.rank < rank)..];
+        &later[..later.partition_point(|(path, _)| path.rank == rank)]
     }
 }

@@ -1,12 +1,17 @@
 //! Reads the calls that complete messages and collectives, with the times that bound those flights.
 
+use ripplecast_sim::loss::TimeKind;
 use ripplecast_sim::{Priced, ShardDetail};
-use ripplecast_tile::{Group, Link, LinkKind, Phase, RegionId};
-use ripplecast_trace::{Collective, RankId};
+use ripplecast_tile::{Group, Link, LinkKind, Phase, RegionId, WorkKind};
+use ripplecast_trace::{Collective, Op, RankId};
 use serde::{Deserialize, Serialize};
 
-/// Sizes that agree in so many leading bits differ by under an eighth.
-const SIZE_BITS: u32 = 4;
+/// Sizes that agree in so many leading bits differ by under a sixteenth.
+const SIZE_BITS: u32 = 5;
+/// A shorter call without edges has only the library's overhead.
+const LONG_CALL_NS: i64 = 10_000;
+/// Every library sends so much without waiting for the receiver.
+const EAGER_BYTES: u64 = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum FlightKind {
@@ -17,6 +22,8 @@ pub enum FlightKind {
     Reply,
     /// One of those that two members of a sparse all-to-all swap.
     Block,
+    /// A long call with no edge to what it may have waited for. Nothing shows that it was not the network.
+    Unlinked,
     /// `kind` is the number of a [`Collective`](ripplecast_trace::Collective).
     Collective {
         kind: u8,
@@ -32,16 +39,24 @@ pub struct Class {
     pub region: RegionId,
     pub kind: FlightKind,
     pub off_node: bool,
-    /// Rounded down to four bits.
+    /// Rounded down to five bits.
     pub bytes: u64,
 }
 
 impl Class {
+    /// Whether it is a collective whose members may have shares of other sizes than this one's, or that has no size.
+    pub(super) fn may_grow_unseen(&self) -> bool {
+        use Collective::{Allgather, Alltoall, Barrier, Gather, Scatter};
+        let FlightKind::Collective { kind, .. } = self.kind else { return false };
+        [Gather, Scatter, Allgather, Alltoall].map(|it| it as u8).contains(&kind)
+            || self.bytes == 0 && kind != Barrier as u8
+    }
+
     /// Whether its call may also wait for an inner rank of a tree, or for its receiver to be in MPI.
-    pub(super) fn may_wait_unseen(&self) -> bool {
+    fn may_wait_unseen(&self) -> bool {
         let rooted = [Collective::Bcast, Collective::Scatter, Collective::Scan].map(|it| it as u8);
         match self.kind {
-            FlightKind::Message | FlightKind::Probe => false,
+            FlightKind::Message | FlightKind::Probe | FlightKind::Unlinked => false,
             FlightKind::Reply | FlightKind::Block => true,
             FlightKind::Collective { kind, .. } => rooted.contains(&kind),
         }
@@ -91,6 +106,8 @@ pub(super) struct Flight {
     /// It set out between these two times.
     pub earliest_ns: i64,
     pub latest_ns: i64,
+    /// Whether its call may also have waited for a partner, too briefly for the build to give that an edge.
+    pub may_wait_unseen: bool,
 }
 
 /// A call that completes some flights.
@@ -121,11 +138,15 @@ pub(super) fn each(
             let action = tile.action_of(entry);
             let edges = next_edge..next_edge + action.edges as usize;
             next_edge = edges.end;
-            if edges.is_empty() || action.op.is_file_call() {
+            let (start_ns, end_ns) = (start[entry].0, end[entry].0);
+            let may_be_long = end_ns - start_ns > LONG_CALL_NS && action.events == 1;
+            if edges.is_empty() && !may_be_long
+                || TimeKind::of(WorkKind::of(action.op)) != TimeKind::Calls
+            {
                 continue;
             }
             // An edge that is no flight is something else that any of them may have waited for.
-            let (mut ready_ns, mut others_ns) = (start[entry].0, i64::MIN);
+            let (mut ready_ns, mut others_ns) = (start_ns, i64::MIN);
             flights.clear();
             for edge in edges.filter(|&edge| edge_cost[edge].0 >= 0) {
                 let (link, cause) = (tile.link_of(edge), slots[tile.edge_slot[edge] as usize]);
@@ -138,32 +159,55 @@ pub(super) fn each(
                         let path = Path { rank: ranks[track], peer, class };
                         // Its data may have waited for the member's own entry, which has no edge.
                         let has_own_entry = link.is_collective() && class.may_wait_unseen();
-                        let latest_ns = if has_own_entry { start[entry].0 } else { time_ns };
+                        let latest_ns = if has_own_entry { start_ns } else { time_ns };
                         let latest_ns = latest_ns.max(time_ns);
-                        flights.push(Flight { path, earliest_ns: time_ns, latest_ns });
+                        // The call may also complete sends, which the build took for eager.
+                        let may_send =
+                            !link.is_collective() && !matches!(action.op, Op::Recv | Op::Probe);
+                        let may_wait_unseen =
+                            class.may_wait_unseen() || may_send && link.bytes > EAGER_BYTES;
+                        flights.push(Flight {
+                            path,
+                            earliest_ns: time_ns,
+                            latest_ns,
+                            may_wait_unseen,
+                        });
                     }
-                    // The rank's own post of the message before.
+                    // The rank's own post of the message before, which sets out once both sides have come.
                     (None, Some(flight)) if link.kind == LinkKind::Pull => {
                         flight.latest_ns = flight.latest_ns.max(time_ns);
-                        if flight.path.class.kind == FlightKind::Reply {
-                            flight.earliest_ns = flight.earliest_ns.min(time_ns);
-                        }
+                        (flight.earliest_ns, flight.may_wait_unseen) = (flight.latest_ns, true);
                     }
                     (None, _) => others_ns = others_ns.max(time_ns),
                 }
             }
-            if flights.is_empty() {
-                continue;
+            // The build takes a partner for a call's holder if it came in the last quarter of the wait, though another
+            // may have come later still.
+            let latest_ns = flights.iter().map(|flight| flight.latest_ns).fold(start_ns, i64::max);
+            if others_ns > latest_ns {
+                others_ns += (others_ns - latest_ns) / 3;
             }
             flights
                 .iter_mut()
                 .for_each(|flight| flight.latest_ns = flight.latest_ns.max(others_ns));
-            let end_ns = end[entry].0;
+            if flights.is_empty() || action.unlinked {
+                let class = Class {
+                    region: action.region,
+                    kind: FlightKind::Unlinked,
+                    off_node: false,
+                    bytes: 0,
+                };
+                let path = Path { rank: ranks[track], peer: None, class };
+                flights.clear();
+                flights.push(Flight {
+                    path,
+                    earliest_ns: ready_ns,
+                    latest_ns: ready_ns,
+                    may_wait_unseen: false,
+                });
+            }
             let quiet_ns = priced.map_or(end_ns, |it| end_ns.min(ready_ns + it.body_ns[entry]));
-            let blocked_until_ns = match action.unlinked {
-                true => ready_ns,
-                false => quiet_ns - i64::from(action.last_pause_us) * 1_000,
-            };
+            let blocked_until_ns = quiet_ns - i64::from(action.last_pause_us) * 1_000;
             take(&Closing { track, phase, flights: &flights, ready_ns, end_ns, blocked_until_ns });
         }
     }

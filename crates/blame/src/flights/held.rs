@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use itertools::Itertools;
-use ripplecast_tile::{GraphPlan, Phase, RegionId, WindowId};
+use ripplecast_tile::{GraphPlan, Phase, RegionId, Shard, WindowId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
 use super::bounds::{Limit, Limits};
-use super::closing::Closing;
+use super::closing::{Closing, FlightKind, Path};
 use super::{Flights, Slower};
 use crate::Summary;
 
@@ -19,50 +19,83 @@ use crate::Summary;
 pub(super) struct Cell {
     ns: i64,
     most_ns: i64,
+    unlinked_ns: i64,
+    excess_ns: i64,
     since_ns: i64,
     spent_ns: i64,
     /// What its worst call lost, and the other end of that call's last flight.
     worst: (i64, Option<RankId>),
+    may_be_larger: bool,
 }
 
 impl Cell {
     fn add(&mut self, other: Self) {
         self.ns += other.ns;
         self.most_ns += other.most_ns;
+        self.unlinked_ns += other.unlinked_ns;
+        self.excess_ns += other.excess_ns;
         self.since_ns += other.since_ns;
         self.spent_ns += other.spent_ns;
+        self.may_be_larger |= other.may_be_larger;
         self.worst = self.worst.max(other.worst);
     }
 }
 
 type Key = (Phase, RegionId, RankId);
 
-/// Notes a call if it was held.
-pub(super) fn add(cells: &mut Vec<(Key, Cell)>, call: &Closing, limits: &Limits) {
-    if call.blocked_until_ns <= call.ready_ns {
-        return;
-    }
-    let (mut due, mut sure_ns, mut own_due_ns) = ((i64::MIN, None), i64::MIN, i64::MIN);
-    for flight in call.flights {
-        let Some(&Limit { own_ns, any_ns, doubt_ns }) = limits.of(&flight.path) else { return };
-        let [by_own_ns, by_any_ns] = [own_ns, any_ns].map(|[flight_ns, stay_ns]| {
-            (flight.latest_ns + flight_ns).max(call.ready_ns + stay_ns)
-        });
-        due = due.max((by_any_ns, flight.path.peer));
-        sure_ns = sure_ns.max(by_any_ns + doubt_ns);
-        own_due_ns = own_due_ns.max(by_own_ns + doubt_ns);
-        if due.0 >= call.blocked_until_ns {
-            return;
+/// The held calls of one shard.
+pub(super) struct Holding<'a> {
+    /// By track.
+    limits: Vec<&'a [(Path, Limit)]>,
+    cells: Vec<(Key, Cell)>,
+}
+
+impl<'a> Holding<'a> {
+    pub fn new(shard: &Shard, limits: &'a Limits) -> Self {
+        Self {
+            limits: shard.ranks.iter().map(|&rank| limits.of(rank)).collect(),
+            cells: Vec::new(),
         }
     }
-    let [most_ns, ns, since_ns] =
-        [due.0, sure_ns, own_due_ns].map(|due_ns| (call.blocked_until_ns - due_ns).max(0));
-    let (path, spent_ns) = (call.flights[0].path, call.end_ns - call.ready_ns);
-    let cell = Cell { ns, most_ns, since_ns, spent_ns, worst: (most_ns, due.1) };
-    let key = (call.phase, path.class.region, path.rank);
-    match cells.last_mut().filter(|last| last.0 == key) {
-        Some((_, last)) => last.add(cell),
-        None => cells.push((key, cell)),
+
+    pub fn has_limits(&self) -> bool {
+        self.limits.iter().any(|limits| !limits.is_empty())
+    }
+
+    /// Notes a call if it may have been held. It was not, unless it outlasted the limits of all its flights.
+    pub fn add(&mut self, call: &Closing) {
+        let (limits, until_ns) = (self.limits[call.track], call.blocked_until_ns);
+        let (mut soonest, mut sure_ns, mut own_sure_ns) = ((i64::MIN, None), i64::MIN, i64::MIN);
+        for flight in call.flights {
+            let Ok(at) = limits.binary_search_by(|(path, _)| path.cmp(&flight.path)) else {
+                return;
+            };
+            let Limit { quickest_ns, own_ns, any_ns, doubt_ns } = limits[at].1;
+            let due_ns = |[flight_ns, stay_ns]: [i64; 2]| {
+                (flight.latest_ns + flight_ns).max(call.ready_ns + stay_ns)
+            };
+            soonest = soonest.max((due_ns(quickest_ns), flight.path.peer));
+            sure_ns = sure_ns.max(due_ns(any_ns) + doubt_ns);
+            own_sure_ns = own_sure_ns.max(due_ns(own_ns) + doubt_ns);
+            if soonest.0 >= until_ns {
+                return;
+            }
+        }
+        let [most_ns, ns, since_ns] =
+            [soonest.0, sure_ns, own_sure_ns].map(|due_ns| (until_ns - due_ns).max(0));
+        let [excess_ns, spent_ns] =
+            if ns > 0 { [most_ns, call.end_ns - call.ready_ns] } else { [0; 2] };
+        let (path, worst) = (call.flights[0].path, (ns, soonest.1));
+        let [most_ns, unlinked_ns] =
+            if path.class.kind == FlightKind::Unlinked { [0, most_ns] } else { [most_ns, 0] };
+        let may_be_larger = ns > 0 && path.class.may_grow_unseen();
+        let cell =
+            Cell { ns, most_ns, unlinked_ns, excess_ns, since_ns, spent_ns, worst, may_be_larger };
+        let key = (call.phase, path.class.region, path.rank);
+        match self.cells.last_mut().filter(|last| last.0 == key) {
+            Some((_, last)) => last.add(cell),
+            None => self.cells.push((key, cell)),
+        }
     }
 }
 
@@ -84,18 +117,14 @@ pub(crate) struct Held {
 
 impl Held {
     /// Takes the cells of each shard.
-    pub(super) fn of_window(
-        summary: &Summary,
-        window: WindowId,
-        shards: &mut [Vec<(Key, Cell)>],
-    ) -> Self {
+    pub(super) fn of_window(summary: &Summary, window: WindowId, shards: &mut [Holding]) -> Self {
         let mut held = Self::default();
         let phases = summary.plan.windows[window.index()].phases.iter();
         for phase in phases.flat_map(|phases| phases.start().0..=phases.end().0).map(Phase) {
             let windows = summary.windows_of(&(phase..=phase));
             held.open.insert(phase, Open { windows: [1, windows.len() as u32], ..Open::default() });
         }
-        for ((phase, region, rank), cell) in shards.iter_mut().flat_map(|cells| cells.drain(..)) {
+        for ((phase, region, rank), cell) in shards.iter_mut().flat_map(|it| it.cells.drain(..)) {
             let cells = &mut held.open.entry(phase).or_default().cells;
             cells.entry((region, rank)).and_modify(|known| known.add(cell)).or_insert(cell);
         }
@@ -145,7 +174,10 @@ impl Held {
                 rank,
                 peer: cell.worst.1,
                 ns: cell.ns,
-                most_ns: cell.most_ns,
+                most_ns: cells.iter().map(|(_, cell)| cell.most_ns).fold(0, i64::max),
+                unlinked_ns: cells.iter().map(|(_, cell)| cell.unlinked_ns).fold(0, i64::max),
+                excess_ns: cell.excess_ns,
+                may_be_larger: cell.may_be_larger,
                 since_ns: cell.since_ns,
                 spent_ns: cell.spent_ns,
             });
@@ -157,6 +189,6 @@ impl Held {
         self.slower.sort_unstable_by_key(|slower| (slower.phase, slower.region));
         let mut rank_ns = vec![0; plan.ranks() as usize];
         self.rank_ns.into_iter().for_each(|(rank, ns)| rank_ns[rank.index()] = ns);
-        Flights { rank_ns, slower: self.slower }
+        Flights { rank_ns, slower: self.slower, only: None }
     }
 }

@@ -11,9 +11,9 @@
 mod bounds;
 mod closing;
 mod held;
+mod kept;
 
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
 
 use rayon::prelude::*;
 use ripplecast_sim::{Costs, Model, Scenario, SimError};
@@ -26,8 +26,10 @@ pub use self::bounds::{Bounds, LinkBounds, is_slower};
 use self::closing::Closing;
 pub use self::closing::{Class, FlightKind, Path};
 pub(crate) use self::held::Held;
+use self::held::Holding;
+pub(crate) use self::kept::FlightCache;
 use crate::tasks::MOST_AT_ONCE;
-use crate::{Result, Run};
+use crate::{Result, Run, Summary};
 
 /// Goes up whenever the same run would give other [`Flights`], or those get another layout.
 pub const FLIGHTS_VERSION: u32 = 1;
@@ -44,13 +46,25 @@ pub struct Slower {
     pub rank: RankId,
     pub peer: Option<RankId>,
     pub ns: i64,
-    /// With the time that may also be the error of estimated clocks, or short waits that have no edge. All other
-    /// times are without it, and so may be 0.
+    /// The most that any rank lost beyond the quickest like flights. That includes their scatter, the error of estimated
+    /// clocks and short waits that have no edge. `ns` is without those, and so may be 0.
     pub most_ns: i64,
+    /// The most that any rank spent in long calls that have no edges.
+    pub unlinked_ns: i64,
     /// The part of `ns` which its paths did without at other times. Only like paths show the rest.
     pub since_ns: i64,
-    /// That rank's time in those calls, after their last causes.
+    /// That rank's time in its held calls after their last causes, and the part of that beyond the quickest like flights.
     pub spent_ns: i64,
+    pub excess_ns: i64,
+    /// Whether those are collectives whose other members may have had more data, which its own rows do not show.
+    pub may_be_larger: bool,
+}
+
+impl Slower {
+    /// The time in calls that the flights do not clear.
+    pub fn open_ns(&self) -> i64 {
+        self.most_ns + self.unlinked_ns
+    }
 }
 
 /// All that a run proves about slower flights.
@@ -60,6 +74,8 @@ pub struct Flights {
     pub rank_ns: Vec<i64>,
     /// Ascending by phase and region.
     pub slower: Vec<Slower>,
+    /// If it has only some phases. It then has no sums by rank.
+    only: Option<Vec<RangeInclusive<Phase>>>,
 }
 
 impl Flights {
@@ -84,9 +100,43 @@ impl Flights {
         self.in_phases(phases).iter().map(|slower| slower.ns).sum()
     }
 
+    /// The same for what they [may have lost](Slower::most_ns).
+    pub fn most_ns(&self, phases: RangeInclusive<Phase>) -> i64 {
+        self.in_phases(phases).iter().map(|slower| slower.most_ns).sum()
+    }
+
+    /// Whether the calls of some phases cannot have lost so much to the network. They then only waited for a transfer
+    /// that work usually hides, or overslept.
+    pub(crate) fn clear(&self, phases: RangeInclusive<Phase>, lost_ns: i64) -> bool {
+        let has = |own: &RangeInclusive<Phase>| {
+            own.contains(phases.start()) && own.contains(phases.end())
+        };
+        self.only.as_ref().is_none_or(|only| only.iter().any(has))
+            && !explains(self.in_phases(phases).iter().map(Slower::open_ns).sum(), lost_ns)
+    }
+
+    /// Whether slower flights are proven to be most of a loss in calls.
+    pub(crate) fn prove(&self, phases: RangeInclusive<Phase>, lost_ns: i64) -> bool {
+        2 * self.lost_ns(phases) >= lost_ns
+    }
+
+    /// How much of a step's length beyond the usual one went to flights, by both measures.
+    pub(crate) fn lengthen_ns(&self, summary: &Summary, step: usize) -> i64 {
+        let Some(usual) = summary.lengths.usual_step else { return 0 };
+        let [now_ns, usual_ns] =
+            [step, usual].map(|at| summary.group().phase_at(at)).map(|at| self.most_ns(at..=at));
+        (now_ns - usual_ns).min(summary.lengths.excess_ns(step))
+    }
+
     pub(crate) fn bytes(&self) -> usize {
         size_of::<Self>() + size_of_val(&*self.rank_ns) + size_of_val(&*self.slower)
     }
+}
+
+/// Whether flights that lost at most some time can be behind a loss in calls. That counts one transfer on several ranks
+/// and in two columns, so they need only a part of it.
+pub(crate) fn explains(most_ns: i64, lost_ns: i64) -> bool {
+    4 * most_ns >= lost_ns
 }
 
 /// Whether a run's flights are the recording's. Other compute only uncovers or hides transfers, whose lengths a replay
@@ -98,15 +148,6 @@ fn has_recorded_flights(scenario: &Scenario) -> bool {
 }
 
 impl Run {
-    /// They are measured once for a run, and once for a recording and all its what-ifs that change no call.
-    pub fn flights(&self) -> Result<Arc<Flights>> {
-        self.kept_flights(has_recorded_flights(self.replayer.scenario()), || {
-            let limits = self.flight_bounds()?.limits(&self.summary.plan);
-            let held = if limits.is_empty() { Held::default() } else { self.gather_held(limits)? };
-            Ok(held.finish(&self.summary.plan))
-        })
-    }
-
     pub(crate) fn flight_bounds_here(&self, parts: &[Range<u32>]) -> Result<LinkBounds> {
         let of_parts = |parts| {
             let shards = &self.summary.plan.shards;
@@ -122,16 +163,15 @@ impl Run {
 
     pub(crate) fn held_here(&self, parts: &[Range<u32>], limits: &Limits) -> Result<Held> {
         let shards = &self.summary.plan.shards;
-        let is_wanted =
-            Vec::from_iter(shards.iter().map(|it| it.ranks.iter().any(|&rank| limits.has(rank))));
         let of_parts = |parts| {
-            let (mut held, mut cells) = (Held::default(), vec![Vec::new(); shards.len()]);
+            let mut all = Vec::from_iter(shards.iter().map(|shard| Holding::new(shard, limits)));
+            let mut held = Held::default();
             self.each_closing(
                 parts,
-                &mut cells,
-                |shard| is_wanted[shard.index()],
-                |cells, call| held::add(cells, call, limits),
-                |window, cells| held.merge(Held::of_window(&self.summary, window, cells)),
+                &mut all,
+                Holding::has_limits,
+                Holding::add,
+                |window, all| held.merge(Held::of_window(&self.summary, window, all)),
             )?;
             Ok(held)
         };
@@ -146,7 +186,7 @@ impl Run {
         &self,
         parts: &[Range<u32>],
         sums: &mut [Sum],
-        is_wanted: impl Fn(ShardId) -> bool + Sync,
+        is_wanted: impl Fn(&Sum) -> bool,
         add: impl Fn(&mut Sum, &Closing) + Sync,
         mut after_window: impl FnMut(WindowId, &mut [Sum]),
     ) -> Result<()> {
@@ -163,7 +203,7 @@ impl Run {
             assert_eq!(walk.next_window(), window, "the parts are consecutive");
             let detail = self.step(&mut walk, true)?.detail.expect("the step was in detail");
             let wanted =
-                Vec::from_iter((0..sums.len() as u32).filter(|&at| is_wanted(ShardId(at))));
+                Vec::from_iter((0..sums.len() as u32).filter(|&at| is_wanted(&sums[at as usize])));
             for run in wanted.chunk_by(|one, next| one + 1 == *next) {
                 detail.expand(run[0]..run[run.len() - 1] + 1)?;
             }

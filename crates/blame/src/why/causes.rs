@@ -54,8 +54,8 @@ fn spend(all: &mut BTreeMap<Column, Spent>, target: &Target, piece: &Piece) {
 
 /// Whether time of that kind is lost, and cannot be the program's own work.
 pub(super) fn is_loss(kind: CauseKind) -> bool {
-    use CauseKind::{Bottleneck, MoreWork, OneAfterAnother, WorkOrStall};
-    !matches!(kind, MoreWork | WorkOrStall | OneAfterAnother | Bottleneck)
+    use CauseKind::{Bottleneck, MoreWork, OneAfterAnother, UsualTransfers, WorkOrStall};
+    !matches!(kind, UsualTransfers | MoreWork | WorkOrStall | OneAfterAnother | Bottleneck)
 }
 
 /// Whether it is compute that the table has no entry for, and that is not more work.
@@ -188,7 +188,11 @@ impl<'a> Search<'a> {
                 .iter()
                 .find(|(it, ns)| on_path(it.column) == column && SLIGHT_PARTS * ns >= excess_ns);
             let is_more = heavier.is_some();
+            let is_slower = column.kind == TimeKind::Calls
+                && 2 * self.slower_ns((column.region, spent.ranks_ns.len()), usual_phase)?
+                    >= excess_ns;
             let kind = match (in_table, column.kind) {
+                (None, _) if is_slower => CauseKind::SlowTransfers,
                 (Some((_, cause)), _) => cause.kind,
                 _ if 2 * (spent.polling_ns - usual.polling_ns) >= excess_ns
                     && !is_more

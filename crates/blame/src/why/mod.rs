@@ -18,6 +18,7 @@ mod notes;
 mod origin;
 mod search;
 mod target;
+mod transfers;
 mod trial;
 mod wave;
 pub(crate) mod words;
@@ -211,6 +212,17 @@ impl<'a> Search<'a> {
             }
         };
         causes.truncate(MOST_CAUSES);
+        self.check_transfers(&mut causes)?;
+        let transfers = causes.iter().filter(|cause| cause.kind == CauseKind::SlowTransfers);
+        let is_told = transfers.map(|it| it.excess_ns.0).sum::<i64>() >= self.bounds.notable_ns;
+        if !is_told
+            && origin.is_none()
+            && !self.is_long()
+            && let Some(cause) = self.slightly_slower()?
+        {
+            causes.retain(|cause| cause.kind != CauseKind::SlowTransfers);
+            causes.insert(causes.partition_point(|it| it.excess_ns >= cause.excess_ns), cause);
+        }
         Ok(causes)
     }
 
@@ -296,6 +308,7 @@ impl<'a> Search<'a> {
             why.verdict = Verdict::NoSingleOrigin;
             why.causes = self.against_usual((phase, usual.as_ref()), None)?;
             why.causes.truncate(MOST_CAUSES);
+            self.check_transfers(&mut why.causes)?;
         }
         Ok(())
     }
@@ -361,6 +374,7 @@ impl<'a> Search<'a> {
         why.absorbed =
             self.absorbed.as_ref().filter(|_| origin.is_none()).map(|it| self.origin(it));
         why.notes = self.notes(origin.as_ref());
+        why.notes.extend(self.transfers_note(&why.causes)?);
         Ok(())
     }
 

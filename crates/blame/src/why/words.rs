@@ -419,6 +419,11 @@ fn cause(cause: &Cause) -> String {
             format!("{excess} went to calls that are not modelled{region}")
         }
         CauseKind::SlowTransfers => format!("{excess} went to slow transfers{region}"),
+        CauseKind::UsualTransfers => {
+            format!(
+                "{excess} went to waiting for transfers{region} that are not seen to be slower than usual"
+            )
+        }
         CauseKind::OneAfterAnother if cause.ranks == 1 => {
             format!("{excess} went to work{region} that is usually done beside other work")
         }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use ripplecast_blame::answer::{
-    Diagnosis, Doubt, DoubtKind, FindingKind, Interval, StallsQuery, Verdict,
+    CauseKind, Diagnosis, Doubt, DoubtKind, FindingKind, Interval, StallsQuery, Verdict,
 };
 use ripplecast_trace::{Op, RankId, Step, Unmodelled};
 
@@ -170,13 +170,16 @@ fn quick_steps_after_a_warm_up_get_both_readings_unless_they_are_a_rhythm() {
 }
 
 #[test]
-fn a_rare_call_that_turns_slower_early_gets_one_answer_that_is_true_of_more_data_too() {
+fn a_rare_call_that_turns_slower_early_is_a_slower_network_unless_it_has_more_data() {
     let coupled = |every: u32, call_ns: &dyn Fn(u32) -> i64| {
         Built::new(&Job::run(4, 200, |job| {
             job.work("work", &[]);
             if job.step % every == 1 {
-                let end_ns = job.now(0) + call_ns(job.step / every);
-                (0..4).for_each(|rank| _ = job.rank(rank).region("couple").allreduce(end_ns));
+                let length_ns = call_ns(job.step / every);
+                let (end_ns, bytes) = (job.now(0) + length_ns, length_ns as u64);
+                for rank in 0..4 {
+                    job.rank(rank).region("couple").bytes(bytes).allreduce(end_ns);
+                }
             }
         }))
     };
@@ -184,16 +187,20 @@ fn a_rare_call_that_turns_slower_early_gets_one_answer_that_is_true_of_more_data
         let grown = coupled(every, &|time| if time < quick { MS } else { 5 * MS });
         let sound = coupled(every, &|_| MS);
         let slower = sound.under(&[("slow-comm", &format!("step={}..,by=400%", quick * every))]);
+        let why = grown.why(20 * every + 1);
+        assert_doubted(&why.answer, why.doubt, DoubtKind::Calls, 0..quick * every, 4 * MS);
+        assert_eq!(slower.why(20 * every + 1).causes[0].kind, CauseKind::SlowTransfers);
         for built in [&grown, &slower] {
-            let why = built.why(20 * every + 1);
-            assert_doubted(&why.answer, why.doubt, DoubtKind::Calls, 0..quick * every, 4 * MS);
             assert!(built.stalls().notes.iter().all(|it| !it.contains("have more work")));
         }
         assert_eq!(sound.why(20 * every + 1).doubt, None);
-        for found in [diagnosis(&grown), slower.run.diagnose().unwrap()] {
-            let lost_ns = i64::from(200 / every - quick) * 4 * MS;
-            assert_doubted(&found.answer, found.doubt, DoubtKind::Calls, 0..quick * every, lost_ns);
-        }
+        let (found, lost_ns) = (diagnosis(&grown), i64::from(200 / every - quick) * 4 * MS);
+        assert_eq!(faults(&found), []);
+        assert_doubted(&found.answer, found.doubt, DoubtKind::Calls, 0..quick * every, lost_ns);
+        let found = slower.run.diagnose().unwrap();
+        let steps = [quick * every + 1, (199 - 1) / every * every + 1];
+        assert_eq!(faults(&found), [(FindingKind::Communication, vec![], steps)]);
+        assert_near(found.lost_ns.0, slower.total_ns() - sound.total_ns(), lost_ns / 100);
         assert!(diagnosis(&sound).answer.contains("No fault"));
     }
     let periodic = diagnosis(&coupled(2, &|time| if time % 4 == 3 { 5 * MS } else { MS }));

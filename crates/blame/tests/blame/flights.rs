@@ -1,14 +1,15 @@
 //! The network is slower only where flights are measured to be.
 
+use ripplecast_blame::answer::{CauseKind, Diagnosis, Finding, FindingKind};
 use ripplecast_blame::flights::{Flights, Slower};
 use ripplecast_formats::Clocks;
 use ripplecast_graph::build_in_memory;
 use ripplecast_judge::{Case, Disguise, Fault, Mixed, Table};
 use ripplecast_sim::{MemoryGraph, Scenario};
 
-use crate::job::Job;
-use crate::judged::for_each_seed;
-use crate::support::{Built, assert_near};
+use crate::job::{CALL, Job};
+use crate::judged::{diagnosed, for_each_seed};
+use crate::support::{Built, MS, US, assert_near};
 
 fn is_network(fault: &Fault) -> bool {
     matches!(fault, Fault::Network { .. })
@@ -58,8 +59,15 @@ fn a_costly_network_shows_in_the_flights() {
         let job = Mixed::draw(seed);
         let (table, cost_ns) = (&job.execution.table, network_ns(&job));
         for built in [built(table), with_drifting_clocks(seed, table)] {
-            let lost_ns = worst_ns(&built.run.flights().unwrap());
-            assert_near(lost_ns, cost_ns, cost_ns / 2);
+            let flights = built.run.flights().unwrap();
+            // Each held call proves less by the slack of estimated clocks.
+            let slack_ns = built.graph.plan.clock_slack_ns * flights.slower.len() as i64;
+            let lost_ns = worst_ns(&flights);
+            assert!(
+                2 * (lost_ns + slack_ns) >= cost_ns && 2 * lost_ns <= 3 * cost_ns,
+                "seed {seed}"
+            );
+            assert!(3 * lost_ns >= cost_ns, "seed {seed}");
         }
     });
 }
@@ -94,4 +102,111 @@ fn a_what_if_has_slower_flights_only_if_it_slows_calls() {
         let cost_ns = recorded.under(&[slower]).total_ns() - recorded.total_ns();
         assert_near(worst_ns(&flights), cost_ns, cost_ns / 10);
     }
+}
+
+/// Calls were longer in these: behind a stall, where less work hid a transfer, or as polls overslept.
+const ONCE_INVENTED: &str = "\
+    130001117,130003014,130003223,130004333,132000665,132000904,132001087,132002101,132003329,\
+    132003808,132004443";
+/// The network turned slow so early that the loss table took it for the job's usual time.
+const ONCE_MISSED: &str = "132000315,132000380,132000472,132001037,132004802";
+
+fn assert_no_miss(seeds: &str) {
+    for_each_seed(seeds, |seed| {
+        let (diagnosis, marks, false_claims) = diagnosed(&Mixed::draw(seed));
+        let misses = Vec::from_iter(marks.iter().filter(|marked| marked.mark.is_miss()));
+        assert!(misses.is_empty(), "seed {seed}: {misses:?} in {diagnosis}");
+        assert!(false_claims.is_empty(), "seed {seed}: {false_claims:?}");
+    });
+}
+
+#[test]
+fn longer_calls_without_slower_flights_are_no_finding() {
+    assert_no_miss(ONCE_INVENTED);
+}
+
+#[test]
+fn a_network_that_turns_slow_early_is_found_and_priced() {
+    assert_no_miss(ONCE_MISSED);
+}
+
+fn network_findings(diagnosis: &Diagnosis) -> Vec<&Finding> {
+    let all = diagnosis.findings.iter();
+    all.filter(|it| it.kind == FindingKind::Communication && it.first_step.is_some()).collect()
+}
+
+#[test]
+fn other_compute_is_never_a_slower_network_and_a_costly_one_always_is() {
+    for_each_seed("133005000..133005023", |seed| {
+        let job = Mixed::draw(seed);
+        let mut faults = Vec::from_iter(job.faults.iter().filter(|it| !is_network(it)).cloned());
+        let sound = job.with_faults(&faults);
+        let diagnosis = built(&sound.table).run.diagnose().unwrap();
+        assert_eq!(network_findings(&diagnosis), [] as [&Finding; 0], "seed {seed}");
+
+        let (extra_latency_ns, steps) = (sound.total_ns() / 100, Some(3..6));
+        faults.push(Fault::Network { extra_latency_ns, bandwidth_percent: 100, steps });
+        let slower = job.with_faults(&faults);
+        if 50 * (slower.total_ns() - sound.total_ns()) > slower.total_ns() {
+            let diagnosis = built(&slower.table).run.diagnose().unwrap();
+            assert!(!network_findings(&diagnosis).is_empty(), "seed {seed}: {diagnosis:?}");
+        }
+    });
+}
+
+/// Every tenth step swaps 8 bytes between pairs of ranks, each on a node of its own.
+fn with_output(flight_ns: impl Fn(u32) -> i64) -> Built {
+    Built::new(&Job::run(16, 60, |job| {
+        job.work("work", &[]);
+        for rank in (0..16).filter(|_| job.step % 10 == 9).collect::<Vec<_>>() {
+            let (peer, now_ns) = (rank ^ 1, job.now(rank));
+            let posted = job.rank(rank).region("out").irecv(peer, 1, now_ns).isend(peer, 2, now_ns);
+            posted.wait(&[1, 2], now_ns + flight_ns(rank)).region("sum");
+        }
+        job.allreduce();
+    }))
+}
+
+#[test]
+fn a_link_that_is_slow_in_every_output_step_is_named() {
+    let sound = with_output(|_| 20 * US);
+    let slow = with_output(|rank| if rank / 2 == 1 { 30 * MS } else { 20 * US });
+    let (why, cost_ns) = (slow.why(39), slow.total_ns() - sound.total_ns());
+    assert_eq!((why.causes[0].kind, &*why.causes[0].region), (CauseKind::SlowTransfers, "out"));
+    assert!(why.notes.iter().any(|note| note.contains("between ranks 3 and 2")), "{why:?}");
+    assert_eq!(slow.stalls().stalls[0].alike.map(|alike| alike.steps), Some(6));
+    let diagnosis = slow.run.diagnose().unwrap();
+    let [finding] = network_findings(&diagnosis)[..] else { panic!("{diagnosis:?}") };
+    assert_eq!(finding.period, Some(10));
+    assert_near(finding.gain_ns.0, cost_ns, cost_ns / 100);
+    assert_near(diagnosis.lost_ns.0, cost_ns, cost_ns / 100);
+
+    // Output that takes as long on every link is the program's own.
+    let heavy = with_output(|_| 30 * MS);
+    assert_eq!(heavy.why(39).causes[0].kind, CauseKind::MoreWork);
+    assert!(network_findings(&heavy.run.diagnose().unwrap()).is_empty());
+}
+
+#[test]
+fn a_transfer_that_less_work_uncovers_is_not_called_slow() {
+    // A message takes 6 ms throughout. Work usually hides all of it, and in ten steps only 1 ms.
+    let built = Built::new(&Job::run(8, 40, |job| {
+        let hidden_ns = if (20..30).contains(&job.step) { MS } else { 8 * MS };
+        job.work("work", &[]);
+        for rank in 0..8 {
+            let (peer, now_ns) = (rank ^ 1, job.now(rank));
+            let posted = job.rank(rank).irecv(peer, 1, now_ns).isend(peer, 2, now_ns);
+            posted.region("inner").compute(hidden_ns).region("halo");
+            posted
+                .wait(&[1, 2], now_ns + hidden_ns.max(6 * MS) + CALL)
+                .region("outer")
+                .compute(9 * MS - hidden_ns);
+        }
+        job.allreduce();
+    }));
+    assert_eq!(built.run.flights().unwrap().worst(), None);
+    assert!(network_findings(&built.run.diagnose().unwrap()).is_empty());
+    let kinds = Vec::from_iter(built.why(25).causes.iter().map(|cause| cause.kind));
+    assert!(kinds.contains(&CauseKind::UsualTransfers), "{kinds:?}");
+    assert!(!kinds.contains(&CauseKind::SlowTransfers), "{kinds:?}");
 }

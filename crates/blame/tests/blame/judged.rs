@@ -230,13 +230,18 @@ fn a_rare_collective_that_turned_slow_early_is_no_ranks_doing() {
     assert_outcomes("132002740,132003939", |all| all.iter().all(|it| it.1 == Outcome::Right));
 }
 
-/// The open part of no-fault-beside-a-loss: a slower network from step 13 is more work, in a trace without regions.
+/// A slower network that is early, slight, or in steps with more calls.
 #[test]
-#[should_panic(expected = "the loss is denied")]
-fn a_network_that_turns_slow_early_is_not_denied() {
-    for seed in [132002335, 132001037] {
-        assert_ne!(score(seed).0, Outcome::FalseHealthy, "the loss is denied");
-    }
+fn slower_flights_are_not_denied() {
+    assert_outcomes("132002335,132001037,132000670,132002642", |all| {
+        all.iter().all(|it| it.1 <= Outcome::CannotTell)
+    });
+}
+
+/// In the first, less work hides a transfer. In the second, a leaf of a reduction waits for another.
+#[test]
+fn calls_without_slower_flights_are_no_origin() {
+    assert_outcomes("132004251,132003017", |all| all.iter().all(|it| it.1 == Outcome::Right));
 }
 
 /// All ranks turn 60% slower, which is just where a tier of rhythms begins.
@@ -287,13 +292,6 @@ fn few_found_steps_hide_no_loss() {
     assert_outcomes("130001261,130000253,132001573", |all| {
         all.iter().all(|it| it.1 <= Outcome::CannotTell)
     });
-}
-
-#[test]
-#[should_panic(expected = "a fault is invented")]
-fn calls_behind_a_stall_are_a_finding() {
-    let marks = diagnosed(&Mixed::draw(130003223)).1;
-    assert!(marks.iter().all(|it| it.mark != Mark::Invented), "a fault is invented");
 }
 
 /// Without marks, the first has a rank whose three steps are not the others' sixteen. The slow rank of the second
@@ -396,6 +394,7 @@ fn the_range_of_a_coupling_that_turned_slow_early_holds_its_cost() {
     let slower = found.findings.iter().find(|it| it.text.contains("slower network")).unwrap();
     let most_ns = slower.gain_range_ns.map_or(slower.gain_ns, |ends| ends[1]).0;
     assert!(10 * most_ns >= 9 * true_loss_ns(&case), "the range ends below the true loss");
+    assert_near(slower.gain_ns.0, true_loss_ns(&case), true_loss_ns(&case) / 10);
 }
 
 #[test]

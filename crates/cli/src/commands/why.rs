@@ -215,6 +215,7 @@ pub fn describe_why(text: &mut Text, reply: &Reply<queries::Why>, shorten: bool)
                 CauseKind::Imbalance => "uneven work",
                 CauseKind::AllRanks => "slower on most ranks",
                 CauseKind::SlowTransfers => "slow transfers",
+                CauseKind::UsualTransfers => "usual transfers",
                 CauseKind::Bottleneck => "bottleneck",
                 CauseKind::Io => "file calls",
                 CauseKind::Polling => "polling",
@@ -225,6 +226,7 @@ pub fn describe_why(text: &mut Text, reply: &Reply<queries::Why>, shorten: bool)
                 CauseKind::AllRanks
                 | CauseKind::MoreWork
                 | CauseKind::SlowTransfers
+                | CauseKind::UsualTransfers
                 | CauseKind::OneAfterAnother
                 | CauseKind::Polling
                 | CauseKind::Io => "-".to_owned(),

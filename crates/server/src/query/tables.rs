@@ -152,9 +152,14 @@ impl Question for MakeTable {
     async fn answer(self, opened: Opened) -> Result<Made, ApiError> {
         let work = Work::Sweep { events: opened.summary.plan.events() };
         opened
-            .ask(&self, work, |_, run| {
-                let run = run?;
-                run.losses().and_then(|_| run.flights()).map(|_| Made {})
+            .ask(&self, work, |Opened { run: published, .. }, run| {
+                let (run, graph) = (run?, &published.graph);
+                run.losses()?;
+                // Questions about a snapshot need the flights of its last steps alone.
+                if graph.shared_windows().is_none_or(|(job, _)| job == graph.trace) {
+                    run.flights()?;
+                }
+                Ok(Made {})
             })
             .await
     }

@@ -5,7 +5,7 @@ import { counted, hostName, spaced, time, unbroken } from '../words.js';
 
 /** Where time is no rank's, a cause's rank is only the one that the path went through. @param {Cause} cause */
 function whose({ kind, rank, node, ranks }) {
-  if (['all_ranks', 'more_work', 'slow_transfers', 'unmodelled_calls', 'one_after_another', 'io', 'polling'].includes(kind)) return '';
+  if (['all_ranks', 'more_work', 'slow_transfers', 'usual_transfers', 'unmodelled_calls', 'one_after_another', 'io', 'polling'].includes(kind)) return '';
   return `, on ${ranks > 1 ? `${counted(ranks, 'rank')}${kind === 'always_slow' ? ` of node ${node}` : ''}, most on ` : ''}rank ${rank}`;
 }
 

@@ -1,0 +1,205 @@
+//! Network findings, which rest on [flights](crate::flights).
+//!
+//! A loss in calls is the network's only in the steps whose flights were slower. And slower flights are a finding
+//! even where the table has no entry for them: it takes a lasting or a rhythmic loss for the job's usual time.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use itertools::Itertools;
+use ripplecast_sim::Scenario;
+use ripplecast_sim::loss::{Column, Stage, TimeKind};
+use ripplecast_tile::{Phase, RegionId};
+use ripplecast_trace::words::time;
+use ripplecast_trace::{Nanos, RankId};
+
+use super::candidate::{Candidate, most};
+use super::case::Case;
+use super::lines::{Line, Span, divide, sum};
+use super::price::{Pricer, together};
+use super::thresholds::{FEWEST, LEAST_PARTS, ONE_REGION};
+use super::words;
+use crate::answer::{Finding, FindingKind};
+use crate::flights::Slower;
+use crate::incident::{Entry, by_rank};
+use crate::stats::period;
+use crate::{Mend, Result, evidence};
+
+/// A clause lists up to so many ranges of steps. Otherwise it takes as much time off all steps between them.
+const LISTED_RANGES: usize = 64;
+const CALLS: [TimeKind; 2] = [TimeKind::Calls, TimeKind::Transfers];
+
+/// Slower flights, and how much of their time the table has.
+type Unbooked<'a> = (&'a Slower, i64);
+
+fn phases_of(range: &RangeInclusive<u32>) -> RangeInclusive<Phase> {
+    Phase(*range.start())..=Phase(*range.end())
+}
+
+impl Case<'_> {
+    /// Whether the flights leave open that calls lost so much in each of a span's phases.
+    pub fn may_be_slower(&self, span: &Span) -> bool {
+        !self.flights.clear(phases_of(&span.phases), span.step_ns * i64::from(span.steps()))
+    }
+
+    pub fn are_slower(&self, span: &Span) -> bool {
+        self.flights.prove(phases_of(&span.phases), span.step_ns * i64::from(span.steps()))
+    }
+
+    /// The parts of a loss in calls in which flights may have been slower, and in which they were not.
+    pub fn by_flights(&self, line: Line) -> [Option<Line>; 2] {
+        let (slower, usual) = line.spans.into_iter().partition(|span| self.may_be_slower(span));
+        [slower, usual].map(|spans: Vec<_>| (!spans.is_empty()).then(|| Line::new(spans)))
+    }
+
+    /// `None` if the table has most of it.
+    fn unbooked<'s>(&self, slower: &'s Slower) -> Option<Unbooked<'s>> {
+        let group = &self.plan.groups[self.plan.group_at(slower.phase)];
+        // Start-up sets up connections.
+        let counts = group.steps.is_empty() || Stage::of(self.plan, slower.phase) == Stage::Steps;
+        (counts && slower.ns > 0 && self.judges(slower.phase.0)).then_some(())?;
+        let entries = Entry::all_in(self.table, slower.phase)
+            .filter(|it| it.column().kind.is_call() && it.column().region == slower.region);
+        let mut ranks_ns = by_rank(entries);
+        let booked_ns =
+            ranks_ns.remove(&None).unwrap_or(0) + ranks_ns.into_values().max().unwrap_or(0);
+        (2 * booked_ns < slower.ns).then_some((slower, booked_ns))
+    }
+
+    /// About what a rank spends in the calls of some regions and phases, held or not.
+    fn in_calls_ns(
+        &self,
+        rank: RankId,
+        regions: &[RegionId],
+        phases: &[RangeInclusive<u32>],
+    ) -> i64 {
+        let is_wanted = |column: Column| column.kind.is_call() && regions.contains(&column.region);
+        if self.plan.group_of(rank).steps.is_empty() {
+            let totals = self.table.totals_of(rank).iter();
+            return totals
+                .filter(|(column, _)| is_wanted(*column))
+                .map(|(_, amount)| amount.ns)
+                .sum();
+        }
+        let phases = phases.iter().cloned().flatten().map(Phase);
+        let medians = phases.flat_map(|phase| self.table.references_in(self.plan, phase));
+        let peers = self.table.peers_index(rank);
+        medians.filter(|it| it.peers == peers && is_wanted(it.column)).map(|it| it.median.ns).sum()
+    }
+
+    /// Takes the share off calls that those flights lost.
+    fn flights_mend(&self, group: usize, line: &Line, all: &[Unbooked]) -> Mend {
+        let sum_ns = |of: fn(&Slower) -> i64| all.iter().map(|(it, ns)| of(it) - ns).sum::<i64>();
+        let regions = Vec::from_iter(BTreeSet::from_iter(all.iter().map(|(it, _)| it.region)));
+        // On all ranks, since the transfers that no call waited for would hold it up next.
+        let ranks = self.plan.group_ranks(group).collect_vec();
+        let phases = Some(line.phases()).filter(|listed| listed.len() <= LISTED_RANGES);
+        let phases = phases.unwrap_or(vec![line.extent()]);
+        let lost_ns = sum_ns(|it| it.excess_ns);
+        // The table also counts the part of a transfer that no call waited for.
+        let (held_ns, all_ns) =
+            (sum_ns(|it| it.spent_ns), self.in_calls_ns(all[0].0.rank, &regions, &phases));
+        let spent_ns = if 2 * held_ns >= all_ns { held_ns } else { all_ns };
+        let mend = Mend::by((1_000. * lost_ns as f64 / spent_ns as f64).ceil() / 1_000.)
+            .kinds(&CALLS)
+            .regions(self.plan, &regions)
+            .ranks(self.plan, &ranks);
+        match self.plan.groups[group].steps.is_empty() {
+            true => mend,
+            false => mend.steps(self.plan, phases.iter().map(phases_of)),
+        }
+    }
+
+    fn slower_flights_in(&self, group: usize, line: Line, all: &[Unbooked]) -> Candidate {
+        let mut finding = self.blank(FindingKind::Communication, Vec::new());
+        finding.group = group as u32;
+        finding.set_steps(evidence::steps_of(self.plan, line.phases().iter().map(phases_of)));
+        let steps = finding.steps.iter().flat_map(|&[first, last]| first..=last).collect_vec();
+        finding.period = period(&steps, &self.plan.groups[group].steps);
+        let region = most(all.iter().map(|(it, _)| (it.region, it.ns)), ONE_REGION);
+        finding.set_region(region.map(|it| self.plan.regions[it.index()].path.clone()));
+        finding.text = self.in_words(&finding, all);
+        let mend = Mend::scenario(&[self.flights_mend(group, &line, all)]);
+        Candidate { line: Some(line), ..self.overhead(finding, mend) }
+    }
+
+    fn in_words(&self, finding: &Finding, all: &[Unbooked]) -> String {
+        let (place, during) = (words::place(finding), words::during(self, finding));
+        let (worst, _) = all.iter().max_by_key(|(it, _)| it.ns).expect("a line has a flight");
+        let held = time(Nanos(worst.ns));
+        match worst.peer.filter(|_| is_of_links(all)) {
+            Some(peer) => format!(
+                "messages took longer on some links than on the others{place}{during}: those between ranks {peer} \
+                 and {} held up calls by {held} or more",
+                worst.rank
+            ),
+            None => format!(
+                "transfers took longer than like ones at other times{place}{during}, as on a slower network{}",
+                if worst.may_be_larger { " or if some members had more data" } else { "" }
+            ),
+        }
+    }
+
+    /// The slower flights that the table lacks, if they cost enough after either of some other mends.
+    pub fn slower_flights(
+        &self,
+        pricer: &mut Pricer,
+        others: [&Scenario; 2],
+    ) -> Result<Vec<Candidate>> {
+        let least_ns = (self.judged_ns / LEAST_PARTS).max(1);
+        let unbooked = self.flights.slower.iter().filter_map(|it| self.unbooked(it)).collect_vec();
+        let group_of = |(slower, _): &Unbooked| self.plan.group_at(slower.phase);
+        let mut found = Vec::new();
+        for all in unbooked.chunk_by(|one, next| group_of(one) == group_of(next)) {
+            let (group, span) = (group_of(&all[0]), |&(slower, booked_ns): &Unbooked| Span {
+                phases: slower.phase.0..=slower.phase.0,
+                step_ns: slower.excess_ns - booked_ns,
+            });
+            let lines =
+                divide(sum(all.iter().map(span)), self.plan.groups[group].steps.len() as u32);
+            for line in lines.into_iter().sorted_by_key(|it| Reverse(it.lost_ns)).take(FEWEST) {
+                let own = all.iter().copied().filter(|(it, _)| line.has(it.phase.0)).collect_vec();
+                // What each rank of a pipeline loses adds up along it.
+                if own.iter().map(|(slower, _)| slower.sum_ns).sum::<i64>() >= least_ns {
+                    found.push(self.slower_flights_in(group, line, &own));
+                }
+            }
+        }
+        if found.is_empty() {
+            return Ok(found);
+        }
+        let with = |other| together([other].into_iter().chain(found.iter().map(|it| &it.mend)));
+        let gains_ns =
+            pricer.gains_ns(others.map(|other| [other.clone(), with(other)]).as_flattened())?;
+        let is_costly = gains_ns.chunks(2).any(|pair| pair[1] - pair[0] >= least_ns);
+        Ok(if is_costly { found } else { Vec::new() })
+    }
+
+    /// Makes one finding of those that one slower network gives in several regions or step groups. They gain only together.
+    pub fn join_networks(&self, candidates: &mut Vec<Candidate>) {
+        let line_of = |it: &Candidate| {
+            it.line.clone().filter(|_| it.finding.kind == FindingKind::Communication)
+        };
+        for at in (0..candidates.len()).rev() {
+            let is_unbooked = candidates[at].finding.evidence.is_empty();
+            let Some(line) = line_of(&candidates[at]).filter(|_| is_unbooked) else { continue };
+            let is_stepless =
+                self.plan.groups[candidates[at].finding.group as usize].steps.is_empty();
+            let meets = |other: &Candidate| {
+                line_of(other).is_some_and(|it| {
+                    is_stepless || 2 * self.lost_during(&line, &it) >= line.lost_ns
+                })
+            };
+            if let Some(other) = candidates[..at].iter().position(meets) {
+                let part = candidates.remove(at);
+                candidates[other].mend = together([&candidates[other].mend, &part.mend]);
+            }
+        }
+    }
+}
+
+/// Whether they are slower only beside other links, and were never quicker themselves.
+fn is_of_links(all: &[Unbooked]) -> bool {
+    all.iter().map(|(slower, _)| slower.ns - 2 * slower.since_ns).sum::<i64>() > 0
+}

@@ -1,0 +1,154 @@
+//! Measures a run's flights only once, and a running job's only where they are new.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use itertools::Itertools;
+use ripplecast_memo::Memo;
+use ripplecast_sim::loss::GrowingJob;
+use ripplecast_tile::Phase;
+use ripplecast_trace::ChunkHash;
+
+use super::{Flights, Held, LinkBounds, has_recorded_flights};
+use crate::answer::Interval;
+use crate::run::TableOf;
+use crate::{Result, Run};
+
+const FLIGHTS_BYTES: usize = 32 << 20;
+/// Enough for a job of 65,536 ranks with a dozen paths each.
+const LASTING_BYTES: usize = 128 << 20;
+
+/// The bounds in a running job's first windows, which its later snapshots have too.
+struct Lasting {
+    windows: u32,
+    hash: ChunkHash,
+    bounds: LinkBounds,
+}
+
+fn hash_of(job: &GrowingJob, windows: u32) -> Option<ChunkHash> {
+    let hashes = job.hashes.get(..windows as usize)?;
+    Some(ChunkHash::of(&Vec::from_iter(hashes.iter().flat_map(|hash| hash.0))))
+}
+
+pub(crate) struct FlightCache {
+    pub whole: Memo<TableOf, Arc<Flights>>,
+    /// By job.
+    lasting: Memo<u64, Arc<Lasting>>,
+}
+
+impl Default for FlightCache {
+    fn default() -> Self {
+        Self { whole: Memo::new(FLIGHTS_BYTES), lasting: Memo::new(LASTING_BYTES) }
+    }
+}
+
+impl Run {
+    /// They are measured once for a run, and once for a recording and all its what-ifs that change no call.
+    pub fn flights(&self) -> Result<Arc<Flights>> {
+        self.step_flights.clone().map_or_else(|| self.all_flights(), Ok)
+    }
+
+    /// The same, even within a question about some steps.
+    pub(crate) fn all_flights(&self) -> Result<Arc<Flights>> {
+        if let Some(known) = self.known_flights() {
+            return Ok(known);
+        }
+        // No entry is locked meanwhile, since a question may first ask for them on several of rayon's threads.
+        let flights = Arc::new(self.measure_flights(std::iter::once(self.all_windows()))?);
+        self.cache.flights.whole.insert(&self.flights_key(), flights.clone(), flights.bytes());
+        if let Some(tables) = &self.tables {
+            tables.save_flights(has_recorded_flights(self.replayer.scenario()), flights.clone());
+        }
+        Ok(flights)
+    }
+
+    /// The same run for a question about some steps, which knows only their flights and the usual step's. A snapshot so
+    /// need not read the steps before.
+    pub(crate) fn with_flights_of(&self, steps: Interval) -> Result<Self> {
+        let summary = &self.summary;
+        let usual = (0..summary.plan.groups.len()).filter_map(|at| {
+            let summary = summary.of_group(at);
+            summary.lengths.usual_step.map(|step| summary.group().phase_at(step))
+        });
+        let mut phases = summary.phases_in_all_groups(Some(steps))?;
+        phases.extend(usual.map(|phase| phase..=phase));
+        let flights = match self.known_flights() {
+            Some(known) => known,
+            None if self.growing_job().is_none() => self.all_flights()?,
+            None => {
+                let windows = phases.iter().map(|own| summary.windows_of(own));
+                let windows =
+                    windows.sorted_by_key(|own| own.start).coalesce(|one, next| {
+                        match next.start <= one.end {
+                            true => Ok(one.start..one.end.max(next.end)),
+                            false => Err((one, next)),
+                        }
+                    });
+                Arc::new(self.measure_flights(windows)?)
+            }
+        };
+        let mut run = self.copy();
+        run.step_flights = Some(Arc::new(flights.only(phases)));
+        Ok(run)
+    }
+
+    /// The bounds of every path's flights. This reads all single events, but for those of a job's earlier snapshots.
+    pub fn flight_bounds(&self) -> Result<LinkBounds> {
+        let Some(job) = self.growing_job() else { return self.gather_bounds(self.all_windows()) };
+        let known = self.cache.flights.lasting.peek(&job.id);
+        let known = known.filter(|known| hash_of(&job, known.windows) == Some(known.hash));
+        let (mut next, mut bounds) =
+            known.map(|known| (known.windows, known.bounds.clone())).unwrap_or_default();
+        let windows = job.lasting_windows;
+        if let Some(hash) = hash_of(&job, windows).filter(|_| next < windows) {
+            bounds.merge(self.gather_bounds(next..windows)?);
+            let lasting = Lasting { windows, hash, bounds: bounds.clone() };
+            self.cache.flights.lasting.insert(&job.id, Arc::new(lasting), bounds.bytes());
+            next = windows;
+        }
+        bounds.merge(self.gather_bounds(next..self.all_windows().end)?);
+        Ok(bounds)
+    }
+
+    /// Takes ascending windows. The sums are whole for the phases that lie within those.
+    fn measure_flights(&self, windows: impl Iterator<Item = Range<u32>>) -> Result<Flights> {
+        let (limits, mut held) =
+            (Arc::new(self.flight_bounds()?.limits(&self.summary.plan)), Held::default());
+        for windows in windows.filter(|_| !limits.is_empty()) {
+            held.merge(self.gather_held(limits.clone(), windows)?);
+        }
+        Ok(held.finish(&self.summary.plan))
+    }
+
+    fn known_flights(&self) -> Option<Arc<Flights>> {
+        self.cache.flights.whole.peek(&self.flights_key()).or_else(|| {
+            let of_recording = has_recorded_flights(self.replayer.scenario());
+            let flights = Arc::new(self.tables.as_ref()?.load_flights(of_recording)?);
+            self.cache.flights.whole.insert(&self.flights_key(), flights.clone(), flights.bytes());
+            Some(flights)
+        })
+    }
+
+    fn flights_key(&self) -> TableOf {
+        self.table_key(has_recorded_flights(self.replayer.scenario()))
+    }
+
+    fn growing_job(&self) -> Option<GrowingJob> {
+        self.tables
+            .as_ref()
+            .filter(|_| has_recorded_flights(self.replayer.scenario()))?
+            .growing_job()
+    }
+
+    fn all_windows(&self) -> Range<u32> {
+        0..self.summary.plan.windows.len() as u32
+    }
+}
+
+impl Flights {
+    fn only(&self, phases: Vec<RangeInclusive<Phase>>) -> Self {
+        let is_kept = |phase: &Phase| phases.iter().any(|own| own.contains(phase));
+        let slower = self.slower.iter().filter(|slower| is_kept(&slower.phase)).copied().collect();
+        Self { rank_ns: Vec::new(), slower, only: Some(phases) }
+    }
+}
