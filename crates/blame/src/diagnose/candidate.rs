@@ -217,7 +217,7 @@ impl Case<'_> {
                     Phase(*it.start().max(&group.phase_at(0).0))
                         ..=Phase(*it.end().min(&(group.shut_down().0 - 1)))
                 };
-                let is_short = suspect.line.phases().len() <= LISTED_RANGES;
+                let is_short = suspect.line.phases().len() <= super::network::LISTED_RANGES;
                 let all =
                     if is_short { suspect.line.phases() } else { vec![suspect.line.extent()] };
                 vec![calls().ranks(plan, ranks).steps(plan, all.iter().map(inside))]

@@ -26,8 +26,8 @@ use crate::incident::{Entry, by_rank};
 use crate::stats::period;
 use crate::{Mend, Result, evidence};
 
-/// A clause lists up to so many ranges of steps. Otherwise it takes as much time off all steps between them.
-const LISTED_RANGES: usize = 64;
+/// A clause lists up to so many ranges of steps. Otherwise it also has the steps between them, whose calls may have overslept.
+pub(super) const LISTED_RANGES: usize = 64;
 const CALLS: [TimeKind; 2] = [TimeKind::Calls, TimeKind::Transfers];
 
 /// Slower flights, and how much of their time the table has.
