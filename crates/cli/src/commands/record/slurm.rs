@@ -24,8 +24,9 @@ const SWITCH: &str = "RIPPLECAST_RECORD";
 /// Record every job under Slurm
 #[derive(Debug, Args)]
 #[command(after_help = "Examples:
-  /usr/local/bin/ripplecast slurm prolog --spools /scratch/ripplecast || true    # the line in Slurm's TaskProlog
-  ripplecast slurm collect --spools /scratch/ripplecast    # after jobs that were killed")]
+  /usr/local/bin/ripplecast slurm prolog --spools /scratch/ripplecast || true  # in the TaskProlog
+  ripplecast slurm install                               # as root, on every host
+  ripplecast slurm collect --spools /scratch/ripplecast  # after jobs that were killed")]
 pub struct Slurm {
     /// A folder that all hosts share, and in which each user may make one [default: in RIPPLECAST_HOME]
     #[arg(long, global = true, value_name = "DIR")]
