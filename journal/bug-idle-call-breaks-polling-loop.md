@@ -20,6 +20,8 @@ The recorder [keeps such waits in the run of polls](bug-test-of-inactive-request
 - A repeated find is a local call. As an empty poll it [made work look like waiting](bug-work-beside-found-probe-is-waiting.md). As a local call it would have done the same, since the probes for a stop message remain and a receive ends a run of probes. So after a repeated find, a receive ends no loop.
 - The first find keeps its edge. If that message comes in the middle of a loop, the loop is two waits, as it is when it tests two requests. A loop that needs both and one that needs only the later give the same rows.
 
+On the judge's seeds 137400000..137400199, the scores and the misses of `diagnose`, `stalls` and `why` were the same with and without this.
+
 A first version kept only the last cancelled receive. The seeded test showed that a loop which cancels two in each turn was still lost.
 
 **In the recorder** (`recorder/src/vain.rs`), a thread remembers the probes that have found something and the requests that it has cancelled, until its next call that does anything else.
