@@ -78,8 +78,11 @@ pub(crate) fn network(
         let sound = calls.iter().copied().filter(|call| call.iter().all(is_sound));
         let paths = fits[0].0.paths;
         (fits, doubts) = best_fits(&Vec::from_iter(sound), paths, lowest_limits);
-        // Their own lines depend on its eager limit.
-        slow_nodes = suspects(&Waits::of(&calls, fits[0].0.paths), &fits[0].1);
+        // Their own lines depend on its eager limit. But a fit to few calls must not lose any of them.
+        let again = suspects(&Waits::of(&calls, fits[0].0.paths), &fits[0].1);
+        if again.iter().map(|slow| slow.node).eq(slow_nodes.iter().map(|slow| slow.node)) {
+            slow_nodes = again;
+        }
     }
     let (ref waits, Fit { mut lines, skips_handshake, .. }) = fits[0];
     let priced = |lines: [Line; 2]| {

@@ -22,8 +22,9 @@ use super::{Spec, failure, notes, resume};
 use crate::Server;
 
 /// The sim crate's `range` and `remedies` tests measure this.
-const RANGE_HOLDS: &str = "The range of a change of network held the truth in over 98% of fresh test \
-    programs, and in about 90% where one node's links were mended. Their network was simulated, and had no contention.";
+const RANGE_HOLDS: &str = "The range of a slower network held the truth in over 98% of fresh test \
+    programs, that of a faster one in over 95%, and that of one node's mended links in over 80%. \
+    Their network was simulated, and had no contention.";
 
 /// Of some tasks. Results merge in any order.
 #[derive(Default, Serialize, Deserialize)]
