@@ -1,0 +1,56 @@
+# Jumps of clocks, as the least change that keeps causality
+
+**Problem.** Jumps were guessed from steps in the difference of two clocks. A jump that was missed left calls that end before their causes in every later step. Each was moved, and
+the compute after it shortened: in a ring, one jump of 5 ms became a finding of 760 ms. The same guess found 18 jumps in a pipeline that had none (seed 130001921).
+
+## The design
+
+1. **Who jumped** (`clock/least_change.rs`). Each node has an offset at every sampled moment. It may drift by 500 ppm for free, and any further change costs its size. Messages and collectives bound the offsets,
+   and a clock cannot have gained more than its longest silence. The cheapest offsets have no jump unless one is needed.
+2. **The solver** (`clock/tension.rs`). That is the dual of a circulation of least cost. Bounds are added in causal order, and a broken one starts two searches, to raise what follows and to lower what precedes. The first to finish is used.
+3. **By how much** (`clock/ties.rs`). Causality gives the jump less the slack that it used up. Messages that were waited for, and exits from collectives, have no slack and give the rest.
+   Where their step breaks no order and no slower network explains it, it goes into the search as further bounds.
+4. **Where** (`clock/dial.rs`). At the moment at which every rank of the node has a span that is longer by that much than its like.
+5. **In a long trace** (`clock/closer.rs`), the ranks around a jump are sampled again.
+6. **What is left** (`clock/possible.rs`). A whole node's stall that no other node's calls confirm gets both readings.
+
+`window/repair.rs` is unchanged. With the jumps gone, what it moves is microseconds.
+
+## Measured
+
+The judge's programs of 2 or more nodes and up to 100 ranks, with offsets of up to 1 s and 50 ppm of drift. One node's clock is set forward by 2, 20 or 300 ms at a random event. A length is wrong if it is off by 0.1 ms and 500 ppm.
+Nothing had been adjusted to seeds 138000000..138000399. A fault of the measuring program lost a few of them, and 286 ran under both.
+
+| Of 286 programs | Before | After |
+|---|---|---|
+| A jump is found | 218 | 259 |
+| No length is wrong | 178 | 226 |
+| No rank has over two wrong lengths | 241 | 285 |
+| A rank's errors add up to over twice the jump | 22 | 1 |
+| Without the jump, one is found | 0 | 0 |
+
+Two programs of that block, and two of 135000000..135000399, still break one of those bounds: 138000306 (three lengths, 0.5 ms in all), 138000159 (5.5 ms for a jump of 2), 135000045 (four lengths, 5.2 ms for 2) and 135000056 (three, 36 ms for 300). They were not examined.
+Jumps back were tried only on two ranks.
+
+In 400 programs under offsets or drift alone (those of 133000000..133001599), `stalls` and `why` were right in 399 before and after.
+
+On 4,096 generated ranks on 2,048 nodes, in a test build on a busy machine:
+
+| Trace | No jump | One of 20 ms | 683 of 20 ms, each at its own time |
+|---|---|---|---|
+| Solver, 12.8 million events, 24.165 ms | 24.175 ms; built in 3.8 s | 24.173 ms; 9.0 s | 24.175 ms; 64 s |
+| Ocean, 11.8 million events, 16,874.2 ms | 16,873.9 ms; 7.0 s | 16,873.5 ms; 15 s | 16,880.2 ms; 186 s. The report says that calls stay up to 18 ms early |
+
+With true clocks both build in about 1 s. A search without jumps looks at 24 to 27 million arcs. The time that it adds was not measured apart from the fit's.
+
+## What each part gained, and what failed
+
+| Tried | Result |
+|---|---|
+| A linear program over all events | Right on three small traces, but 605 ms for 600, since it stops at the least jump. Not built: it needs a general solver, and has no drift |
+| The search, after a fit without jumps has failed | The same answers, but the failing fit took up to 19 s in a small program. The search now comes first |
+| One sample only | In the ocean above, it proved 1.4 ms of the 20, and the fit followed the rest with 1,018 ppm. The run was 11 ms too long. The second sample gives 19,999,977 ns |
+| A budget of 2^27 arcs | 683 jumps need 460 million, so none was found. It is 2^30 |
+| Any step of one link that another link takes back is a jump | 2 of 185 programs with a slow spell of the network got false jumps, and seed 132000118 did too. With the rule that a link has only that step, 0 of 150 fresh ones do |
+| A receive of over 20 us has waited | Copying 100 kB takes 38 us, which made the false jumps of 130001921. It must now outlast the copy |
+| Jumps for a single call that ends too early | They moved a whole clock for one bad timestamp. One such call is now only shifted |
