@@ -1,4 +1,4 @@
-# `diff` evened out only one period of output (partly fixed)
+# `diff` evened out only one period of output
 
 **Found by** a tester of the clients and connectors (a model) that had not written the code.
 
@@ -7,12 +7,8 @@ The answer also said that no cause makes 1% of a difference, above a table of ca
 
 **Cause.** [The fix for one period](bug-diff-fails-same-code-by-part-of-a-period.md) took the commonest distance between long steps, and needed three of them.
 
-**Fix.** Periods are sought in each region too, and taken off the long steps one after the other, shortest first. Two like beats count if they lie at once and twice the period from the run's start.
-The sentence is kept for an answer without findings.
+**First fix.** Periods were sought in each region too, and taken off the long steps one after the other. With output in every second step and in every seventh, 23 and 153 steps of the same code stayed 3.7% apart.
 
-**Open.** With output in every second step and in every seventh, 23 and 153 steps of the same code are 3.7% apart, as before. Probably the median step then has output, so its beats are no peaks.
-A second tester (a model) also saw a false finding where two periods with other writers share a region. No fix was tried. The expected failure `diff/diff-evens-out-one-period-only.py` shows the first.
+**Closed: fixed.** No period is sought. The runs are [compared over the steps that both have](diff-common-steps.md), and that pair is now 0.0% apart.
 
-**Test.** `like_work::outputs_at_several_periods_weigh_alike_in_runs_of_other_lengths` in `crates/cli`.
-
-**Cost.** Not measured. The peaks of all regions are held at once. Output that the shorter run never reached is still a difference.
+**Tests.** `lengths::a_run_equals_each_of_its_prefixes` and `lengths::output_in_most_steps_weighs_alike` in `crates/diff`, and `like_work::outputs_at_several_periods_weigh_alike_in_runs_of_other_lengths` in `crates/cli`.

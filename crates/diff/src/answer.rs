@@ -11,7 +11,7 @@ use crate::change::Change;
 use crate::links::NODE_PARTS;
 use crate::plan::Price;
 use crate::stats::{median, toward_zero};
-use crate::summary::{RankTime, SeriesKey, TraceSummary};
+use crate::summary::{RankTime, SeriesKey, Steps, TraceSummary};
 use crate::thresholds::{ERRORS, LISTED_PART_SHARE, LISTED_SHARE, MAIN_SHARE};
 use crate::uncovered::Uncovered;
 use crate::{NEW, OLD, Plan, SIDES, cut, overlap, scatter, words};
@@ -91,6 +91,9 @@ impl Plan {
         let listed = priced.iter().filter(|it| self.is_listed(it, &priced));
         let findings = listed.filter_map(|(change, price)| self.finding(change, *price));
         let mut findings = findings.chain(scatter).collect_vec();
+        for finding in findings.iter_mut().filter(|_| self.runs[NEW].steps == Steps::None) {
+            finding.text = words::of_whole_runs(&finding.text);
+        }
         findings.sort_by_key(|finding| Reverse(finding.gain_ns.0.abs()));
         let extra_ns = nanos((new_ns - old_ns) * self.runs[NEW].step_count());
         let change_percent = (old_ns > 0.).then(|| 100. * (new_ns / old_ns - 1.));

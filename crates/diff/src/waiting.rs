@@ -5,16 +5,22 @@
 
 use std::collections::BTreeMap;
 
+use ripplecast_wire::DiffCause;
+
 use crate::change::Change;
 use crate::factors::factor;
 use crate::summary::{Kind, TraceSummary};
 use crate::thresholds::LEAST_COUNT_SHARE;
 use crate::{NEW, OLD};
 
-/// By region: how much longer the mean rank waits in a step of NEW, if the run that waits longer there has more
+/// How much longer the mean rank waits in a step of NEW, in each region where the run that waits longer has more
 /// calls that can wait.
 #[derive(Debug, Default)]
-pub struct AddedWaits(BTreeMap<String, f64>);
+pub struct AddedWaits {
+    regions_ns: BTreeMap<String, f64>,
+    /// The same in all regions. A barrier that empties a pipeline makes its ranks wait again while that fills.
+    all_ns: f64,
+}
 
 /// The mean rank's calls in a step that wait for another rank.
 fn waiting_calls(run: &TraceSummary, region: &str) -> f64 {
@@ -39,12 +45,15 @@ impl AddedWaits {
             let has_more = more * (new_ns - old_ns).signum() > LEAST_COUNT_SHARE;
             has_more.then(|| (region.clone(), new_ns - old_ns))
         });
-        Self(each.collect())
+        let [old_ns, new_ns] = [(old, OLD), (new, NEW)].map(|(waiting, side)| {
+            waiting.regions_ns.values().map(|&ns| ns as f64).sum::<f64>() / runs[side].rank_steps()
+        });
+        Self { regions_ns: each.collect(), all_ns: new_ns - old_ns }
     }
 
     /// Each region's goes to the largest change of its calls that has the same direction.
     pub fn hand_to(self, changes: &mut [Change]) {
-        for (region, ns) in self.0 {
+        for (region, ns) in self.regions_ns {
             let is_of_calls = |change: &&mut Change| {
                 let has_calls =
                     change.sizes_ns.keys().any(|key| key.1.is_call() && key.0 == region);
@@ -53,7 +62,8 @@ impl AddedWaits {
             };
             let own = changes.iter_mut().filter(is_of_calls);
             if let Some(change) = own.max_by(|a, b| a.size_ns().total_cmp(&b.size_ns())) {
-                change.unreplayed_ns += ns;
+                let is_wider = change.label.cause == DiffCause::Iterations && self.all_ns / ns > 1.;
+                change.unreplayed_ns += if is_wider { self.all_ns } else { ns };
             }
         }
     }

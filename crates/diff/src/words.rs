@@ -209,9 +209,15 @@ pub fn waiting(step_ns: f64) -> String {
     let cost = size(nanos(step_ns));
     match step_ns {
         0. => String::new(),
-        ..0. => format!(", and ranks wait less for each other there, which saves {cost} of a step"),
-        _ => format!(", and ranks wait more for each other there, which costs {cost} of a step"),
+        ..0. => format!(", and ranks wait less for each other, which saves {cost} of a step"),
+        _ => format!(", and ranks wait more for each other, which costs {cost} of a step"),
     }
+}
+
+/// A finding's text where whole runs are compared, each as one step.
+pub fn of_whole_runs(text: &str) -> String {
+    let text = text.replace(" of a step", " of the run").replace(" to a step", " to the run");
+    text.replace(" a step", " in the run")
 }
 
 pub fn scatter(plan: &Plan, finding: &DiffFinding) -> String {

@@ -15,7 +15,7 @@ use serde_json::Value;
 
 use crate::fault::ONCE_A_STEP;
 use crate::generate::pick;
-use crate::program::Call;
+use crate::program::{Call, Collective, Communicator, Instruction, Pattern};
 use crate::{Execution, Fault, Machine, Product, Program, Scale, Shape, execute, generate};
 
 /// Changes are drawn again until together they move the step by this share.
@@ -23,6 +23,9 @@ const LEAST_SHARE: f64 = 0.04;
 /// A program that so many draws do not move gets no change.
 const MOST_DRAWS: usize = 50;
 const ITERATION: &str = "solve/multiply";
+const BARRIER: &str = "timer";
+/// From this seed on, a pair may differ in the order of its calls.
+const FIRST_REORDERED_SEED: u64 = 139_000_000;
 
 #[derive(Clone, Debug)]
 enum Change {
@@ -51,6 +54,10 @@ enum Change {
     Files(Fault),
     /// All compute varies by this share from visit to visit.
     Scatter(f64),
+    /// One at the start of each step.
+    Barriers,
+    /// Halos are waited for before the work that hid them.
+    LostOverlap,
 }
 
 #[derive(Clone)]
@@ -97,6 +104,33 @@ impl Job {
         }
     }
 
+    fn add_barriers(&mut self) {
+        let Program { groups, communicators, code, .. } = &mut self.program;
+        let (members, comm) = (groups[0].ranks.clone(), communicators.len());
+        let barrier = Collective { pattern: Pattern::Barrier, comm, root: members[0], bytes: 0 };
+        for &rank in &members {
+            let with_barrier = |instruction: Instruction| {
+                let begins_step = matches!(instruction.call, Call::Step(Some(_)));
+                let barrier =
+                    Instruction { call: Call::Collective(barrier, None), region: BARRIER };
+                [instruction].into_iter().chain(begins_step.then_some(barrier))
+            };
+            let own = &mut code[rank as usize];
+            *own = std::mem::take(own).into_iter().flat_map(with_barrier).collect();
+        }
+        communicators.push(Communicator { members, first_group: None });
+    }
+
+    fn lose_overlap(&mut self) {
+        for code in &mut self.program.code {
+            for at in (1..code.len()).rev() {
+                if code[at - 1].region == "interior" && matches!(code[at].call, Call::Waitall(_)) {
+                    code.swap(at - 1, at);
+                }
+            }
+        }
+    }
+
     fn run<'a>(&self, changes: impl Iterator<Item = &'a Change>) -> Execution {
         let (mut job, ranks) = (self.clone(), f64::from(self.program.ranks()));
         for change in changes {
@@ -115,6 +149,8 @@ impl Job {
                 Change::Links { node, extra_latency_ns } => {
                     job.machine.slow_node = Some((node, extra_latency_ns));
                 }
+                Change::Barriers => job.add_barriers(),
+                Change::LostOverlap => job.lose_overlap(),
                 Change::Scatter(share) => job.program.scatter = share,
                 Change::Delay(fault) | Change::Network(fault) | Change::Files(fault) => {
                     job.faults.push(fault);
@@ -172,6 +208,8 @@ impl Job {
             }),
             5 if rng.bool() => Change::Gradient { region, percent },
             5 => Change::Scatter(pick(rng, &[0.15, 0.3])),
+            6 if program.features.contains(&"overlap") => Change::LostOverlap,
+            6 if program.groups.len() == 1 => Change::Barriers,
             _ => return None,
         })
     }
@@ -189,6 +227,8 @@ impl Change {
             Self::Links { .. } => "links",
             Self::Files(_) => "files",
             Self::Scatter(_) => "scatter",
+            Self::Barriers => "barriers",
+            Self::LostOverlap => "overlap",
         }
     }
 
@@ -207,7 +247,9 @@ impl Change {
             (Self::Delay(fault), "nodes") => is_among("ranks", fault.culprits()),
             (Self::Gradient { region, .. }, "compute" | "imbalance") => is_in(region),
             (Self::Links { node, .. }, "links") => finding["nodes"] == serde_json::json!([node]),
+            (Self::Barriers, "iterations") => is_in(BARRIER),
             (Self::Network(_), "transfers")
+            | (Self::LostOverlap, "overlap")
             | (Self::Iterations(_), "iterations")
             | (Self::Files(_), "files")
             | (Self::Scatter(_), "scatter" | "noise" | "compute") => true,
@@ -271,6 +313,7 @@ impl Pair {
             let count = counts.next().unwrap_or(0);
             // A wider spread is tried alone, since no finding could tell it from the others.
             let mut kinds = Vec::from_iter(0..if count == 1 { 6 } else { 5 });
+            kinds.extend((seed >= FIRST_REORDERED_SEED).then_some(6));
             rng.shuffle(&mut kinds);
             let mut drawn = Vec::from_iter(kinds.iter().filter_map(|&it| new.draw(rng, it, span)));
             let mut both = drawn.split_off(count.min(drawn.len()));

@@ -61,7 +61,8 @@ impl Diff {
 fn describe(text: &mut Text, diff: &queries::Diff) {
     let queries::Diff { old, new, findings, .. } = diff;
     text.line(&diff.answer);
-    let mut table = Table::new(&[">", ">a step", ">change", "cause"]);
+    let unit = if old.steps.max(new.steps) > 1 { ">a step" } else { ">the run" };
+    let mut table = Table::new(&[">", unit, ">change", "cause"]);
     let share = |ns: Nanos| {
         signed_percent(diff.change_percent.map(|_| 100. * ns.0 as f64 / old.mean_step_ns.0 as f64))
     };

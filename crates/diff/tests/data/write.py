@@ -1,4 +1,4 @@
-"""Writes the summaries that `tests/runs/older.rs` reads, with the binary of release 0.6.0: write.py BINARY.
+"""Writes the summaries that `tests/runs/older.rs` reads. It takes the binary of release 0.6.0.
 
 It needs the `zstd` program, to find each summary among the home's files.
 """

@@ -50,3 +50,12 @@ fn tasks_of_unlike_lengths_hide_no_fault_and_make_none() {
         assert!((0.85..1.15).contains(&share), "{diff:?}");
     }
 }
+
+#[test]
+fn the_times_of_whole_runs_are_not_told_as_those_of_a_step() {
+    let score = crate::judged(64_000_191);
+    assert!(
+        !score.findings.is_empty()
+            && score.findings.iter().all(|text| text.contains(" in the run"))
+    );
+}

@@ -4,7 +4,7 @@ use fastrand::Rng;
 use ripplecast_wire::{Diff, DiffCause};
 
 use crate::jobs::{Op, RANKS, all, job};
-use crate::{Recorded, diff, step_ns};
+use crate::{Recorded, diff, judged, step_ns};
 
 /// Each of the two orders has so much on one cause and region, and no other cause but `beside`.
 fn assert_cause(
@@ -113,5 +113,14 @@ fn pauses_that_fall_out_of_step_are_those_of_all_ranks() {
         assert_eq!(finding.ranks.len(), RANKS);
         let pauses_ns = 30_000_000 / i64::from(period);
         assert!(20 * (finding.spent_change_ns.0 - pauses_ns).abs() < pauses_ns, "{finding:?}");
+    }
+}
+
+#[test]
+fn the_judges_barriers_and_lost_overlap_get_their_prices() {
+    // A barrier that empties a pipeline, and a solver's halo beside two other changes.
+    for (seed, kind) in [(139_000_134, "barriers"), (139_000_130, "overlap")] {
+        let score = judged(seed);
+        assert!(score.kinds.contains(&kind) && score.holds_apart(), "{seed}");
     }
 }

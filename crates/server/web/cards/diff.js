@@ -5,12 +5,15 @@ import { card, command, faint, h, meter, notes, table } from '../dom.js';
 import { count, runCommand, signedTime, time, unbroken } from '../words.js';
 import { findingItem, hostsOf } from './diagnosis.js';
 
+/** Whole runs are compared as one step each. @param {Diff} diff */
+const unit = (diff) => (Math.max(diff.old.steps, diff.new.steps) > 1 ? ' a step' : ' in the run');
+
 /** @param {Diff} diff @param {DiffFinding} finding */
 function item(diff, finding) {
   const { cause, text, step_ns, gain_ns, replayed, scenario, old_scenario } = finding;
   const commands = /** @type {const} */ ([[diff.new, scenario], [diff.old, old_scenario]]);
   return findingItem({
-    price: [h('strong', { class: step_ns < 0 && 'good' }, replayed ? '' : '~', signedTime(step_ns)), faint(' a step')],
+    price: [h('strong', { class: step_ns < 0 && 'good' }, replayed ? '' : '~', signedTime(step_ns)), faint(unit(diff))],
     bar: meter(Math.abs(step_ns), Math.max(...diff.findings.map((other) => Math.abs(other.step_ns)))),
     text,
     facts: [cause, hostsOf(finding), `${signedTime(gain_ns)} in all`],
@@ -27,7 +30,7 @@ export function diffCards(diff, name = (side) => side.trace) {
     card('What changed', null,
       h('p', { class: 'answer' }, unbroken(diff.answer)),
       diff.findings.length > 0 && h('ol', { class: 'findings', 'aria-label': 'Findings' }, diff.findings.map((finding) => item(diff, finding))),
-      h('p', {}, `Unexplained: ${signedTime(diff.unexplained_ns / Math.max(1, diff.new.steps))} a step, of ${signedTime(diff.mean_step_change_ns)}.`),
+      h('p', {}, `Unexplained: ${signedTime(diff.unexplained_ns / Math.max(1, diff.new.steps))}${unit(diff)}, of ${signedTime(diff.mean_step_change_ns)}.`),
       notes(diff.notes)),
     card('The two runs', null, table(['Trace', '>Ranks', '>Nodes', '>Steps', '>Mean step', '>Median step', '>Outside the steps', '>Whole run'], rows)),
   ];
