@@ -51,7 +51,11 @@ pub(crate) fn recipe(
         StepGroup::leave_room(&mut groups);
     }
     let sampling = Sampling::partners(&sampled.fit_samples).unwrap_or_default();
-    let unmodelled = survey.counters.keys().filter_map(|name| name.strip_prefix("not modelled: "));
+    // Releases before 0.7 counted GPU streams without that prefix.
+    let unmodelled = survey.counters.keys().filter_map(|name| {
+        name.strip_prefix("not modelled: ")
+            .or(name.starts_with("GPU streams").then_some(name.as_str()))
+    });
     // A tight loop is interrupted now and then too.
     let pauses = (survey.long_pauses > survey.polling_loops / 16)
         .then_some("long pauses between polls, which make a wait end only at the next poll");

@@ -7,7 +7,7 @@ use std::path::Path;
 use ripplecast_formats::{ImportOptions, import};
 use ripplecast_graph::{Tuning, build_in_memory_with};
 use ripplecast_sim::{MemoryGraph, Outline, Protocol};
-use ripplecast_trace::MemoryTrace;
+use ripplecast_trace::{MemoryTrace, TraceBuilder};
 
 use crate::support::scenario;
 
@@ -42,4 +42,12 @@ fn no_step_is_shorter_than_its_kernels_and_the_range_holds_a_wait_that_shrinks()
             );
         }
     }
+}
+
+#[test]
+fn streams_that_an_earlier_release_counted_are_not_modelled() {
+    let mut job = TraceBuilder::new(1);
+    job.rank(0).count("GPU streams, seen only as their rank's compute").compute(1_000);
+    let plan = build_in_memory_with(&job.finish(), Tuning::default()).unwrap().plan;
+    assert!(plan.unmodelled.iter().any(|what| what.contains("GPU")));
 }
