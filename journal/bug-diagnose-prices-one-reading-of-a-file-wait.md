@@ -1,4 +1,4 @@
-# `diagnose` priced one reading of a wait for a file and messages (partly fixed)
+# `diagnose` priced one reading of a wait for a file and messages
 
 **Found by** a tester of recent fixes (a model) that had not written the code.
 
@@ -9,7 +9,8 @@
 **Fix.** That of communication or of file calls moves out by the time of those waits, as far as the finding's steps have room for them. A note gives both readings.
 `tolerance` says "at least", with both readings. A run whose range has some width no longer says that no event changed.
 
-**Open.** A slow sender is still priced as if the message had ended last, with the note and no range, though a write may hide all its lateness.
-Widening every finding's range [was undone](bug-short-file-waits-hide-any-gain.md). A fix needs the gain at the low end's edges, which `run` has. The expected failure is `explanations/diagnose-prices-one-reading-of-a-file-wait.py`.
+**Closed as two truths with one input.** A slow sender was still priced as if the message had ended last, though a write may hide all its lateness. Widening every finding's range [was undone](bug-short-file-waits-hide-any-gain.md).
+Now each finding of compute is replayed at both ends of a run's range, and the low end has the file take all of such a wait. So the gain of 240 ms has a range from 0. The first sentence gives communication's range too.
+Where a trace only counts such waits beside large messages, as OTF2 does, the range falls by all ranks' time in them. See [Open costs](open-costs.md).
 
-**Test.** `combined::the_range_holds_whether_a_wait_for_both_...` in `crates/cli`. The cost was not measured.
+**Tests.** `ends::` in `crates/blame`, and `combined::the_range_holds_whether_a_wait_for_both_...` in `crates/cli`.

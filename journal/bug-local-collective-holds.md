@@ -1,4 +1,4 @@
-# A delay spreads through a collective that waits for nobody (partly open)
+# A delay spread through a collective that waits for nobody
 
 **Found by** a tester (a model) that had not written the code, as a lead. Another model showed it on real jobs.
 
@@ -10,12 +10,12 @@
 
 **Test.** `record::calls::giving_a_communicator_hints_ties_no_ranks_and_is_counted`.
 
-## Open
+## The other calls
 
-Others depend on the library. On two ranks of one host, nobody waited in MPICH 4.0's `MPI_File_sync`, or in Open MPI 4.1's `MPI_File_set_info`, `MPI_Win_set_info` and a small `MPI_File_write_at_all`. The other library held both ranks in each.
-A member that leaves before the last enters does not show that the last needs nobody: in `MPI_File_set_atomicity`, rank 0 leaves at once and rank 1 waits for it. So only a range can be right.
+They depend on the library. On two ranks of one host, nobody waited in MPICH 4.0's `MPI_File_sync`, or in Open MPI 4.1's `MPI_File_set_info`, `MPI_Win_set_info` and a small `MPI_File_write_at_all`. The other library held both ranks in each.
+A member that leaves before the last enters does not show that the last needs nobody: in `MPI_File_set_atomicity`, rank 0 leaves at once and rank 1 waits for it.
 
-Its low end would drop these edges wherever a member left early. That was designed and not built: the member may have left in an earlier window, which does not carry its end, so the range would depend on how time is split.
-Doubting every such edge would also take the cuts from programs that use fences.
+**Closed as two truths with one input.** The range holds both: 0 to 12 ms. Its low end drops such a function's edges, unless the survey saw its members leave together after a late one, and never one leave early.
+That is decided once a trace, so windows do not matter. A function in doubt makes no cut, and fences that are seen to hold keep theirs. See [Open costs](open-costs.md).
 
-**Expected failure.** `tests/known_issues/explanations/local-collective-holds.py`.
+**Test.** `twins::a_delay_need_not_spread_through_a_call_that_was_not_seen_to_hold_its_members` in `crates/sim`.

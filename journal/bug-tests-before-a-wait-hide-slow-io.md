@@ -1,4 +1,4 @@
-# A write that ends during work does not follow `--slow-io` (open)
+# A write that ended during work did not follow `--slow-io`
 
 **Found by** a tester of recent fixes (a model) that had not written the code.
 
@@ -6,6 +6,9 @@
 
 **Cause.** Only the time in file calls is scaled. [The pauses between tests](bug-naps-hide-file-wait.md) widen the range only if a test ends the request.
 
-**No fix was tried.** Counting these pauses too would mend the range. The figure needs an edge from the request's post to its end.
+**Fixed.** The recorder and the reader of tables keep a file request's post and end in the chunks. The request has an edge from its post until its last failed test, which `--slow-io` scales: 1,098 ms.
+Without tests, any length up to the wait gives the same rows, so the range holds them all. Its low end has no edge, since the graph tells a failed test from a small write only by its length. See [Open costs](open-costs.md).
 
-**Expected failure.** `tests/known_issues/explanations/tests-before-a-wait-hide-slow-io.py`.
+**Limits.** A stored trace must be recorded or imported again. OTF2 has only the range from its pauses between tests. Paraver has none, and neither has one for a hidden write that was never tested.
+
+**Tests.** `twins::a_write_lasts_from_its_post_...` in `crates/sim`, and `combined::a_write_that_tests_found_unfinished_follows_slow_io` and `record::files` in `crates/cli`.
