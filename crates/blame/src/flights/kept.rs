@@ -15,8 +15,8 @@ use crate::run::TableOf;
 use crate::{Result, Run};
 
 const FLIGHTS_BYTES: usize = 32 << 20;
-/// Enough for a job of 65,536 ranks with a dozen paths each.
-const LASTING_BYTES: usize = 128 << 20;
+/// Enough for a job of 65,536 ranks with twenty paths each.
+const LASTING_BYTES: usize = 256 << 20;
 
 /// The bounds in a running job's first windows, which its later snapshots have too.
 struct Lasting {
