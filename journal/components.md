@@ -9,6 +9,7 @@ The test for a task farm had its own notion of linked ranks, [which start-up foo
 ## The design
 
 - Every survey notes a rank's partners in the steps between its first and its last (`graph/src/survey/links.rs`). The first and the last are left out, since they may hold start-up and shut-down.
+  With four steps or fewer the last counts too. Without that, a coupling in every fourth step split a four-step trace of 0.6.0 into three groups, and its stored runs lost their detail.
   A batch whose partners are all known is skipped.
 - A *component* is the ranks that those link. Each is sorted into groups by itself, and the farm test uses the same components.
 - Ranks that deal with nobody count as one component, or a job without communication would have a group for each rank.

@@ -1,6 +1,7 @@
 //! Notes whom a rank deals with inside its loop of steps.
 //!
 //! The first step may hold the start-up and the last the shut-down, so only those between them count.
+//! If those are not most of the steps, they cannot show that two ranks never meet, and the last counts too.
 
 use ripplecast_trace::Step;
 use rustc_hash::FxHashMap;
@@ -61,8 +62,11 @@ impl LinkFinder {
         }
     }
 
-    pub fn finish(self, last_step: Option<Step>) -> Links {
-        let inner = self.0.into_iter().filter(|&(_, step)| Some(step) != last_step);
+    pub fn finish(self, first_step: Option<Step>, last_step: Option<Step>) -> Links {
+        let between =
+            |last: &Step| last.0.saturating_sub(first_step.unwrap_or(*last).0).saturating_sub(1);
+        let left_out = last_step.filter(|last| between(last) > 2);
+        let inner = self.0.into_iter().filter(|&(_, step)| Some(step) != left_out);
         let mut partners = Vec::from_iter(inner.map(|(partner, _)| partner));
         partners.sort_unstable();
         let mut links = Links::default();

@@ -427,7 +427,7 @@ impl<'a> Surveyor<'a> {
         self.rank.most_closes = self.ends.most_closes;
         self.rank.most_let_go = reader.most_let_go;
         self.rank.contacts = self.contacts.finish();
-        self.rank.links = self.links.finish(self.rank.last_step);
+        self.rank.links = self.links.finish(self.rank.first_step, self.rank.last_step);
         let blocks = self.blocks.finish();
         self.rank.blocks = FxBuildHasher.hash_one(&blocks);
         self.found.blocks.insert(self.rank.blocks, blocks);
