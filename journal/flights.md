@@ -30,7 +30,7 @@ The tiles lacked one thing, a polling loop's last pause, which is now in its act
 | A handshake's upper bound ran from its send | A server's queue was in the bound, and two networks that cost 7 and 22% were cleared (100000006, 100000168) | It runs from the later side |
 | The held calls' share was taken off all calls | A finding of 10.5 ms in sound MITgcm | The share is of all calls in those steps |
 | Steps in a row were cleared together, for jobs that poll | It mended nothing | Each step goes by its own flights |
-| A proven loss could still be a stall's echo | 55 ms were charged to a rank that stalled in two of the three steps (133005007) | It cannot |
+| A proven loss could still be a stall's echo | 55 ms were charged to a rank that stalled in two of the three steps (133005007) | It cannot, unless that rank was stopped inside a call, where it may have held a message back |
 
 ## What it gained
 

@@ -23,6 +23,8 @@ const ECHO_STEPS: u32 = 2;
 #[derive(Clone, Copy, Default)]
 struct Worst {
     outside_ns: i64,
+    /// The part of that in which a rank was stopped inside a call, and so may have held back a message.
+    stopped_ns: i64,
     /// Those of two different ranks.
     calls: [(i64, RankId); 2],
     /// Of the median rank's calls.
@@ -71,6 +73,9 @@ impl Calls {
             };
             for (at, ns) in each(&of(|kind| !kind.is_call())) {
                 all[at].outside_ns = ns.max(all[at].outside_ns);
+            }
+            for (at, ns) in each(&of(TimeKind::is_away)) {
+                all[at].stopped_ns = ns.max(all[at].stopped_ns);
             }
             for (at, ns) in each(&of(|kind| kind == TimeKind::Calls)) {
                 let (own, [first, second]) = ((ns, delays[0].rank), all[at].calls);
@@ -220,7 +225,8 @@ impl Calls {
                 let (mut own, mut left) = (Vec::<Echo>::new(), Vec::new());
                 for span in line.spans.iter().cloned() {
                     let source = self.source(&span, own.last().filter(|_| is_unlinked), is_brief);
-                    match source.filter(|_| !case.are_slower(&span)) {
+                    let has_held = |at: u32| 2 * self.worst[at as usize].stopped_ns >= span.step_ns;
+                    match source.filter(|&at| has_held(at) || !case.are_slower(&span)) {
                         Some(source) => own.push(Echo { source, span }),
                         None => left.push(span),
                     }
