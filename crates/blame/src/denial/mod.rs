@@ -119,6 +119,7 @@ impl Run {
         if claim == Claim::Healthy {
             doubts.extend(self.slower_majorities(table, scope)?);
             doubts.extend(self.slowdowns_meanwhile(table, scope));
+            doubts.extend(self.unlisted_slowdowns(table, scope));
         }
         if claim == Claim::NoFault {
             doubts.extend(self.long_steps(scope)?);
@@ -250,6 +251,25 @@ impl Run {
             })
         };
         scope.phases.iter().enumerate().filter_map(doubt).collect()
+    }
+
+    /// For a list of stalls that is empty: the table's slowdowns of compute, which steps of unlike lengths may hide.
+    fn unlisted_slowdowns(&self, table: &LossTable, scope: &Scope) -> Vec<Doubt> {
+        let (summary, plan) = (&self.summary, &self.summary.plan);
+        let slowdowns = table.slowdowns.iter().filter(|it| {
+            scope.on_path.is_none()
+                && it.column.kind == TimeKind::Compute
+                && table.has_ranks_in(plan, it.peers, summary.group_index)
+                && scope.has_phase(summary, it.phase)
+        });
+        let surpluses = slowdowns.map(|it| Surplus {
+            peers: it.peers,
+            column: it.column,
+            spent_ns: it.median.ns,
+            excess_ns: it.excess_ns,
+            quickest: Some(it.usual_phase),
+        });
+        self.above_quickest(table, scope, surpluses.collect())
     }
 
     /// For one step: what a linked step group lost as a whole in a step that spans several of this length. A delay

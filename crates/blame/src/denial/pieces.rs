@@ -1,4 +1,4 @@
-//! Looks inside steps that each hold many like pieces of work.
+//! Looks inside steps that each hold many like pieces of work, and at the rounds that found steps leave out.
 //!
 //! A quick spell at either end of the run may be a small part of such a step, and then hardly shows in its sum. What
 //! only some peers lose is in the table under any steps, so this reads the peer with the median pace. Pieces are alike
@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::ops::RangeInclusive;
 
 use itertools::Itertools;
-use ripplecast_sim::loss::thresholds::FEWEST;
+use ripplecast_sim::loss::thresholds::{FEWEST, USUAL_PARTS};
 use ripplecast_sim::loss::{Column, LossTable, PeerGroup, Surplus, TimeKind, chance_ratio};
 use ripplecast_tile::{Phase, RegionId, WindowId, WorkKind};
 use ripplecast_trace::{Op, RankId};
@@ -79,20 +79,23 @@ impl Run {
             (self.summary.of_group(peers.group), table.peers_index(peers.ranks[0]));
         let (group, last) = (summary.group(), summary.group().steps.len() - 1);
         let usual = summary.lengths.usual_step.filter(|step| (1..last).contains(step));
-        let usual = group.phase_at(usual.unwrap_or(last / 2));
-        let has_many = table.references_in(&summary.plan, usual).any(|it| {
-            it.peers == index
-                && it.column.kind == TimeKind::Compute
-                && it.median.pieces >= FEWEST as u64
-        });
-        if !has_many {
+        let usual = usual.unwrap_or(last / 2);
+        let cells = table.references_in(&summary.plan, group.phase_at(usual));
+        let compute = cells.filter(|it| (it.peers, it.column.kind) == (index, TimeKind::Compute));
+        let pieces = compute.map(|it| it.median.pieces as usize).max().unwrap_or(0);
+        // Marked steps of few pieces hide nothing.
+        if pieces < if summary.plan.steps_are_found { 1 } else { FEWEST } {
             return Ok(Vec::new());
         }
+        // So many steps have enough pieces to show their scatter.
+        let steps = USUAL_PARTS.div_ceil(pieces).min(last - 1);
+        let usual = usual.min(last - steps);
+        let usual = group.phase_at(usual)..=group.phase_at(usual + steps - 1);
         let pace = |rank: &RankId| table.paces[rank.index()].ratio().unwrap_or(1.);
         let by_pace =
             peers.ranks.iter().sorted_by(|left, right| pace(left).total_cmp(&pace(right)));
         let rank = *by_pace.as_slice()[(peers.ranks.len() - 1) / 2];
-        let mut usual = self.like_pieces(rank, usual..=usual)?;
+        let mut usual = self.like_pieces(rank, usual)?;
         usual.retain(|_, pieces_ns| pieces_ns.len() >= FEWEST);
         let mut largest = Vec::new();
         // Found steps leave the rounds that do not fill one to start-up and shut-down.
@@ -104,8 +107,8 @@ impl Run {
                 (excess_ns > 0).then(|| Surplus {
                     peers: index,
                     column: Column { region: likeness.0, kind: TimeKind::Compute },
-                    spent_ns: usual_ns.iter().sum(),
-                    excess_ns,
+                    spent_ns: usual_ns.iter().sum::<i64>() / steps as i64,
+                    excess_ns: excess_ns / steps as i64,
                     quickest: Some(end),
                 })
             });
@@ -116,7 +119,7 @@ impl Run {
         Ok(largest)
     }
 
-    /// Each of the scope's steps that is not itself so much shorter is taken to have as much as the usual one.
+    /// Each of the scope's steps whose own work is not that much quicker is taken to have as much as the usual one.
     pub(super) fn surpluses_within_steps(
         &self,
         table: &LossTable,
@@ -129,14 +132,17 @@ impl Run {
                 continue;
             }
             let in_a_step = self.surpluses_in_a_step(table, peers)?;
-            let (lengths, step_ns) = (
-                &self.summary.of_group(peers.group).lengths,
-                in_a_step.iter().map(|it| it.excess_ns).sum::<i64>(),
-            );
-            let steps = (0..group.steps.len()).filter(|&step| {
-                scope.has_phase(&self.summary, group.phase_at(step))
-                    && 2 * lengths.excess_ns(step) > -step_ns
-            });
+            let Some(index) = in_a_step.first().map(|it| it.peers) else { continue };
+            let step_ns = in_a_step.iter().map(|it| it.excess_ns).sum::<i64>();
+            let is_quick = |phase: Phase| {
+                let alike = table.references_in(plan, phase).filter(|it| {
+                    (it.peers, it.column.kind) == (index, TimeKind::Compute)
+                        && it.median.pieces == it.usual.pieces
+                });
+                2 * alike.map(|it| it.usual.ns - it.median.ns).sum::<i64>() >= step_ns
+            };
+            let steps = (0..group.steps.len()).map(|step| group.phase_at(step));
+            let steps = steps.filter(|&it| scope.has_phase(&self.summary, it) && !is_quick(it));
             let steps = steps.count() as i64;
             all.extend(in_a_step.into_iter().map(|surplus| Surplus {
                 spent_ns: steps * surplus.spent_ns,

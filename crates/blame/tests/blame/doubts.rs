@@ -36,8 +36,9 @@ fn denial(built: &Built) -> Option<String> {
 /// All ranks, or most, turn slow for good after at least two of the program's steps.
 #[test]
 fn a_loss_of_most_ranks_is_denied_under_no_choice_of_steps_marks_or_regions() {
-    let tried = std::sync::atomic::AtomicU32::new(0);
-    let seeds = std::env::var("RIPPLECAST_DENIED").unwrap_or("139000000..139000049".into());
+    let denials = parking_lot::Mutex::new(Vec::new());
+    let seeds = std::env::var("RIPPLECAST_DENIED")
+        .unwrap_or("139000000..139000049,139001027,139001087,139001203".into());
     for_each_seed(&seeds, |seed| {
         let (case, rng) = (Case::simulated(seed), &mut Rng::with_seed(seed));
         let (program, group) = (&case.program, &case.program.groups[0]);
@@ -65,16 +66,18 @@ fn a_loss_of_most_ranks_is_denied_under_no_choice_of_steps_marks_or_regions() {
             let counts = counts.filter(|_| disguise != Some(Disguise::HiddenMarks));
             for built in counts.filter_map(|count| cut(&trace, count)).chain([Built::new(&trace)]) {
                 let steps = built.run.summary.group().steps.len();
-                assert_eq!(
-                    denial(&built),
-                    None,
-                    "seed {seed}, {disguise:?}, {steps} steps: {fault}"
-                );
-                tried.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+                let about = |denial| {
+                    format!("{seed}, {disguise:?}, {steps} steps, {case}, {fault}: {denial}")
+                };
+                let denial = denial(&built).map(about);
+                denials.lock().push(denial);
             }
         }
     });
-    assert!(tried.into_inner() > 100);
+    let denials = denials.into_inner();
+    println!("{} traces", denials.len());
+    assert!(denials.len() > 100);
+    assert_eq!(Vec::from_iter(denials.into_iter().flatten()), [""; 0]);
 }
 
 /// Each of 240 rounds has a long piece of work, a halo, a short one and a sum. Both take `pace` times as long.
