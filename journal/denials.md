@@ -51,9 +51,9 @@ A doubted step has the verdict `undecided` or `imbalance`, and no new one, becau
 |---|---|
 | The longest such stretch | It spread over the deal around a fault (120..179 for 125..144), and failed an existing test. The stretch with the widest gap is taken |
 | A rank's load as its level and its delays | Of 24 hand-made jobs (eight kinds of load, three sizes), it named all sixteen ranks and priced them within 5% in 20, against 7 before |
-| With the pace beneath each delay, which need not be a level | 20 of 24 |
+| With the pace beneath each delay, which need not be a level | No gain by itself: the same 20 of 24 |
 
-What is left: where each rank's load is drawn anew in every step, the table's scatter is over 150% and some of the slow ranks have no delay at all. Fourteen of sixteen are then named, at 15.5 ms for 28.1 ms.
+What is left: two jobs with a deep, quick wave have no finding for the slow ranks. And where each rank's load is drawn anew in every step, the table's scatter is over 150% and some of the slow ranks have no delay at all. Fourteen of sixteen are then named, at 15.5 ms for 28.1 ms.
 
 ## Results
 

@@ -64,6 +64,21 @@ fn ranks_that_pass_the_crest_of_a_moving_load_are_named_and_priced() {
     }
 }
 
+/// The open part of new-fault-hides-in-uneven-load.
+#[test]
+#[should_panic(expected = "the slow ranks are not named")]
+fn ranks_that_pass_the_crest_of_a_deep_and_quick_wave_are_named() {
+    let built = loaded([128, 60], 50 * US, |rank, step| match rank {
+        24..40 => 0.8 * if step >= 50 { 1.55 } else { 1. },
+        _ => 0.65 + 0.35 * (TAU * (f64::from(rank) / 128. + f64::from(step) / 40.)).sin(),
+    });
+    let planted = (FindingKind::Slow, Vec::from_iter(24..40), [50, 59]);
+    assert!(
+        faults(&built.run.diagnose().unwrap()).contains(&planted),
+        "the slow ranks are not named"
+    );
+}
+
 #[test]
 fn deals_after_an_even_start_are_no_ranks_fault() {
     let built = loaded([32, 600], 150 * US, |rank, step| {
