@@ -12,8 +12,11 @@ That waits until the live servers must have all that was acknowledged, since the
 
 **Beside 0.5.0.** Those servers know no imports. Three ways failed: exiting took the majority with it, waiting held up every upload, and trusting a folder that joined under a member's name let a trial's chunks replace the cluster's.
 All tried to tell the cluster's own folder from a stranger's, which look the same. Now nothing is told apart. The packs of open traces are renamed to `*.aside`, and the server joins as one with a wiped disk, which the first promise allows.
-A later start imports them, once no 0.5.0 is listed and every server is up or covered. Only then do the other copies show which of the folder's newer chunks are the cluster's own.
+A later start imports them, once no 0.5.0 is listed and every server is up or covered. Only then do the other copies show which of their records the cluster has too.
 The same holds for a folder that names another cluster, which used to be imported among servers that could not read that.
+
+**The first way back replaced chunks.** It renamed the packs, and then imported all that no other server had. A tester (a model) had chunks acknowledged by this server and one other, lost and forgot that one, and restarted this one before the repair.
+The trial's bytes won in 3 runs of 3. The imports are now saved before the rename, and list only what lies aside (`variants::packs_that_come_back_from_aside_…` in `crates/store`).
 
 Restarting by itself to import them was rejected: it would come just as an operator ends a rolling upgrade, and could cost the majority.
 

@@ -4,7 +4,7 @@
 //! server takes part, it saves [imports](crate::ballots) that list what it brings. It first asks what
 //! the cluster has of its own, since two histories have many records in common.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::SeqCst;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -38,6 +38,14 @@ impl Request for ListOwn {
 
 /// Whether the cluster has had a term.
 pub type SharedPast<'a> = &'a (dyn Fn(u64) -> bool + Sync);
+
+/// Which records of a group come from another history.
+enum Brought<'a> {
+    /// All that this server has, unless they are from a past that it shares.
+    All(Option<SharedPast<'a>>),
+    /// These, unless it also has them as the cluster's own.
+    Aside(BTreeSet<Id>),
+}
 
 impl Store {
     pub(crate) fn serve_adoptions(&self) {
@@ -80,11 +88,24 @@ impl Store {
         Ok(!self.0.packs.aside()?.is_empty())
     }
 
-    /// Ends [`Self::set_aside`]. An import must follow before this server takes part.
-    pub async fn take_packs_back(&self) -> std::io::Result<()> {
-        assert!(self.is_withheld(), "no other server may see these records");
+    /// Ends [`Self::set_aside`], after saving imports of what the `open` owners have aside.
+    ///
+    /// The imports come first and list nothing else, so the records that this server has taken since
+    /// stay the cluster's own, even if it has their only copy or stops half-way.
+    pub async fn take_packs_back(
+        &self,
+        open: &[Owner],
+        arrival: Arrival,
+        members: &[ServerId],
+    ) -> Result<(), StoreError> {
+        for &owner in open {
+            let store = self.clone();
+            let groups = self.offload(move || store.0.packs.records_aside(owner)).await?;
+            let brought = groups.into_iter().map(|(number, ids)| (number, Brought::Aside(ids)));
+            self.import_groups(owner, brought.collect(), arrival, members).await?;
+        }
         let store = self.clone();
-        self.offload(move || store.0.packs.take_back()).await
+        Ok(self.offload(move || store.0.packs.take_back()).await?)
     }
 
     /// Saves imports of what it has of `owner`, and none of `members` has as the cluster's own.
@@ -97,9 +118,21 @@ impl Store {
         members: &[ServerId],
         shared: Option<SharedPast<'_>>,
     ) -> Result<(), StoreError> {
-        assert_eq!(self.layout().epoch, 0, "no other server has seen these records");
         self.load(owner).await;
-        let numbers = Vec::from_iter(self.0.packs.tallies(owner).iter().map(|it| it.number));
+        let tallies = self.0.packs.tallies(owner);
+        let brought = tallies.iter().map(|tally| (tally.number, Brought::All(shared)));
+        self.import_groups(owner, brought.collect(), arrival, members).await
+    }
+
+    async fn import_groups(
+        &self,
+        owner: Owner,
+        groups: BTreeMap<u32, Brought<'_>>,
+        arrival: Arrival,
+        members: &[ServerId],
+    ) -> Result<(), StoreError> {
+        assert_eq!(self.layout().epoch, 0, "no other server has seen these records");
+        let numbers = Vec::from_iter(groups.keys().copied());
         if numbers.is_empty() {
             return Ok(());
         }
@@ -112,7 +145,12 @@ impl Store {
         for numbers in numbers.chunks(AT_ONCE) {
             let imports = numbers.iter().map(|&number| {
                 let havers = holdings.iter().filter(|it| it.1.contains(&number)).map(|it| it.0);
-                self.imports_of(Group { owner, number }, arrival, havers.collect(), shared)
+                self.imports_of(
+                    Group { owner, number },
+                    arrival,
+                    havers.collect(),
+                    &groups[&number],
+                )
             });
             let imports = futures::future::try_join_all(imports).await?.concat();
             if !imports.is_empty() {
@@ -127,16 +165,24 @@ impl Store {
         group: Group,
         arrival: Arrival,
         havers: Vec<ServerId>,
-        shared: Option<SharedPast<'_>>,
+        brought: &Brought<'_>,
     ) -> Result<Vec<Record>, StoreError> {
         let (mut ids, ballots) = self.ballots_here(group, |id| term(id).is_some()).await?;
         let view = ballots.view();
         if view.has_arrival(arrival) {
             return Ok(Vec::new());
         }
-        if let Some(has_had) = shared {
-            let is_shared = |id| view.is_own(id) && !is_import(id) && term(id).is_none_or(has_had);
-            ids.retain(|&id| !(is_shared(id) && ballots.votes_for(id).all(is_shared)));
+        match brought {
+            Brought::All(None) => {}
+            Brought::All(Some(has_had)) => {
+                let is_shared =
+                    |id| view.is_own(id) && !is_import(id) && term(id).is_none_or(has_had);
+                ids.retain(|&id| !(is_shared(id) && ballots.votes_for(id).all(is_shared)));
+            }
+            Brought::Aside(aside) => {
+                let own = BTreeSet::from_iter(ids.into_iter().filter(|&id| view.is_own(id)));
+                ids = aside.difference(&own).copied().collect();
+            }
         }
         for server in havers {
             if !ids.is_empty() {

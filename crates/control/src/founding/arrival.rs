@@ -127,20 +127,29 @@ impl Control {
 
     /// After an adoption, has `store` import what it has from the history that this server has left.
     pub(crate) async fn settle_adoption(&self, store: &Store) {
-        let mut epoch = None;
-        while let Err(error) = self.import_packs(store, &mut epoch).await {
+        // Each import has an epoch of its own, which it keeps when it is tried again.
+        let [mut epoch, mut aside_epoch] = [None; 2];
+        while let Err(error) = async {
+            self.import_packs(store, &mut epoch).await?;
+            self.take_packs_back(store, &mut aside_epoch).await
+        }
+        .await
+        {
             tracing::error!(%error, "cannot take in this server's packs yet");
             tokio::time::sleep(RETRY).await;
         }
     }
 
     async fn import_packs(&self, store: &Store, epoch: &mut Option<u64>) -> Result<(), ApiError> {
-        self.take_packs_back(store).await?;
         let (control, own) = (self.clone(), store.clone());
         let origin = offload(&self.0.disk, move || control.origin_of_packs(&own)).await;
         let Some((from, past)) = origin.map_err(StoreError::from)? else { return Ok(()) };
         if past == Past::Apart && self.read().await?.protocol < IMPORTING_PROTOCOL {
             self.set_packs_aside(store).await?;
+            // After a crash, what it takes from now on must not be set aside too.
+            if let Some(cluster) = self.0.cluster() {
+                store.set_tenant(cluster.0).await.map_err(StoreError::from)?;
+            }
             return self.remove_notes().await;
         }
         if from == UNKNOWN && !self.must_import_unknown(store).await? {
@@ -181,11 +190,14 @@ impl Control {
         Ok(())
     }
 
-    /// Has the packs that were set aside imported, if that can be done now.
+    /// Imports the packs that were set aside, if that can be done now.
     ///
-    /// They then lie among the chunks that this server has taken since. Only the other copies show
-    /// that those are the cluster's own, so every server must be up.
-    async fn take_packs_back(&self, store: &Store) -> Result<(), ApiError> {
+    /// Only the other copies show which of their records the cluster has too, so every server must be up.
+    async fn take_packs_back(
+        &self,
+        store: &Store,
+        epoch: &mut Option<u64>,
+    ) -> Result<(), ApiError> {
         let own = store.clone();
         let has_any = offload(&self.0.disk, move || own.has_packs_aside()).await;
         if !has_any.map_err(StoreError::from)? {
@@ -194,10 +206,18 @@ impl Control {
         let catalogue = self.read().await?;
         let can_import = catalogue.protocol >= IMPORTING_PROTOCOL
             && catalogue.members.values().all(|member| member.alive || member.covered);
-        let Some(by) = self.0.cluster().filter(|_| can_import) else { return Ok(()) };
-        let note = self.0.write(move |disk| Note::leave(disk, None, by, Some(Past::Apart)));
-        note.await.map_err(StoreError::from)?;
-        Ok(store.take_packs_back().await.map_err(StoreError::from)?)
+        if !can_import {
+            return Ok(());
+        } else if epoch.is_none() {
+            self.propose(Command::EndTerms).await?;
+        }
+        let catalogue = self.read().await?;
+        let arrival =
+            Arrival { epoch: *epoch.get_or_insert(catalogue.members_version), from: UNKNOWN.0 };
+        let needed = catalogue.members.values().filter(|member| member.alive || !member.covered);
+        let members = Vec::from_iter(needed.map(|member| member.id));
+        let open = Vec::from_iter(catalogue.unfixed_uploads());
+        Ok(store.take_packs_back(&open, arrival, &members).await?)
     }
 
     /// Whether packs of an unknown cluster could replace a chunk. Fails while they cannot be told from its own.

@@ -1,10 +1,13 @@
 //! Packs that are kept under another name, where nothing lists or reads them. Every call here blocks.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
+use super::format::scan;
 use super::{EXTENSION, Packs};
 use crate::Owner;
+use crate::record::Id;
 
 const ASIDE: &str = "aside";
 
@@ -36,6 +39,18 @@ impl Packs {
     pub fn aside(&self) -> io::Result<Vec<(Owner, u32)>> {
         let names = self.folder.disk.list()?.into_iter();
         Ok(names.filter_map(|name| Owner::of_file(&name, ASIDE)).collect())
+    }
+
+    /// By group, the records that `owner` has aside.
+    pub fn records_aside(&self, owner: Owner) -> io::Result<BTreeMap<u32, BTreeSet<Id>>> {
+        let mut groups = BTreeMap::<u32, BTreeSet<Id>>::new();
+        for (_, number) in self.aside()?.into_iter().filter(|file| file.0 == owner) {
+            let file = self.folder.disk.open(&owner.file_name(number, ASIDE))?;
+            for (entry, _) in scan(&*file, file.size_bytes()?)?.records {
+                groups.entry(entry.id.group()).or_default().insert(entry.id);
+            }
+        }
+        Ok(groups)
     }
 
     /// Makes ordinary packs of all that were set aside.

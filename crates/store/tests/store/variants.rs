@@ -536,6 +536,46 @@ fn bytes_from_another_history_lose_whatever_their_terms_but_fill_other_keys() {
 }
 
 #[test]
+fn packs_that_come_back_from_aside_replace_no_chunk_whose_only_copy_lies_beside_them() {
+    simulate(async {
+        let (world, other) = (World::start(1, &[1]).await, World::start(2, &[1, 2]).await);
+        (0..20).for_each(|_| other.set_standing(1, Standing::Up));
+        pause_ms(10).await;
+        upload_at(&other.store(1), 1).await.unwrap();
+        let further = chunk(TRACE, 2, 0, 1);
+        other.upload(TRACE, RANKS, single(further.clone())).await.unwrap();
+        let open = |disk: &SimDisk| {
+            let (packs, net) =
+                (Arc::new(disk.clone()), world.network.attach(ServerId(50), "stray"));
+            Store::open(packs, Arc::new(SimDisk::new(0)), net, Default::default()).unwrap()
+        };
+        let restart_on = |id, disk: &SimDisk| {
+            world.network.detach("stray");
+            world.crash(id, |_| disk.snapshot());
+            world.boot(id);
+        };
+
+        let disk = other.disk(1).snapshot();
+        open(&disk).set_aside(TRACE).await.unwrap();
+        let joined = world.join(2);
+        restart_on(joined, &disk);
+        pause_ms(5_000).await;
+        upload_at(&world.store(1), 0).await.unwrap();
+
+        world.crash(joined, SimDisk::clone);
+        world.remove(1);
+        let disk = world.disk(joined).snapshot();
+        open(&disk).take_packs_back(&[TRACE], Arrival { epoch: 9, from: 0 }, &[]).await.unwrap();
+        restart_on(joined, &disk);
+        world.join(3);
+        world.repaired().await;
+        assert_first_stands(&world, joined).await;
+        let read = world.store(joined).read_back(TRACE, further.rank, 0, None).await;
+        assert_eq!(read, Ok(Some(further.bytes)));
+    });
+}
+
+#[test]
 fn the_votes_of_one_adopted_cluster_keep_their_own_order() {
     simulate(async {
         let world = World::start(1, &[1, 2]).await;
