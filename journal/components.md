@@ -39,6 +39,9 @@ Each of the four seeds was then mended by one change: the order of a sentence, t
 Two more faults came to light. `why` [understated the gain](bug-step-before-coupling-gains-less.md) of a step that ends just before a coupling.
 And once denials were measured, a member that stalled for half its run was "no fault" again, since the run was no longer for it. That led to the doubt `apart`.
 
+A tester (a model) then found that `diff` and the trend of `watch` went by group 0 alone. Where any other of 2 to 16 members slowed down and cost the run 21%, `diff` gave 0.0%, and `--max-slowdown` went by that.
+Both now end a step with the last of the groups that make it side by side (`Outline::job_step_ends`, and `ensembles::` in `crates/diff`).
+
 ## Results
 
 These are the 204 coupled programs of 134000000..134001799, to which nothing was adjusted. "After" is the first commit of this change, which also had four mended rules of the judge's scoring.

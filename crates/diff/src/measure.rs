@@ -164,14 +164,18 @@ impl TraceSummary {
             (false, false) => Steps::Marked,
         };
         let total_ns = outline.total().0;
-        let durations_ns = |group| Vec::from_iter(outline.step_durations(group).map(|ns| ns.0));
+        let durations_ns = |group: usize| {
+            let ends = outline.job_step_ends(plan, group);
+            Vec::from_iter(ends.windows(2).map(|pair| (pair[1] - pair[0]).0))
+        };
         let steps_ns = match steps {
             Steps::None => vec![total_ns],
-            _ => durations_ns(plan.main_group()),
+            _ => durations_ns(0),
         };
         let nodes = plan.nodes.iter().map(|node| (node.id.0, node.host.clone())).collect();
         let of_ranks = plan.rank_group.iter().map(|&group| group.into()).collect();
-        let groups = Groups { steps_ns: plan.groups.iter().map(durations_ns).collect(), of_ranks };
+        let groups =
+            Groups { steps_ns: (0..plan.groups.len()).map(durations_ns).collect(), of_ranks };
         let mut summary =
             Self { steps_ns, steps, total_ns, nodes, ranks, series, groups, ..Self::default() };
         let numbers = |group: &StepGroup| group.steps.iter().map(|step| step.0).collect();

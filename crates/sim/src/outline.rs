@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::{AddAssign, Index, IndexMut, Range, Sub};
 
-use ripplecast_tile::{Phase, StepGroup, WaitKind, WindowId};
+use ripplecast_tile::{GraphPlan, Phase, StepGroup, WaitKind, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 use serde::{Deserialize, Serialize};
 
@@ -246,5 +246,22 @@ impl Outline {
     pub fn step_durations(&self, group: &StepGroup) -> impl ExactSizeIterator<Item = Nanos> {
         let pairs = self.phases_of(group).windows(2).take(group.steps.len());
         pairs.map(|pair| pair[1].end - pair[0].end)
+    }
+
+    /// When the job begins the steps of the group at `index`, and when it ends each.
+    ///
+    /// Other groups may make the same steps meanwhile and never meet it, as an ensemble's members do.
+    /// The job has made a step once the last of them has.
+    pub fn job_step_ends(&self, plan: &GraphPlan, index: usize) -> Vec<Nanos> {
+        let steps = &plan.groups[index].steps;
+        let (own, last) = (self.phases_of(&plan.groups[index]), steps.len());
+        let groups = plan.groups.iter().enumerate();
+        let beside = groups
+            .filter(|&(other, group)| !plan.are_linked(index, other) && group.steps == *steps)
+            .map(|(_, group)| self.phases_of(group))
+            .filter(|other| other[0].end < own[last].end && own[0].end < other[last].end);
+        let beside = Vec::from_iter(beside);
+        let end = |at: usize| beside.iter().map(|other| other[at].end).fold(own[at].end, Ord::max);
+        (0..=last).map(end).collect()
     }
 }

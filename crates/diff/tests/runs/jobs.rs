@@ -92,9 +92,13 @@ pub fn table(steps: u32, noise: u64, ops: impl Fn(u32) -> Vec<Op>) -> String {
 }
 
 pub fn job(steps: u32, noise: u64, ops: impl Fn(u32) -> Vec<Op>) -> Recorded {
+    imported(&table(steps, noise, ops))
+}
+
+pub fn imported(table: &str) -> Recorded {
     let (file, trace) =
         (tempfile::Builder::new().suffix(".csv").tempfile().unwrap(), MemoryTrace::default());
-    std::fs::write(file.path(), table(steps, noise, ops)).unwrap();
+    std::fs::write(file.path(), table).unwrap();
     let options = ImportOptions { clocks: Some(Clocks::Agree), ..ImportOptions::default() };
     import(file.path(), &options, &trace, &|_| ()).unwrap();
     Recorded::of(&trace)

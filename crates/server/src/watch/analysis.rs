@@ -53,6 +53,10 @@ impl Analysis {
         let run = run.ok_or_else(|| trace.error.clone().unwrap_or_else(|| trace.not_ready()))?;
         let summary = Opened::new(server, run).await?.summary;
         let mut steps = summary.steps(None).map_or(Vec::new(), |steps| steps.steps);
+        let ends = summary.outline.job_step_ends(&summary.plan, summary.group_index);
+        for (step, pair) in steps.iter_mut().zip(ends.windows(2)) {
+            (step.start_ns, step.duration_ns) = (pair[0], pair[1] - pair[0]);
+        }
         // A start-up in which nothing repeats counts as one step, which the job has not finished.
         let is_whole = matches!(stage, Stage::Sealed | Stage::Ended { is_whole: true });
         if !is_whole && summary.plan.steps_are_found && steps.len() == 1 {
