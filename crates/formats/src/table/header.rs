@@ -163,7 +163,7 @@ fn closing_quote(text: &[u8]) -> Option<usize> {
 }
 
 /// The column with this name, whatever its case, spaces and punctuation.
-fn column_named(name: &str) -> Option<usize> {
+pub(super) fn column_named(name: &str) -> Option<usize> {
     let letters = |name: &str| -> String {
         name.chars().filter(|c| c.is_alphanumeric()).map(|c| c.to_ascii_lowercase()).collect()
     };

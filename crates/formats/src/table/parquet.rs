@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, Read};
 
-use parquet::basic::ConvertedType;
+use parquet::basic::{Compression, ConvertedType};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::DataType;
 use parquet::errors::{ParquetError, Result};
@@ -11,9 +11,11 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::schema::types::ColumnDescPtr;
 
 use super::cells::{self, WAIT_COLUMNS};
+use super::header::column_named;
 
 pub(crate) const MAGIC: &[u8] = b"PAR1";
 const BATCH_ROWS: usize = 1 << 14;
+const EXACT_IN_A_FLOAT: f64 = 1e15;
 
 pub(super) struct Text {
     file: SerializedFileReader<File>,
@@ -52,12 +54,17 @@ impl Cells {
     }
 
     fn of(reader: &mut ColumnReader, column: &ColumnDescPtr) -> Result<Self> {
-        fn whole(number: impl itoa::Integer, text: &mut Vec<u8>) {
+        let unit = unit_of(column);
+        let whole = |number: i128, text: &mut Vec<u8>| {
             text.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
-        }
+            text.extend_from_slice(unit.as_bytes());
+        };
         // pandas keeps whole numbers with gaps as fractions, and may write a gap as NaN.
         fn fraction(number: f64, text: &mut Vec<u8>) {
-            if !number.is_nan() {
+            if number.abs() >= EXACT_IN_A_FLOAT {
+                // This shows the table's reader that digits may be lost.
+                text.extend(format!("{number:.1}").bytes());
+            } else if !number.is_nan() {
                 text.extend(number.to_string().bytes());
             }
         }
@@ -68,18 +75,17 @@ impl Cells {
             ColumnReader::Int32ColumnReader(reader) => {
                 Self::read(reader, is_optional, |&number, text| {
                     whole(
-                        if is_unsigned { number.cast_unsigned().into() } else { i64::from(number) },
+                        if is_unsigned { number.cast_unsigned().into() } else { number.into() },
                         text,
                     );
                 })
             }
             ColumnReader::Int64ColumnReader(reader) => {
                 Self::read(reader, is_optional, |&number, text| {
-                    if is_unsigned {
-                        whole(number.cast_unsigned(), text)
-                    } else {
-                        whole(number, text)
-                    }
+                    whole(
+                        if is_unsigned { number.cast_unsigned().into() } else { number.into() },
+                        text,
+                    );
                 })
             }
             ColumnReader::FloatColumnReader(reader) => {
@@ -112,9 +118,41 @@ impl Cells {
     }
 }
 
+/// What follows a column's stored digits, so that a time is in nanoseconds and a decimal has its scale.
+fn unit_of(column: &ColumnDescPtr) -> String {
+    match column.converted_type() {
+        ConvertedType::TIMESTAMP_MILLIS | ConvertedType::TIME_MILLIS => "000000".into(),
+        ConvertedType::TIMESTAMP_MICROS | ConvertedType::TIME_MICROS => "000".into(),
+        ConvertedType::DECIMAL => format!("e-{}", column.type_scale()),
+        _ => String::new(),
+    }
+}
+
+/// Refuses a file that could be read only in part.
+fn check(file: &SerializedFileReader<File>) -> io::Result<()> {
+    for column in file.metadata().file_metadata().schema_descr().columns() {
+        let path = column.path().parts();
+        if (path.len() > 1 || column.max_rep_level() > 0) && column_named(&path[0]).is_some() {
+            return Err(io::Error::other(format!(
+                "the column `{}` is nested; give each row one number or text",
+                path[0]
+            )));
+        }
+    }
+    let mut chunks = file.metadata().row_groups().iter().flat_map(|group| group.columns());
+    let is_known = |codec| {
+        matches!(codec, Compression::UNCOMPRESSED | Compression::SNAPPY | Compression::ZSTD(_))
+    };
+    match chunks.all(|chunk| is_known(chunk.compression())) {
+        true => Ok(()),
+        false => Err(io::Error::other("its compression is not supported; save it with snappy")),
+    }
+}
+
 impl Text {
     pub fn new(file: File) -> io::Result<Self> {
         let file = SerializedFileReader::new(file)?;
+        check(&file)?;
         let all = file.metadata().file_metadata().schema_descr().columns().iter().cloned();
         let is_read = |(_, column): &(usize, ColumnDescPtr)| {
             column.path().parts().len() == 1

@@ -203,3 +203,19 @@ fn a_trace_of_another_tool_is_refused_by_the_name_of_its_format() {
     assert_refused(table(b"\x07\x0a\x050.0.4\x1c\x08"), &["Chakra"]);
     assert!(table(format!("[{{a title}}]\n{CLEAN}")).is_ok());
 }
+
+#[test]
+fn parquet_of_other_writers_keeps_its_units_or_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    if python("pyarrow", "odd_parquet.py", "write", folder.path()).is_none() {
+        return;
+    }
+    let open = |name: &str| read(&folder.path().join(name), &Default::default());
+    for name in ["us", "ms", "decimal"] {
+        assert_eq!(open(name).unwrap().csv(), open("plain").unwrap().csv(), "{name}");
+    }
+    assert_refused(open("nested"), &["`region` is nested"]);
+    assert_refused(open("gzip"), &["snappy"]);
+    assert_refused(open("rounded"), &["float"]);
+    assert_refused(open("damaged"), &["CRC"]);
+}
