@@ -1,4 +1,4 @@
-# A cut ensemble hid its slow member
+# A cut ensemble hid its slow member (open in one case)
 
 **Found by** a tester (a model) that had not written the code. Its script was lost, so the case was rebuilt from its name, with real MPI jobs.
 
@@ -22,3 +22,7 @@ A tester (a model) showed that a third model with other regions got those readin
 
 **Another model at the slow member's pace.** Those were the regions of a group's first rank, and such a model shared the slow member's group, so `diagnose` said "No fault" again.
 The two are now [groups of their own](components.md), and `blame/src/members.rs` compares the regions of all their ranks. The reply is the two readings above (`several::nor_is_a_member_that_has_the_pace_of_another_model`).
+
+**Open.** A second reader (a model) found that a member less than a tenth slower gets neither reading, in a table whose members each end with a whole step.
+It has made fewer steps, so it is nobody's peer, and it counts as having the same pace. `diagnose` says that under 1% was lost, where the uncut job has a slow node of 4% or 8%.
+`tests/known_issues/explanations/cut-ensemble.py` shows it.
