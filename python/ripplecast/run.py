@@ -117,7 +117,7 @@ class Run:
 
     def compare(self, base: Run | None = None, *, group: int | None = None) -> pd.DataFrame:
         """Each step against another run of the trace, or else against the recording."""
-        reply = self.ask("compare", base=base and base.id, group=group)
+        reply = self.ask("compare", base=base and base.permanent_id, group=group)
         return frame(reply, "steps", "step base_ns other_ns change_ns")
 
     def events(

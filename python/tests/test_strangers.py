@@ -83,6 +83,13 @@ class Strangers:
         scripts[:] = [cluster("a, recovered")] * 2
         self.assertEqual(run.ask("steps")["digest"], "a")
 
+    def test_a_base_is_named_by_its_permanent_id(self):
+        paths = []
+        info = json.dumps({**INFO, "permanent_id": "run-1~0000beef", "steps": []})
+        run = run_at(self.server(lambda call: paths.append(call.path) or f"200 X\r\n\r\n{info}"))
+        run.compare(Run(run._transport, json.loads(info)))
+        self.assertIn("base=run-1~0000beef", "".join(paths))
+
     def test_nor_by_a_server_that_names_no_cluster(self):
         info = dict(INFO)
         run = run_at(self.server(lambda _: f"200 X\r\n\r\n{json.dumps(info)}"))

@@ -42,20 +42,20 @@ export function runState({ state, queue_position, progress, attempt }) {
 const cancelControls = new WeakMap();
 
 /** @param {Visit} visit @param {Run} run */
-export function cancelButton(visit, { run }) {
+export function cancelButton(visit, run) {
   const controls = cancelControls.get(visit.signal) ?? new Map();
   cancelControls.set(visit.signal, controls);
-  if (!controls.has(run)) controls.set(run, newCancelButton(visit, run));
-  return controls.get(run);
+  if (!controls.has(run.permanent_id)) controls.set(run.permanent_id, newCancelButton(visit, run));
+  return controls.get(run.permanent_id);
 }
 
-/** @param {Visit} visit @param {string} run */
-function newCancelButton(visit, run) {
+/** @param {Visit} visit @param {Run} run */
+function newCancelButton(visit, { run, permanent_id }) {
   const element = h('div');
   const cancel = () => {
     control.disabled = true;
     fill(element, control);
-    post(visit, `runs/${run}/cancel`).catch((error) => fill(element, errorNotice(error, cancel)));
+    post(visit, `runs/${permanent_id}/cancel`).catch((error) => fill(element, errorNotice(error, cancel)));
   };
   const control = Object.assign(button('Cancel', cancel), { id: `cancel-${run}`, ariaLabel: `Cancel ${run}` });
   fill(element, control);
