@@ -34,6 +34,8 @@ What they do while the others work goes down to the mean load instead. A replay 
 and for a member of an ensemble. The judge takes that part off a range again before it scores it.
 
 **Noise.** A stall is noise if most other ranks have its like about as often. One that costs under 1% also is if four other ranks, or half of them, have eight such between them.
+By that alone, two faults on the two ranks of a job were each other's noise: 30 ms every 20 steps and 25 ms every 25 became one line of small delays, with 17% of the run and no rank.
+So stalls that cost 1% are alike only if neither has a period, their regions agree, they overlap in time, and the others are not far larger. Slighter ones need the same period, or none.
 
 ## What failed
 

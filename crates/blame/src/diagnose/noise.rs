@@ -2,14 +2,22 @@
 //!
 //! A stall of half a step is worth a line however long the run is. But short steps make any interrupt such a stall,
 //! and a longer run then has more of them. So it is news only if other ranks seldom have its like.
+//!
+//! In a small job, one other rank's fault would pass for that. But noise keeps to no rhythm, region or part of the
+//! run, so a costly loss is like another only if none of those tells them apart, nor does their size.
 
 use itertools::Itertools;
 use ripplecast_sim::loss::Stage;
+use ripplecast_tile::RegionId;
 use ripplecast_trace::RankId;
 
+use super::candidate::most;
 use super::case::Case;
+use super::lines::Line;
 use super::suspects::{Entries, Suspect};
-use super::thresholds::{FEW_RANKS, FEWEST, LEAST_PARTS, MOVING_STEPS, NOISE_STEPS, OTHER_KIND};
+use super::thresholds::{
+    FEW_RANKS, FEWEST, LEAST_PARTS, MOVING_STEPS, NOISE_STEPS, ONE_REGION, OTHER_KIND,
+};
 
 /// The delays that come at scattered times.
 pub(super) struct Noise<'a> {
@@ -23,6 +31,32 @@ struct Scattered {
     is_costly: bool,
     /// Ascending.
     sizes_ns: Vec<i64>,
+    habit: Habit,
+}
+
+/// What a loss keeps to.
+struct Habit {
+    /// In steps.
+    period: Option<u32>,
+    region: Option<RegionId>,
+    /// Its first phase and its last.
+    extent: [u32; 2],
+}
+
+impl Habit {
+    fn may_share_cause(&self, other: &Self) -> bool {
+        self.period.or(other.period).is_none()
+            && self.region.zip(other.region).is_none_or(|(one, two)| one == two)
+            && self.extent[0] <= other.extent[1]
+            && other.extent[0] <= self.extent[1]
+    }
+}
+
+fn period_of(line: &Line) -> Option<u32> {
+    let bursts = line.phases();
+    let distances =
+        bursts.iter().map(|it| it.start()).tuple_windows().map(|(one, next)| next - one);
+    distances.dedup().exactly_one().ok().filter(|_| bursts.len() > FEWEST)
 }
 
 /// Whether it comes in single steps, or in many bursts that leave most steps alone.
@@ -36,6 +70,16 @@ impl Case<'_> {
     fn is_costly(&self, suspect: &Suspect) -> bool {
         suspect.line.lost_ns >= self.judged_ns / LEAST_PARTS
     }
+
+    fn habit_of(&self, Suspect { ranks, line, .. }: &Suspect) -> Habit {
+        let delays = ranks.iter().flat_map(|&rank| self.table.delays_of(rank));
+        let delays = delays.filter(|it| line.has(it.phase.0));
+        Habit {
+            period: period_of(line),
+            region: most(delays.map(|it| (it.column.region, it.excess_ns)), ONE_REGION),
+            extent: line.extent().into_inner().into(),
+        }
+    }
 }
 
 impl<'a> Noise<'a> {
@@ -46,6 +90,7 @@ impl<'a> Noise<'a> {
             ranks: suspect.ranks.clone(),
             is_costly: case.is_costly(suspect),
             sizes_ns: suspect.line.spans.iter().map(|span| span.step_ns).sorted().collect(),
+            habit: case.habit_of(suspect),
         });
         Self { case, all: all.collect() }
     }
@@ -60,6 +105,17 @@ impl<'a> Noise<'a> {
         each.filter(|(_, times)| *times > 0)
     }
 
+    /// Those of them that may have the cause of a suspect. Far larger stalls say nothing of a costly one.
+    fn kindred(&self, suspect: &Suspect) -> Vec<(&Scattered, usize)> {
+        let (habit, is_costly) = (self.case.habit_of(suspect), self.case.is_costly(suspect));
+        let most_ns = (*suspect.line.sizes_ns().end() as f64 * OTHER_KIND) as i64;
+        let is_kindred = |other: &Scattered| match is_costly {
+            true => habit.may_share_cause(&other.habit) && other.sizes_ns[0] <= most_ns,
+            false => habit.period == other.habit.period,
+        };
+        self.like(suspect).filter(|it| is_kindred(it.0)).collect()
+    }
+
     /// Whether a suspect is of stalls like those of most ranks. If it costs little, several ranks are enough whose
     /// own do so too.
     pub fn has(&self, suspect: &Suspect) -> bool {
@@ -72,7 +128,8 @@ impl<'a> Noise<'a> {
         {
             return false;
         }
-        let (like, peers) = (self.like(suspect), case.table.peers_of(suspect.ranks[0]).ranks.len());
+        let kindred = self.kindred(suspect);
+        let (like, peers) = (kindred.iter(), case.table.peers_of(suspect.ranks[0]).ranks.len());
         let comes_often = |all: &mut dyn Iterator<Item = usize>| all.sum::<usize>() >= NOISE_STEPS;
         let often = like.clone().filter(|it| OTHER_KIND * it.1 as f64 >= f64::from(line.steps));
         let ranks = often

@@ -206,6 +206,36 @@ fn a_stall_that_stands_out_from_such_noise_is_named_however_long_the_run() {
     }
 }
 
+/// The faults of a job whose ranks lose some milliseconds in each of its two regions.
+fn faults_under(ranks: u32, lost_ms: impl Fn(u32, u32) -> [i64; 2]) -> Vec<Vec<u32>> {
+    let found = diagnosis(&Built::new(&Job::run(ranks, 400, |job| {
+        for rank in 0..ranks {
+            for (region, ms) in ["solve", "output"].into_iter().zip(lost_ms(rank, job.step)) {
+                job.rank(rank).region(region).compute((5 + ms) * MS).region("sum");
+            }
+        }
+        job.allreduce();
+    })));
+    faults(&found).into_iter().map(ranks_of).sorted().collect()
+}
+
+#[test]
+fn faults_that_differ_in_rhythm_region_time_or_size_are_not_each_others_noise() {
+    let by_chance = |rank, step| i64::from(scattered_ns(rank, step) % 16 == 0);
+    let in_rhythm = |rank, step| [30 * i64::from(step % 20 == 3 + 8 * rank), 0];
+    let in_regions =
+        |rank, step| [0, 1].map(|it| 30 * by_chance(rank, step) * i64::from(it == rank));
+    let in_turn = |rank, step| [30 * by_chance(rank, step) * i64::from(step / 200 == rank), 0];
+    let of_sizes = |rank, step| [[10, 200][rank as usize] * by_chance(rank, step), 0];
+    let each: [&dyn Fn(u32, u32) -> [i64; 2]; 4] = [&in_rhythm, &in_regions, &in_turn, &of_sizes];
+    for (case, lost_ms) in each.into_iter().enumerate() {
+        assert_eq!(faults_under(2, lost_ms), [[0], [1]], "{case}");
+    }
+    let three = |rank, step| if rank < 3 { in_rhythm(rank, step) } else { [0; 2] };
+    assert_eq!(faults_under(4, three), [[0], [1], [2]]);
+    assert!(faults_under(2, |rank, step| [30 * by_chance(rank, step), 0]).is_empty());
+}
+
 #[test]
 fn only_the_rank_that_was_preempted_is_said_to_have_been() {
     let found = diagnosis(&Built::new(&Job::run(8, 40, |job| {
