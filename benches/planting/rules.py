@@ -97,7 +97,9 @@ def score_steps(home: Home, clean: Recording, fault: Planted) -> str:
 def score_lost(before: Json, fault: Planted, after: Json) -> dict[str, str]:
     lost_ns, unexplained_ns = (after[key] - before[key] for key in ("lost_ns", "unexplained_ns"))
     is_lost = abs(lost_ns - fault.cost_ns) <= WITHIN * fault.cost_ns
-    is_balanced = after["unexplained_ns"] == max(0, after["lost_ns"] - after["gain_ns"])
+    shared = (own for own in after["findings"] if own["kind"] == "bottleneck" and own["evidence"])
+    left_ns = after["lost_ns"] - after["gain_ns"] - sum(own.get("kept_ns") or 0 for own in shared)
+    is_balanced = after["unexplained_ns"] == max(0, left_ns)
     is_explained = is_balanced and unexplained_ns < WITHIN * fault.cost_ns
     left = f"unexplained_ns grew by {ms(unexplained_ns)} from {ms(before['unexplained_ns'])}"
     return {

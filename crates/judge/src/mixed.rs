@@ -150,6 +150,7 @@ fn price(finding: &Value, true_ns: i64) -> Mark {
     let kept_ns = finding["kept_ns"].as_i64();
     let as_slower = |least| kept_ns.map_or(least, |kept_ns| least + least / 9 + kept_ns);
     match list(&finding["gain_range_ns"]) {
+        [least, most] if !(int(least)..=int(most)).contains(&true_ns) => Mark::OutOfRange,
         [_, _] if is_near && kept_ns.is_some() => Mark::Priced,
         [least, most] if (as_slower(int(least))..=int(most)).contains(&true_ns) => Mark::InRange,
         [_, _] => Mark::OutOfRange,

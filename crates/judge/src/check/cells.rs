@@ -193,12 +193,50 @@ fn add_stay(cell: &mut Cell, rows: &Rows, own: &[Row], stay: Range<usize>) {
     }
 }
 
-/// Whether the compute in this row, or in its gap, follows a failed poll or lies between two polls.
+/// Whether this row posts a receive that is cancelled in the end.
+fn posts_in_vain(rows: &Rows, own: &[Row], at: usize) -> bool {
+    let post = own[at].parts.first().filter(|_| rows.text(own[at].op) == "irecv");
+    post.and_then(|part| part.request).is_some_and(|request| {
+        let mut later = own[at + 1..].iter().flat_map(|row| row.parts.iter());
+        let end = later.find(|part| part.request == Some(request));
+        end.is_some_and(|part| rows.text(part.kind) == "cancelled")
+    })
+}
+
+/// Whether the compute in this row, or in its gap, follows a failed poll or lies between two polls. A receive that is
+/// cancelled may be the first of those two.
 pub(super) fn is_pause(rows: &Rows, own: &[Row], at: usize) -> bool {
     let is_call = |row: &&Row| !rows.is_compute(row);
     let is_poll = |row: &Row| matches!(rows.text(row.op), "test" | "probe");
-    own[..at].iter().rfind(is_call).is_some_and(|before| {
-        is_poll(before)
-            && (before.parts.is_empty() || own[at..].iter().find(is_call).is_some_and(is_poll))
+    let poll_follows = || own[at..].iter().find(is_call).is_some_and(is_poll);
+    own[..at].iter().rposition(|row| is_call(&row)).is_some_and(|before| {
+        match is_poll(&own[before]) {
+            true => own[before].parts.is_empty() || poll_follows(),
+            false => poll_follows() && posts_in_vain(rows, own, before),
+        }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Rows, is_pause};
+
+    #[test]
+    fn compute_between_a_receive_and_a_poll_is_a_pause_only_if_that_receive_is_cancelled() {
+        for (next, end, expected) in [
+            ("test", "cancelled:request=7", true),
+            ("test", "7", false),
+            ("other", "cancelled:request=7", false),
+        ] {
+            let table = format!(
+                "rank,node,step,op,region,start_ns,end_ns,peer,tag,comm,bytes,request\n\
+                 0,a,1,irecv,,0,10,,,,,recv:tag=0:comm=0:bytes=0:request=7\n\
+                 0,a,1,compute,,10,20,,,,,\n\
+                 0,a,1,{next},,20,30,,,,,\n\
+                 0,a,1,wait,,30,40,,,,,{end}\n"
+            );
+            let rows = Rows::read(table.as_bytes()).unwrap();
+            assert_eq!(is_pause(&rows, rows.of(0), 1), expected, "{next} {end}");
+        }
+    }
 }
