@@ -14,10 +14,14 @@ They mend `tests/known_issues/explanations/gains-mispriced.py`, and keep two fin
 A fault that lies on top of the job's own spells also lifts those above the table's bar, so its finding rightly measures both. Others only just pass the bar, and lose their steps that do not.
 The two faults of seeds 65000..65099 that left a step "healthy" were not run again; none of the 120 did.
 
-**Closed in the second way.** A planted spell and the job's own give the same rows, so they stay one finding, and each of its `spells` has its own gain and flags. The script's fault gets 120 ms to within 3.
+**Spells are closed in the second way.** A planted spell and the job's own give the same rows, so they stay one finding, and each of its `spells` has its own gain and flags. The script's fault gets 120 ms to within 3.
 Where a fault lies on top of the job's own spell, the rows are those of one larger fault. The finding states what was measured against the usual step, which is true of both.
 `findings::each_spell_has_its_own_gain` builds both, and the checker replays every spell's flags.
 
 `benches/planted.py` holds a finding to the planted part alone, and its rules were left as they are. [One set of cells](findings-of-one-set-of-cells.md) has its count.
 Three of its eight misses are of other kinds, which [the manual](../docs/diagnose.md#limits) lists or which remain: a fault on a third of the ranks moves the median (66008), one on a light rank lies partly below it (66029),
 and one that only just passes the bar loses the steps that do not (66037, 9.1 ms for 12.3).
+
+**Open.** `tests/known_issues/explanations/gains-mispriced.py` has the first of those in a table. Loads rise from rank to rank, and the lightest four of twelve turn 30% slower, which costs 95 ms.
+That lifts each step's median. So the first finding says that most ranks computed 11% longer, and gains 219 ms, though eight ranks did not change. The rows do tell this from a slowdown of most ranks.
+A cure would measure a slowdown as the median of each rank's own change, and not as the change of the median. The other two kinds, and the five slowdowns of LAMMPS, show only in `benches/planted.py`.

@@ -46,6 +46,17 @@ fn the_slow_stage_alone_is_named_wherever_it_lies() {
     }
 }
 
+/// The expected failure of short-pipeline-overpriced.
+#[test]
+#[should_panic(expected = "the gain is too high")]
+fn a_short_pipelines_gain_is_that_of_even_stages() {
+    let [found, even] = [[10, 40, 10], [20; 3]].map(|stages_ms| pipeline(&stages_ms, 4, false));
+    assert_eq!(named(&found), [1]);
+    let (first, shared_ns) = (&found.findings[0], (found.total_ns - even.total_ns).0);
+    let least_ns = first.gain_range_ns.map_or(first.gain_ns, |ends| ends[0]).0;
+    assert!(10 * least_ns <= 11 * shared_ns, "the gain is too high");
+}
+
 #[test]
 fn two_equally_slow_stages_are_both_named() {
     for steps in [12, 200] {
