@@ -1,6 +1,6 @@
-"""A fault on a third of the ranks moves the median of an uneven load, and so passes for a slowdown of most.
+"""A fault on a third of the ranks moves an uneven load's median, and passes for a slowdown.
 
-Loads rise evenly from rank 0 to rank 11. Ranks 0..3 turn 30% slower in step 50, and no other rank changes.
+Loads rise evenly from rank 0 to rank 11. Only ranks 0..3 change: they turn 30% slower in step 50.
 """
 
 from collections.abc import Iterator

@@ -31,6 +31,8 @@ struct Servers {
     cache: Arc<Cache>,
     /// By whether they are the recording's, and by the key of their work.
     tables: Arc<Mutex<BTreeMap<(bool, u64), LossTable>>>,
+    /// The run's own, if an earlier question has measured them.
+    flights: Option<Arc<Flights>>,
     reads: Arc<AtomicUsize>,
 }
 
@@ -96,7 +98,7 @@ impl Tables for Servers {
     }
 
     fn load_flights(&self, _: bool) -> Option<Flights> {
-        None
+        self.flights.as_deref().cloned()
     }
 
     fn save_flights(&self, _: bool, _: Arc<Flights>) {}
@@ -116,11 +118,15 @@ impl Tables for Servers {
 }
 
 /// How often the servers read the whole trace for a question, which they must answer as one process does.
-fn passes<T: Serialize>(built: &Built, ask: impl Fn(&Run) -> T + Sync) -> usize {
+fn passes<T: Serialize>(
+    built: &Built,
+    flights: Option<Arc<Flights>>,
+    ask: impl Fn(&Run) -> T + Sync,
+) -> usize {
     let (summary, (tables, reads)) = (built.run.summary.clone(), Default::default());
     let (graph, scenario) = (built.graph.clone(), built.run.replayer().scenario().clone());
     let cache = Arc::new(Cache::new(256 << 20, 256 << 20));
-    let servers = Servers { graph, summary, scenario, cache, tables, reads };
+    let servers = Servers { graph, summary, scenario, cache, tables, flights, reads };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
     let json = |run: &Run| serde_json::to_value(ask(run)).unwrap();
     assert_eq!(pool.install(|| json(&servers.open(IfLacking::MakeOnCluster))), json(&built.run));
@@ -137,16 +143,19 @@ fn no_task_reads_the_whole_trace_for_a_balance_or_a_mend() {
     let (balance, mend) = (("balance", "step=0..70,90.."), ("mend", "of=delays,rank=40"));
     let (slower, again) = (("slow-compute", "by=10%"), ("mend", "by=5%,round=2"));
     // If its tasks each read it all, every table would take as many passes as there are holders.
-    // The last `why` makes three tables.
+    // The last `why` makes three tables. Flights add four passes or more: they are bounded and then summed,
+    // and each time a window is replayed and then read in detail.
     for (flags, most) in [
-        (&[balance][..], [10, 30]),
-        (&[mend], [8, 12]),
-        (&[slower, mend], [10, 14]),
-        (&[balance, mend, again], [40, 60]),
+        (&[balance][..], [10, 30, 30]),
+        (&[mend], [8, 12, 16]),
+        (&[slower, mend], [10, 14, 18]),
+        (&[balance, mend, again], [40, 60, 60]),
     ] {
         let built = recorded.under(flags);
-        let why = passes(&built, |run| run.why(STALLED, None).unwrap());
-        let diagnose = passes(&built, |run| run.diagnose().unwrap());
+        let why = passes(&built, None, |run| run.why(STALLED, None).unwrap());
+        let [diagnose, with_flights] = [Some(built.run.flights().unwrap()), None]
+            .map(|flights| passes(&built, flights, |run| run.diagnose().unwrap()));
         assert!(why <= most[0] && diagnose <= most[1], "{flags:?}: {why} and {diagnose}");
+        assert!(with_flights <= most[2], "{flags:?}: {with_flights}");
     }
 }

@@ -102,8 +102,11 @@ fn a_snapshot_ends_before_a_gap_and_outlives_its_trace_also_in_a_backup() {
     let later = site.json("snapshot job");
     assert_eq!((&later["trace"], &later["snapshot"]["of"]), (&"job@1".into(), &"job".into()));
     assert!((9..int(&later["last_step"]) - 5).contains(&int(&early["last_step"])));
-    let findings = site.json("diagnose early")["findings"].clone();
-    assert_eq!(findings[0]["ranks"], serde_json::json!([7]));
+    let found = site.json("diagnose early");
+    assert!(found["answer"].as_str().unwrap().starts_with("Rank 7 "), "{found}");
+    // The ocean's own uneven load costs more than the stall.
+    let fault = found["findings"].as_array().unwrap().iter().find(|it| it["kind"] != "imbalance");
+    assert_eq!(fault.unwrap()["ranks"], serde_json::json!([7]));
     assert_eq!(site.json("stalls early")["stalls"].as_array().unwrap().len(), 1);
     site.json("restep job@1 --name found");
     let names = ["early", "job@1", "found"];
