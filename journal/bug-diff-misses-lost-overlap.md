@@ -8,4 +8,6 @@
 
 **Closed: fixed.** The sums overfill the steps by what is hidden. Where that differs, both runs are replayed without the region's transfers. The cause is `overlap`, at 1.986 of 2.008 ms. See [the design](diff-common-steps.md).
 
-**Test.** `order::a_halo_that_work_no_longer_hides_is_lost_overlap` in `crates/diff`.
+A halo that ranks poll for still showed as slower `transfers`, since polling was looked at before whether the other run hid the flights.
+
+**Tests.** `order::a_halo_that_work_no_longer_hides_is_lost_overlap` and `order::a_polled_halo_that_work_no_longer_hides_is_lost_overlap` in `crates/diff`.

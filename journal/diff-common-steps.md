@@ -66,7 +66,23 @@ Pairs with 90% of the difference on the right causes. No clean pair had a findin
 The judge divided each price by the reply's mean step, and each truth by the recorded one. The reply's now weighs a pipeline's long first step as the longer run does, so the judge takes the recorded step from the reply.
 From seed 139000000 on, pairs also differ by barriers or lost overlap.
 
+## What a second reader found
+
+A tester (a model) that had not written the code compared it with 0.6.0 on made-up jobs.
+
+| What showed | Cause | Fix |
+|---|---|---|
+| A run that was 53% slower passed a gate of 3%, at "0.0%" | From step 41 it wrote in every 4th step, not every 20th. Both runs were given all those writes | A class of long steps stands in only at the rate that the common steps allow. The surplus goes to `rest`. With the limit on short classes too, a baseline of two slow steps and one usual step gave 4.9% for 17.8% |
+| A gate refused the same coupled program, in 4 of 12 draws | A step that waits for the other model's output was classed by its largest excess, which is noise | An excess counts as a step's place only if it is a tenth of what makes the step long: 0 of 12 |
+| Exit code 3 for a run that starts 10% slower and ends up 0.5% quicker | Only a loss in the further steps counted as a second reading | A gain does too, so that gate is refused |
+| Slower links of one node were told as the whole job's transfers, with no second reading | The fitted costs gave the other ranks' hidden flights the same time | If slower flights end on few nodes, the finding has only their ranks. `twins.rs` builds both truths |
+| "Either a node's links or the network has changed", where neither had (139000016) | The note did not ask whether any flight was slower | With no slower flight, it also gives the readings of order, polls and the library |
+
+Pairs 139000200..139000400 hold as before these changes: 139 of 162, and 39 of 39 clean ones.
+An output that the common steps have only once gives no period, so up to twice its rate there still passes for the program's.
+
 ## What is stored
 
 A summary gains its steps' numbers, its waiting, and the steps of its delays: for each region, at most as many as the job has ranks and steps, or 4,096. Smaller ones count as spread evenly.
 They follow the old layout, where 0.6.0 does not look, so the version stays 1. For an older summary, `older.rs` infers the delays' steps from the long steps. The added time and bytes were not measured.
+Each release's binary compared six pairs against summaries that the other had written and expired, with the answers that it gives from events.

@@ -103,6 +103,11 @@ class Home(Answers, Strangers, unittest.TestCase):
         delayed = self.client.what_if("t", delay={"rank": rank, "step": 3, "for": "1ms"})
         self.assertEqual(delayed.id, command("run t --delay rank=40,step=3,for=1ms")["run"])
 
+    def test_a_diff_keeps_what_only_the_longer_run_has(self):
+        reply = {"findings": [], "rest": {"steps": 40, "ranks": [5]}}
+        with patch.object(self.client, "get", return_value=reply):
+            self.assertEqual(self.client.diff("old", "new").attrs["rest"], reply["rest"])
+
     def test_the_notebook_runs(self):
         notebook = json.loads((Path(__file__).parents[2] / "examples/slow_job.ipynb").read_text())
         names = {}

@@ -61,10 +61,10 @@ impl Plan {
         self.runs.each_ref().map(TraceSummary::mean_step_ns)
     }
 
-    /// None if the readings disagree. What NEW lost in steps that OLD lacks may be a fault, or may be the program's.
+    /// None if the readings disagree. What NEW lost or gained in steps that OLD lacks may be a change, or the program's.
     fn is_over(&self, most_percent: f64) -> Option<bool> {
         let rest = self.lengths.rest.as_ref().filter(|rest| rest.side == NEW && rest.stands_out);
-        let lost_ns = rest.map_or(0., |rest| rest.extra_ns.max(0.) / self.runs[NEW].step_count());
+        let lost_ns = rest.map_or(0., |rest| rest.extra_ns / self.runs[NEW].step_count());
         let readings = [self.mean_steps_ns()].into_iter().chain(self.other_reading_ns());
         let each = readings.cartesian_product([0., lost_ns]).map(|([old_ns, new_ns], lost_ns)| {
             100. * (new_ns + lost_ns - old_ns) > most_percent * old_ns
@@ -89,8 +89,11 @@ impl Plan {
         self.hand_out(left_ns - scatter.as_ref().map_or(0., |it| it.step_ns.0 as f64), &mut prices);
         let priced = self.changes.iter().zip(prices).collect_vec();
         let listed = priced.iter().filter(|it| self.is_listed(it, &priced));
-        let findings = listed.filter_map(|(change, price)| self.finding(change, *price));
-        let mut findings = findings.chain(scatter).collect_vec();
+        let findings =
+            listed.filter_map(|&(change, price)| Some((change, self.finding(change, price)?)));
+        let (changes, findings): (Vec<_>, Vec<_>) = findings.unzip();
+        let on_some_ranks = words::on_some_ranks(changes.into_iter().zip(&findings));
+        let mut findings = findings.into_iter().chain(scatter).collect_vec();
         for finding in findings.iter_mut().filter(|_| self.runs[NEW].steps == Steps::None) {
             finding.text = words::of_whole_runs(&finding.text);
         }
@@ -114,6 +117,7 @@ impl Plan {
         diff.answer = words::answer(self, &diff);
         diff.notes = words::notes(self, &diff, sources);
         let listed = priced.iter().filter(|it| self.is_listed(it, &priced));
+        diff.notes.extend(on_some_ranks);
         diff.notes.extend(words::on_uncovered(self, &priced));
         diff.notes.extend(words::on_prices(&diff, listed.map(|(_, price)| price)));
         diff
@@ -237,7 +241,12 @@ impl Plan {
         };
         let (all_ns, run) = (spent_ns(&[]), &self.runs[slower]);
         let (delayed, delays_ns) = change.moved_apart(slower).unzip();
-        let ranks = delayed.unwrap_or_else(|| change.slower_ranks(slower));
+        let mut ranks = delayed.unwrap_or_else(|| change.slower_ranks(slower));
+        // The fitted costs spread a few nodes' slower flights over the hidden ones, of which nothing is known.
+        let is_seen = |rank: &u32| change.slower_ends.contains(&run.node_of(*rank));
+        if change.slower_ends.len() * NODE_PARTS <= run.nodes.len() && ranks.iter().any(is_seen) {
+            ranks.retain(is_seen);
+        }
         let ranks = Some(ranks).filter(|ranks| !ranks.is_empty())?;
         let nodes = ranks.iter().map(|&rank| run.node_of(rank)).unique().count();
         let sum_ns = change.ranks[slower].values().sum::<f64>();
@@ -275,7 +284,7 @@ impl Plan {
             old_scenario,
             ..self.placed((cause, price.step_ns), change.region(), ranks)
         };
-        if change.uncovered == Some(Uncovered::Overlap) {
+        if matches!(change.uncovered, Some(Uncovered::Overlap | Uncovered::PolledOverlap)) {
             finding.cause = DiffCause::Overlap;
         }
         finding.text =

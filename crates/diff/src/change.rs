@@ -62,6 +62,8 @@ pub struct Change {
     pub unreplayed_ns: f64,
     /// For transfers, if none was seen to be slower.
     pub uncovered: Option<Uncovered>,
+    /// For transfers, the nodes on which flights end that are proven slower.
+    pub slower_ends: BTreeSet<u32>,
     /// For links, all the ranks of their nodes.
     pub culprits: BTreeSet<u32>,
     /// For each run, the variance of the delays in its mean step.
@@ -104,6 +106,7 @@ impl Change {
             label,
             unreplayed_ns: 0.,
             uncovered: None,
+            slower_ends: BTreeSet::new(),
             culprits: BTreeSet::new(),
             cuts,
             ranks,
@@ -128,6 +131,7 @@ impl Change {
             *self.sizes_ns.entry(series).or_default() += ns;
         }
         self.uncovered = self.uncovered.min(other.uncovered);
+        self.slower_ends.append(&mut other.slower_ends);
         self.culprits.append(&mut other.culprits);
         self.delays_ns += other.delays_ns;
         self.unreplayed_ns += other.unreplayed_ns;

@@ -122,6 +122,8 @@ impl Comparison {
         });
         for change in changes.iter_mut().filter(|it| it.label.cause == DiffCause::Transfers) {
             change.uncovered = Uncovered::of(change, &self.runs, &flights);
+            let (flights, keys) = (&flights[change.slower_run()], change.sizes_ns.keys());
+            change.slower_ends = keys.flat_map(|key| flights.slower_ends(&key.0)).collect();
         }
         self.added_waits.hand_to(&mut changes);
         changes.extend(overlap::changes(&self.runs, &changes, has_events));

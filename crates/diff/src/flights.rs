@@ -114,6 +114,12 @@ impl<'a> Flights<'a> {
         })
     }
 
+    /// The nodes on which a region's slower flights end.
+    pub fn slower_ends(&self, region: &str) -> impl Iterator<Item = u32> {
+        let all = self.regions.get(region).into_iter().flatten();
+        all.filter(|it| it.added_ns > 0).map(|it| it.own.node)
+    }
+
     /// Whether most of the messages that blocked calls between nodes are proven slower.
     pub fn are_most_slower(&self) -> bool {
         let all = self.regions.values().flatten();

@@ -17,6 +17,8 @@ pub enum Uncovered {
     Calls,
     /// The program no longer puts its work beside them, or that work is shorter.
     Overlap,
+    /// The same where ranks poll, so that any change of work can move their polls too.
+    PolledOverlap,
     /// Other ranks enter a collective last, whose data has a longer way.
     LastEntry,
     /// Ranks come to their calls in another order, or poll for longer and so sleep longer too.
@@ -35,6 +37,7 @@ impl Uncovered {
             let calls = series.ranks.iter().map(|time| time.pieces).max()?;
             proven_ns += shown.added_ns as f64 * calls as f64 + shown.spells_ns as f64;
             kinds.push(match shown {
+                Shown { is_polled: true, was_hidden: true, .. } => Self::PolledOverlap,
                 Shown { is_polled: true, .. } => Self::Order,
                 _ if shown.was_hidden || series.is_reordered => Self::Overlap,
                 _ if !is_of_few(series.ranks.len()) => Self::Calls,
@@ -56,7 +59,7 @@ impl Uncovered {
             Self::Calls => false,
             Self::Overlap => is_work && own.step_ns * price.step_ns < 0.,
             Self::LastEntry => is_uneven,
-            Self::Order => is_work,
+            Self::Order | Self::PolledOverlap => is_work,
         }
     }
 }

@@ -382,15 +382,25 @@ pub fn notes(plan: &Plan, diff: &Diff, sources: &[Source; 2]) -> Vec<String> {
                 .to_owned(),
         );
     }
-    if diff.findings.iter().any(|it| it.cause == DiffCause::Transfers && !it.ranks.is_empty()) {
-        notes.push(
-            "Calls changed on only some ranks, and no flights single out a node. Either the links of a node that \
-             they or their partners are on have changed, or the whole network has, and other transfers had slack."
-                .to_owned(),
-        );
-    }
     notes.dedup();
     notes
+}
+
+/// The readings of calls that changed on only some ranks.
+pub fn on_some_ranks<'a>(all: impl Iterator<Item = (&'a Change, &'a DiffFinding)>) -> Vec<String> {
+    let of_some = all.filter(|(_, it)| it.cause == DiffCause::Transfers && !it.ranks.is_empty());
+    let notes = of_some.map(|(change, _)| match change.slower_ends.is_empty() {
+        true => {
+            "Calls changed on only some ranks, and no flight there is proven slower. The ranks may come to them in \
+             another order, or notice messages later between polls. Or the library, a node's links or the network \
+             has changed."
+        }
+        false => {
+            "Calls changed on only some ranks, and no flights single out a node. Either a node that they or their \
+             partners are on has changed, or its links have, or the whole network has and other transfers had slack."
+        }
+    });
+    notes.unique().map(str::to_owned).collect()
 }
 
 /// On the prices that no replay gave. Takes those of the findings.

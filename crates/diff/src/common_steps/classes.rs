@@ -96,6 +96,18 @@ impl<'a> Classes<'a> {
         ERRORS * (variance * (all - common) * all / common).sqrt()
     }
 
+    /// The most further steps that a class of long steps can have, if it comes no more often than in the common steps.
+    fn most_further(&self, class: &Class) -> f64 {
+        // Where most common steps are those of a slow start, a shorter class is the run's usual one.
+        if class.mean_ns <= self.usual_ns() {
+            return f64::INFINITY;
+        }
+        let [common, all] = self.steps_ns.map(|steps| steps.len() as f64);
+        let gaps = class.steps.iter().sorted().tuple_windows().map(|(at, next)| next - at);
+        let least_period = common / (class.steps.len() + 1) as f64;
+        ((all - common) / least_period.max(gaps.min().unwrap_or(0) as f64)).ceil()
+    }
+
     /// How many of the longer run's steps each step of either run stands for.
     pub fn weights(&self, excesses: &Excesses, ending: &Ending, goes_on: bool) -> [Vec<f64>; 2] {
         let [common, all] = self.steps_ns.map(<[i64]>::len);
@@ -105,12 +117,18 @@ impl<'a> Classes<'a> {
                 at == self.usual
                     || (self.shorter_ns(&class.steps) - usual_ns).abs() <= self.tolerance_ns
             }));
-        let places =
-            Vec::from_iter(self.all.iter().map(|class| {
-                BTreeSet::from_iter(class.steps.iter().map(|&at| excesses.largest(at)))
-            }));
+        // A step that waits for another group is long for no reason of its own, and its largest excess is chance.
+        let place_of = |step: usize| {
+            let longer_ns = self.length_ns(LONGER, step) - self.usual_ns();
+            excesses.largest(step).filter(|&place| excesses.at(step, place) > GAP_SHARE * longer_ns)
+        };
+        let places = Vec::from_iter(
+            self.all
+                .iter()
+                .map(|class| BTreeSet::from_iter(class.steps.iter().map(|&at| place_of(at)))),
+        );
         let class_of = |step: usize| {
-            let (ns, place) = (self.length_ns(LONGER, step), excesses.largest(step));
+            let (ns, place) = (self.length_ns(LONGER, step), place_of(step));
             if self.holds(&self.all[self.usual], ns) {
                 return self.usual;
             }
@@ -127,11 +145,17 @@ impl<'a> Classes<'a> {
             let like = self.all.iter().enumerate().filter(is_like).min_by_key(distance_ns);
             like.map_or(self.usual, |(at, _)| at)
         };
+        let most_further = Vec::from_iter(self.all.iter().map(|class| self.most_further(class)));
         let mut weights = [vec![1.; common], vec![1.; all]];
         let mut counts = [(); 2].map(|()| vec![0.; self.all.len()]);
         for (step, weight) in weights[LONGER].iter_mut().enumerate().skip(common) {
             let ends_run = ending.class_beneath(step, self);
-            let class = ends_run.unwrap_or_else(|| class_of(step));
+            let mut class = ends_run.unwrap_or_else(|| class_of(step));
+            // Nothing shows that the shorter run would have had it more often, so the surplus is told apart.
+            let is_surplus = counts[SHORTER][class] >= most_further[class];
+            if is_surplus && ends_run.is_none() && !is_ordinary_in_shorter[class] {
+                class = self.usual;
+            }
             counts[SHORTER][class] += 1.;
             // A difference that began in the common steps counts as it was recorded, for as long as it goes on.
             let differs = goes_on || class != self.usual && is_ordinary_in_shorter[class];

@@ -19,9 +19,11 @@ pub enum Op {
     /// It ends so long after the last entry.
     Collective(&'static str, &'static str, f64),
     PostSum(&'static str, f64),
-    /// With the bytes that go round a ring, and their time in flight.
-    PostHalo(&'static str, u64, f64),
+    /// With the bytes that go round a ring, and their time in flight to each rank.
+    PostHalo(&'static str, u64, [f64; RANKS]),
     WaitAll(&'static str),
+    /// The same by tests, with such pauses between them.
+    PollAll(&'static str, f64),
 }
 
 pub fn all(ms: f64) -> [f64; RANKS] {
@@ -56,6 +58,7 @@ pub fn table(steps: u32, noise: u64, ops: impl Fn(u32) -> Vec<Op>) -> String {
                     *now_ns = end_ns;
                 };
                 let mut after = |ms: f64| start_ns + ns(ms * (1. + 0.004 * rng.f64()));
+                let open = || Vec::from_iter((0..request).map(|at| at.to_string())).join(" ");
                 match op {
                     Op::Compute(_, ms) | Op::Write(_, ms) if ms[at] == 0. => {}
                     Op::Compute(region, ms) => row("compute", region, after(ms[at]), ",,"),
@@ -75,13 +78,21 @@ pub fn table(steps: u32, noise: u64, ops: impl Fn(u32) -> Vec<Op>) -> String {
                         );
                         let rest = format!("{to},{bytes},{}", request + 1);
                         row("isend", region, start_ns + 2 * CALL_NS, &rest);
-                        due_ns.extend([entries_ns[from] + CALL_NS + ns(ms), 0]);
+                        due_ns.extend([entries_ns[from] + CALL_NS + ns(ms[at]), 0]);
+                    }
+                    Op::PollAll(region, pause_ms) => {
+                        let (last_due_ns, mut test_ns) =
+                            (due_ns.drain(..).max().unwrap(), start_ns);
+                        while test_ns < last_due_ns {
+                            row("test", region, test_ns + CALL_NS, ",,");
+                            test_ns += CALL_NS + ns(pause_ms);
+                            row("compute", region, test_ns, ",,");
+                        }
+                        row("test", region, test_ns + CALL_NS, &format!(",,{}", open()));
                     }
                     Op::WaitAll(region) => {
-                        let requests =
-                            Vec::from_iter((0..request).map(|at| at.to_string())).join(" ");
                         let end_ns = due_ns.drain(..).fold(start_ns, i64::max) + CALL_NS;
-                        row("wait", region, end_ns, &format!(",,{requests}"));
+                        row("wait", region, end_ns, &format!(",,{}", open()));
                     }
                 }
             }

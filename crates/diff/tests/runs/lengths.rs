@@ -1,12 +1,13 @@
 //! Runs of other lengths are compared over the steps that both have.
 
+use std::fmt::Write;
 use std::ops::Range;
 
 use fastrand::Rng;
 use ripplecast_trace::RankId;
 use ripplecast_wire::{Diff, DiffCause, FindingKind};
 
-use crate::jobs::{Op, RANKS, all, first, job};
+use crate::jobs::{Op, RANKS, all, first, imported, job};
 use crate::{Recorded, diff, gated, judged, step_ns};
 
 /// What a program does beside its work, from some step on and every so many.
@@ -136,6 +137,93 @@ fn what_only_the_further_steps_have_is_told_apart_and_opens_no_gate() {
         assert!((rest.extra_ns.0 - 800_000_000).abs() < 8_000_000, "{rest:?}");
         assert!(diff.answer.ends_with(&rest.text.unwrap()));
     }
+}
+
+#[test]
+fn output_that_comes_more_often_in_the_further_steps_opens_no_gate() {
+    for (early, late, more) in [(20, 4, 16), (10, 5, 8)] {
+        let run = |steps, noise| {
+            job(steps, noise, |step| {
+                let is_due = step.is_multiple_of(if step > 40 { late } else { early });
+                let output = is_due.then_some(Op::Write("io", all(50.)));
+                [Op::Compute("work", all(10.))].into_iter().chain(output).collect()
+            })
+        };
+        let diff = gated([&run(40, 1), &run(120, 2)], [true; 2], Some(3.));
+        assert_eq!((diff.findings.len(), diff.over_limit), (0, None), "{}", told(&diff));
+        let rest = diff.rest.unwrap();
+        assert_eq!(rest.region_path.as_deref(), Some("io"));
+        assert!((rest.extra_ns.0 - more * 50_000_000).abs() < 10_000_000, "{rest:?}");
+    }
+}
+
+/// A program that now tunes itself at first has the rows of one that is slower, and always had a quicker phase.
+#[test]
+fn a_slow_start_that_the_further_steps_make_up_for_gets_no_verdict() {
+    let old = job(20, 1, |_| vec![Op::Compute("work", all(10.))]);
+    let new = job(200, 2, |step| vec![Op::Compute("work", all(if step > 25 { 9.8 } else { 11. }))]);
+    let over_limit = |most| gated([&old, &new], [true; 2], Some(most)).over_limit;
+    assert_eq!([3., 12.].map(over_limit), [None, Some(false)]);
+}
+
+#[test]
+fn one_ordinary_step_after_a_slow_start_stands_in_for_all_others() {
+    let run = |steps, noise, ms| {
+        job(steps, noise, |step| vec![Op::Compute("work", all(if step < 3 { 60. } else { ms }))])
+    };
+    let change_ns = diff([&run(3, 1, 10.), &run(100, 2, 12.)], [true; 2]).mean_step_change_ns.0;
+    assert!((change_ns - 1_960_000).abs() < 50_000, "{change_ns}");
+}
+
+/// Ranks 0..3 make four steps in each round. The others make one, and every tenth begins with output.
+fn coupled(rounds: u32, noise: u64) -> Recorded {
+    let mut rng = Rng::with_seed(noise);
+    let (mut rows, mut start_ns) = (<[String; RANKS]>::default(), 0);
+    for round in 1..=rounds {
+        let output_ns = if round % 10 == 0 { 60_000_000 } else { 0 };
+        let end_ns = start_ns + (18_400_000 + output_ns).max(20_400_000);
+        for (rank, rows) in rows.iter_mut().enumerate() {
+            let mut pieces = match rank {
+                ..4 => Vec::from_iter((0..4).map(|at| (4 * round + at, "air", 5_000_000))),
+                _ => vec![(round, "output", output_ns), (round, "sea", 18_000_000)],
+            };
+            pieces.retain(|piece| piece.2 > 0);
+            let mut now_ns = start_ns;
+            for &(step, region, ns) in &pieces {
+                let from_ns = now_ns;
+                now_ns += ns + rng.i64(0..ns.min(18_000_000) / 50);
+                now_ns = now_ns.min(end_ns - 1_000);
+                writeln!(rows, "{rank},{rank},{step},compute,{region},{from_ns},{now_ns}").unwrap();
+            }
+            let step = pieces[pieces.len() - 1].0;
+            writeln!(rows, "{rank},{rank},{step},allreduce,couple,{now_ns},{end_ns}").unwrap();
+        }
+        start_ns = end_ns;
+    }
+    imported(&format!("rank,node,step,op,region,start_ns,end_ns\n{}", rows.concat()))
+}
+
+#[test]
+fn steps_that_wait_for_another_models_output_are_alike() {
+    let short = coupled(23, 0);
+    for noise in 1..=20 {
+        let diff = gated([&short, &coupled(77, noise)], [true; 2], Some(3.));
+        assert_eq!((diff.over_limit, diff.rest.unwrap().text), (Some(false), None), "{noise}");
+    }
+}
+
+/// See journal/bug-diff-slows-a-continued-run.md.
+#[test]
+#[should_panic = "the same program is over the limit"]
+fn a_continued_run_whose_output_falls_on_other_steps_is_no_slower() {
+    let run = |steps, noise, done: u32| {
+        job(steps, noise, |step| {
+            let output = (done + step).is_multiple_of(25).then_some(Op::Write("io", all(200.)));
+            [Op::Compute("work", all(10.))].into_iter().chain(output).collect()
+        })
+    };
+    let diff = gated([&run(45, 1, 0), &run(200, 2, 45)], [true; 2], Some(3.));
+    assert!(diff.over_limit != Some(true), "the same program is over the limit");
 }
 
 #[test]

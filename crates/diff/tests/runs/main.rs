@@ -11,6 +11,7 @@ mod links;
 mod noise;
 mod older;
 mod order;
+mod twins;
 
 use std::sync::LazyLock;
 

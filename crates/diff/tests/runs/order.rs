@@ -1,10 +1,11 @@
 //! The same work and the same network, with the calls in another order.
 
 use fastrand::Rng;
+use ripplecast_judge::Pair;
 use ripplecast_wire::{Diff, DiffCause};
 
 use crate::jobs::{Op, RANKS, all, job};
-use crate::{Recorded, diff, judged, step_ns};
+use crate::{Recorded, diff, judged, open, step_ns};
 
 /// Each of the two orders has so much on one cause and region, and no other cause but `beside`.
 fn assert_cause(
@@ -41,7 +42,7 @@ fn halo(noise: u64, is_hidden: bool, bytes: u64, update_ms: f64) -> Recorded {
         let first = [
             Op::Collective("alltoall", "fft", 3.),
             Op::Compute("update", all(update_ms)),
-            Op::PostHalo("halo", bytes, 2.),
+            Op::PostHalo("halo", bytes, all(2.)),
         ];
         [&first[..], &rest].concat()
     })
@@ -56,6 +57,20 @@ fn a_halo_that_work_no_longer_hides_is_lost_overlap() {
             let diff = assert_cause(runs, [true; 2], (DiffCause::Overlap, "halo"), beside_ns);
             assert!(diff.findings.iter().all(|finding| finding.replayed));
         }
+    }
+}
+
+#[test]
+fn a_polled_halo_that_work_no_longer_hides_is_lost_overlap() {
+    for pause_ms in [0.005, 0.2] {
+        let run = |noise, is_hidden: bool| {
+            job(40, noise, |_| {
+                let mut rest = [Op::PollAll("halo", pause_ms), Op::Compute("interior", all(10.))];
+                rest.rotate_left(usize::from(is_hidden));
+                [&[Op::PostHalo("halo", 1_000_000, all(2.))], &rest[..]].concat()
+            })
+        };
+        assert_cause([&run(1, true), &run(2, false)], [true; 2], (DiffCause::Overlap, "halo"), 0);
     }
 }
 
@@ -123,4 +138,22 @@ fn the_judges_barriers_and_lost_overlap_get_their_prices() {
         let score = judged(seed);
         assert!(score.kinds.contains(&kind) && score.holds_apart(), "{seed}");
     }
+}
+
+/// A barrier moves the ranks against each other, so one of them oversleeps less between its polls.
+const BARRIER_BEFORE_POLLS: u64 = 139_000_016;
+
+#[test]
+fn calls_with_no_slower_flight_are_not_laid_to_the_network() {
+    let pair = Pair::draw(BARRIER_BEFORE_POLLS);
+    let diff = diff(pair.runs.each_ref().map(open).each_ref(), [true; 2]);
+    let says = |words: &str| diff.notes.iter().any(|note| note.contains(words));
+    assert!(says("another order") && !says("Either a node"), "{diff:#?}");
+}
+
+/// See journal/bug-diff-calls-a-barriers-gain-transfers.md.
+#[test]
+#[should_panic = "the barrier is not named"]
+fn polls_that_oversleep_less_behind_a_barrier_are_its_price() {
+    assert!(judged(BARRIER_BEFORE_POLLS).holds(), "the barrier is not named");
 }
