@@ -33,12 +33,17 @@ A callback's call has buffers of its own, and is an ordinary event of its thread
 | The outer call first, if most of its time came first | Not built. A callback in the middle of a receive can cause that receive's message, which closes a cycle |
 | **The outer call first where MPI's rules say so, and otherwise marked as not modelled** | Chosen |
 
-A call that waits for nobody has no such time. `MPI_Comm_dup` has met its members, and its edges go only to those that had entered. MPICH 4.0.2 was seen to put a callback off to the wait for a non-blocking collective,
+A call that waits for nobody has no such time. `MPI_Comm_dup` has met its members, and its edges go only to those that had entered.
+So has Open MPI's `MPI_Win_free`, though not MPICH's. A first version took both alike, and named the rank that waited there for a stall of 400 ms. MPICH 4.0.2 was seen to put a callback off to the wait for a non-blocking collective,
 and to the free of a persistent request. It does so once the freed communicator's last request has ended, so the agent ends just those requests before the callback. A callback may also use the communicator that is being freed, so the agent keeps the last 64.
 
-A signal's handler is known by a signal that is blocked, has a handler, and was not blocked at the thread's first call. One that was set with `SA_NODEFER` is not known, and is recorded as it would be between two calls.
+A signal's handler is known by a signal that is blocked, has a handler, and was not blocked at the thread's first call. That alone missed a handler with `SA_NODEFER`, and a signal that was unblocked later.
+A tester (a model) showed jobs of both kinds that ran under 0.6.0, and now crashed or hung under both MPIs: recording allocates, and the handler may have interrupted MPI's `malloc`.
+So a call is now recorded only if the stack unwinds to the outer call through no signal's frame. A callback without unwinding tables is only counted. The unwinding was not timed.
 A call whose frame is not below the outer one's on the thread's own stack is only counted: a coroutine's may outlast the outer call.
 
 **Measured** with `programs/nested.c` on two ranks, with one stall of 300 ms before a callback's collective. In ten ways under each of MPICH and Open MPI, `why` named the rank and gave back 298 to 306 ms.
+
+**Left.** [Other calls lose their dependency](bug-callback-unlinks-a-wait.md) when a callback communicates within them.
 
 **Tests.** `record::callbacks` in `crates/cli`.

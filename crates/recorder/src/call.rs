@@ -137,7 +137,7 @@ impl Scratch {
         if self.thread == 0 {
             self.thread = sys::thread_id();
             session::note_thread(self.thread);
-            callbacks::note_blocked_signals();
+            callbacks::note_thread();
             self.free_with_thread();
         }
         callbacks::report();

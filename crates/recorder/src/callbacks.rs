@@ -48,8 +48,8 @@ static HAS_NEWS: AtomicBool = AtomicBool::new(false);
 thread_local! {
     /// The signals that the thread had blocked at its first call.
     static ALWAYS_BLOCKED: Cell<u64> = const { Cell::new(0) };
-    /// The ends of its own stack, once they have been needed.
-    static STACK: Cell<Option<(Word, Word)>> = const { Cell::new(None) };
+    /// The ends of its own stack. Asking for them allocates, which a signal's handler must not.
+    static STACK: Cell<(Word, Word)> = const { Cell::new((0, 0)) };
 }
 
 impl Family {
@@ -86,25 +86,25 @@ impl Caller {
     }
 }
 
-pub fn note_blocked_signals() {
+/// For a thread's first call.
+pub fn note_thread() {
     ALWAYS_BLOCKED.set(sys::blocked_signals());
+    let extent = stack::own_extent();
+    STACK.set((extent.start, extent.end));
 }
 
-/// The kernel blocks a signal while its handler runs.
+/// The kernel blocks a signal while its handler runs, unless the program says otherwise. So most handlers
+/// are known without unwinding.
 fn is_in_handler() -> bool {
     let blocked = sys::blocked_signals() & !ALWAYS_BLOCKED.get();
     blocked != 0 && (0..u64::BITS).any(|bit| blocked >> bit & 1 != 0 && sys::has_handler(bit + 1))
 }
 
-/// Whether the `inner` frame lies within the `outer` one. A call from a coroutine's stack may outlast
-/// the one that it seems to be in, and so may a call after a jump out of an error handler.
+/// Whether plain calls lead from the `outer` frame to the `inner` one. A call from a coroutine's stack may
+/// outlast the one that it seems to be in, and so may a call after a jump out of an error handler.
 fn is_nested([inner, outer]: [Word; 2]) -> bool {
-    let (low, high) = STACK.get().unwrap_or_else(|| {
-        let extent = stack::own_extent();
-        (extent.start, extent.end)
-    });
-    STACK.set(Some((low, high)));
-    low <= inner && inner < outer && outer < high
+    let (low, high) = STACK.get();
+    low <= inner && inner < outer && outer < high && stack::is_called_from(outer)
 }
 
 /// Whether a call that returns to `address` is the program's, and is to be recorded. It has `frames`,

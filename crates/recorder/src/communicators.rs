@@ -221,11 +221,19 @@ pub unsafe fn split(call: &mut Call, begins: bool) {
 
 /// Another thread may be given the handle before this call is recorded, so the object goes by this
 /// thread's own number meanwhile.
+pub fn closing() -> Handle {
+    sys::thread_pointer() as Handle
+}
+
 pub unsafe fn close(call: &mut Call, object: Object) {
     unsafe {
-        let (handle, closing) = (object.behind(call, 0), sys::thread_pointer() as Handle);
+        let (handle, closing) = (object.behind(call, 0), closing());
         session::write(record::COMM_RENAME, 0, &[handle, closing]);
+        let meets_first =
+            matches!(object, Object::Window) && call.mpi.meets_before_deleting() == Some(true);
         match call.run() {
+            // The part before its callbacks has the meeting.
+            true if call.is_cut && meets_first => {}
             true => call.part(part::SYNC, closing, ANY, 0, 0),
             false => session::write(record::COMM_RENAME, 0, &[closing, handle]),
         }

@@ -266,6 +266,11 @@ impl Mpi {
         self.abi == Abi::OpenMpi
     }
 
+    /// Whether a window's members meet before its attributes are deleted. None if that is not known.
+    pub fn meets_before_deleting(&self) -> Option<bool> {
+        (self.abi != Abi::Standard).then_some(self.abi == Abi::OpenMpi)
+    }
+
     /// Whether an error only says that a message was longer than its buffer. It has been received.
     #[cold]
     pub fn is_truncation(&self, code: c_int) -> bool {

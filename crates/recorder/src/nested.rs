@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::ffi::c_int;
 
 use crate::call::{self, Scratch};
-use crate::communicators::{Object, Origin};
+use crate::communicators::{self, Object, Origin};
 use crate::entry::{Arguments, Entry, Word};
 use crate::mpi::{Handle, Mpi};
 use crate::table::Family;
@@ -48,7 +48,7 @@ impl Drop for Unwinding<'_> {
 enum Before {
     /// Nothing that needs another rank, so the time is the callback's own.
     Nothing,
-    /// Its members have met, and it now copies their attributes.
+    /// Its members have met, and it now copies or deletes attributes.
     Meeting,
     /// It has waited for some of its requests, or tested them.
     Requests { is_test: bool },
@@ -82,8 +82,11 @@ impl Outer {
             Family::FreeComm { waits: false } | Family::Request { .. } | Family::Cancel => {
                 Before::Nothing
             }
-            // Its attributes are deleted before its members meet.
-            Family::Close(Object::Window) => Before::Nothing,
+            Family::Close(Object::Window) => match self.mpi.meets_before_deleting() {
+                Some(true) => Before::Meeting,
+                Some(false) => Before::Nothing,
+                None => Before::Unknown,
+            },
             Family::NewComm(Origin::Copy, _) => Before::Meeting,
             Family::Complete(_, is_test) => Before::Requests { is_test },
             _ => Before::Unknown,
@@ -118,7 +121,10 @@ impl Outer {
         let (verb, parts) = match before {
             Before::Nothing => return,
             Before::Meeting => {
-                let comm = self.mpi.handle(self.arguments[0]);
+                let comm = match self.entry.family {
+                    Family::Close(_) => communicators::closing(),
+                    _ => self.mpi.handle(self.arguments[0]),
+                };
                 (verb::COLLECTIVE, vec![[part::SYNC.into(), address(0), comm]])
             }
             Before::Requests { is_test } => {

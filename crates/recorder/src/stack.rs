@@ -16,6 +16,9 @@ use crate::{linker, session};
 const MOST_FRAMES: usize = 64;
 /// A thread whose stacks keep changing, as in a recursion, starts afresh after so many.
 const MOST_REMEMBERED: usize = 4096;
+/// What a visitor of frames answers the unwinder.
+const GO_ON: c_int = 0;
+const STOP: c_int = 5;
 
 unsafe extern "C" {
     fn _Unwind_Backtrace(
@@ -23,6 +26,7 @@ unsafe extern "C" {
         state: *mut c_void,
     ) -> c_int;
     fn _Unwind_GetIP(frame: *mut c_void) -> usize;
+    fn _Unwind_GetIPInfo(frame: *mut c_void, is_interrupted: &mut c_int) -> usize;
     fn _Unwind_GetCFA(frame: *mut c_void) -> usize;
     fn pthread_self() -> usize;
     fn pthread_getattr_np(thread: usize, attributes: &mut [u64; 8]) -> c_int;
@@ -141,6 +145,25 @@ pub fn own_extent() -> Range<usize> {
     start..start + size
 }
 
+/// Whether the stack unwinds to the address `outer` in it, through no frame that a signal has interrupted.
+/// It allocates nothing, since that frame may be `malloc`'s.
+pub fn is_called_from(outer: usize) -> bool {
+    unsafe extern "C" fn visit(frame: *mut c_void, walk: *mut c_void) -> c_int {
+        // SAFETY: these are the unwinder's frame and our own state.
+        unsafe {
+            let (outer, is_reached) = &mut *walk.cast::<(usize, bool)>();
+            let mut is_interrupted = 0;
+            _Unwind_GetIPInfo(frame, &mut is_interrupted);
+            *is_reached = is_interrupted == 0 && _Unwind_GetCFA(frame) > *outer;
+            if is_interrupted != 0 || *is_reached { STOP } else { GO_ON }
+        }
+    }
+    let mut walk = (outer, false);
+    // SAFETY: the state outlasts the walk.
+    unsafe { _Unwind_Backtrace(visit, (&raw mut walk).cast()) };
+    walk.1
+}
+
 /// The frames from `caller` outwards, as far as each is a plain call within `live`.
 fn unwind(caller: usize, live: Range<usize>) -> Vec<Frame> {
     struct Walk {
@@ -149,8 +172,6 @@ fn unwind(caller: usize, live: Range<usize>) -> Vec<Frame> {
         frames: Vec<Frame>,
     }
     unsafe extern "C" fn visit(frame: *mut c_void, walk: *mut c_void) -> c_int {
-        const GO_ON: c_int = 0;
-        const STOP: c_int = 5;
         // SAFETY: these are the unwinder's frame and our own state, and the place is checked.
         unsafe {
             let Walk { caller, live, frames } = &mut *walk.cast::<Walk>();

@@ -64,6 +64,26 @@ fn a_wait_stays_whole_and_before_the_callback_that_it_runs() {
     }
 }
 
+/// Open MPI's members meet before the callback, and MPICH's after it.
+#[test]
+fn a_wait_in_freeing_a_window_with_a_callback_is_not_taken_for_compute() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if build(&site, mpi, "nested") {
+            for rank in ranks(&site, mpi, "nested", "window") {
+                let ops = rank.calls.iter().map(|call| call.1);
+                // A meeting that a callback's call lies within ends in a wait.
+                let meetings = ops.filter(|op| matches!(op, Op::Named(_) | Op::Wait | &SUM));
+                // The first is a copy of the world.
+                let sums = Vec::from_iter(meetings.skip(1).map(|op| op == SUM));
+                let meets_first = mpi == "openmpi";
+                assert_eq!(sums, [false, !meets_first, meets_first].repeat(10), "{mpi}");
+                assert_eq!(rank.unmodelled(), [""; 0], "{mpi}");
+            }
+        }
+    }
+}
+
 #[test]
 fn callbacks_of_all_kinds_share_communicators_messages_and_requests() {
     for mpi in MPIS {
@@ -124,6 +144,22 @@ fn a_signals_handler_may_make_a_call_within_another() {
             );
             let counted = ["calls from a signal's handler or a coroutine, within another call"];
             assert_eq!(Recorded::new(&site, "t", 0).unmodelled(), counted, "{mpi}");
+        }
+    }
+}
+
+/// Such a handler may have interrupted `malloc`, so recording its call would corrupt the heap.
+#[test]
+fn a_handler_is_known_though_the_blocked_signals_do_not_show_it() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if build(&site, mpi, "unmasked") {
+            for case in ["nodefer", "unblocked"] {
+                let [rank, _] = ranks(&site, mpi, "unmasked", case);
+                let counted = "not modelled: calls from a signal's handler or a coroutine, within another call";
+                assert_eq!(rank.counters.get(counted), Some(&10), "{mpi} {case}");
+                assert_eq!((rank.count(BARRIER), rank.count(SUM)), (0, 10), "{mpi} {case}");
+            }
         }
     }
 }

@@ -42,6 +42,11 @@ int on_delete(MPI_Comm comm, int key, void *value, void *state) {
     return 0;
 }
 
+int on_window(MPI_Win window, int key, void *value, void *state) {
+    add_up(WORLD);
+    return 0;
+}
+
 void on_error(MPI_Comm *comm, int *code, ...) {
     add_up(WORLD);
     if (IS("jumps")) longjmp(resume, 1);
@@ -57,6 +62,16 @@ void turn(int key) {
     MPI_Request request;
     if (IS("error") || IS("jumps")) {
         if (!setjmp(resume)) MPI_Send(&word, 1, MPI_INT, 9, 0, WORLD);
+        return;
+    }
+    if (IS("window")) {
+        MPI_Win window;
+        void *memory;
+        MPI_Win_create_keyval(MPI_WIN_NULL_COPY_FN, on_window, &key, 0);
+        MPI_Win_allocate(8, 1, MPI_INFO_NULL, WORLD, &memory, &window);
+        MPI_Win_set_attr(window, key, 0);
+        if (rank == 0) usleep(stall);
+        MPI_Win_free(&window);
         return;
     }
     MPI_Comm_dup(WORLD, &comm);
