@@ -54,3 +54,19 @@ With true clocks both build in about 1 s. A search without jumps looks at 24 to 
 | Any step of one link that another link takes back is a jump | 2 of 185 programs with a slow spell of the network got false jumps, and seed 132000118 did too. With the rule that a link has only that step, 0 of 150 fresh ones do |
 | A receive of over 20 us has waited | Copying 100 kB takes 38 us, which made the false jumps of 130001921. It must now outlast the copy |
 | Jumps for a single call that ends too early | They moved a whole clock for one bad timestamp. One such call is now only shifted |
+
+## A jump during a stall
+
+A tester (a model) set a clock forward at a random time, and not at a random event, so many jumps fell into the wait for a stall. That wait is longer than its like by far more than the jump, so it fitted worst.
+The jump came out of a compute block, or of two clocks the other was taken to have gone back. A run of 341 ms then took 360, with a false imbalance of 158 ms. 0.6.0 had those right.
+
+The jobs were simulated: eight patterns on 2 to 16 nodes, most with a stall, half with a slow link, each with one jump of 2, 20 or 300 ms, with and without offsets and drift. These 300 were run only after both changes.
+
+| | No length is off by 0.1 ms | Some rank has over two that are | A rank's errors add up to over 1.1 jumps |
+|---|---|---|---|
+| 0.6.0 | 207 | 48 | 36 |
+| The design above | 226 | 7 | 4 |
+| A jump back that no event is shorter for comes last | 233 | 2 | 3 |
+| And a span that is too long in any case misses a jump by at most about half | 243 | 2 | 1 |
+
+Of 520 others, 20 are still worse than in 0.6.0, each by under 10 ms. Most have only non-blocking collectives, whose slack hides a part of the jump.

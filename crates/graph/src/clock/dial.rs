@@ -27,6 +27,17 @@ struct Span {
     excess_ns: i64,
 }
 
+impl Span {
+    /// By how much it misses being longer by a jump. A wait for a stall is too long in any case, and holds a
+    /// jump forward better than a span of the usual length, which that would leave too short.
+    fn misfit_ns(&self, by_ns: i64) -> i128 {
+        let (off_ns, most_ns) = (i128::from(self.excess_ns.abs_diff(by_ns)), i128::from(by_ns / 2));
+        let is_stall = by_ns > 0 && self.excess_ns > by_ns && off_ns > most_ns;
+        // Of two such spans, the nearer still comes first.
+        if is_stall { most_ns + i128::from(off_ns.ilog2()) } else { off_ns }
+    }
+}
+
 impl Dial {
     pub fn all(samples: &[Sample], clock_of: &[u32], spans: &[[i64; 2]]) -> Vec<Self> {
         let mut ranks =
@@ -94,8 +105,7 @@ impl Dial {
             })
         };
         let misfit_ns = |before_ns: i64| {
-            let each = holding(before_ns)
-                .map(|(_, span)| Some(i128::from(span?.excess_ns.abs_diff(by_ns))));
+            let each = holding(before_ns).map(|(_, span)| Some(span?.misfit_ns(by_ns)));
             Some(each.sum::<Option<i128>>()? / spans.len().max(1) as i128)
         };
         let moments = self.times.iter().copied().filter(|&ns| (range[0]..to_ns).contains(&ns));

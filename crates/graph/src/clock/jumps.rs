@@ -103,7 +103,11 @@ fn find(samples: &[Sample], clock_of: &[u32], spans: &[[i64; 2]]) -> Vec<Jump> {
         };
         let placed = Vec::from_iter(changes.iter().filter_map(|&change| place(change)));
         let misfit_ns: i128 = placed.iter().map(|(misfit_ns, _)| misfit_ns).sum();
-        ((changes.len() - placed.len(), misfit_ns), placed)
+        // A jump back that no event is so much shorter for would make up a stall.
+        let makes_up_stall = placed.iter().any(|(misfit_ns, jumps)| {
+            jumps.iter().any(|jump| jump.by_ns < 0 && *misfit_ns > i128::from(-jump.by_ns / 2))
+        });
+        ((changes.len() - placed.len(), makes_up_stall, misfit_ns), placed)
     });
     let best = found.min_by_key(|(misfit, _)| *misfit).into_iter().flat_map(|(_, placed)| placed);
     best.flat_map(|(_, jumps)| jumps).filter(|jump| jump.by_ns.abs() >= LEAST_JUMP_NS).collect()

@@ -181,3 +181,25 @@ fn a_jump_in_a_long_trace_is_measured_from_a_second_sample() {
         graph.report
     );
 }
+
+/// No event is longer than its like by just the jump then, and the other clock did not go back.
+#[test]
+fn a_jump_during_a_wait_for_a_stall_is_taken_out_of_that_wait() {
+    for (nodes, offset_ms) in [(2, 0), (2, 39), (4, 0)] {
+        let (mut job, mut end_ns) = (TraceBuilder::new(nodes).ranks_per_node(1), 0);
+        for step in 0..40 {
+            let stall_ns = 300 * MS * i64::from(step == 15);
+            end_ns += 30 * MS + stall_ns + 20_000;
+            for rank in 0..nodes {
+                let own = job.rank(rank).step(step);
+                own.compute(30 * MS + stall_ns * i64::from(rank == 1)).allreduce(end_ns);
+            }
+        }
+        let truth = job.finish();
+        let misread =
+            |rank, ns| ns + i64::from(rank == 0) * (offset_ms + 20 * i64::from(ns > 600 * MS)) * MS;
+        let graph = build(&rewritten_by_rank(&truth, misread), None);
+        assert!(has_jumps(&graph), "{nodes} nodes");
+        assert_eq!(most_wrong_lengths(&graph, &truth, 100_000), 0, "{nodes} nodes");
+    }
+}
