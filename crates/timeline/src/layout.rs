@@ -10,6 +10,9 @@ use crate::ops::{compete, is_post, op_of_parts, receives};
 use crate::requests::Entry;
 use crate::{Held, Moment, Output, Place, Site, Timeline, counter};
 
+/// So many held calls are searched for the main thread's next one.
+const MOST_CALLS_AHEAD: usize = 256;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Posts {
     /// Of a call that has not ended.
@@ -184,9 +187,13 @@ impl<O: Output> Timeline<O> {
             start,
             end,
         };
-        self.output.locate(call.site.stack);
-        self.output.write(event(Op::Compute, call.site.before, start, until))?;
+        // It is the main thread's time. Its name must not depend on whether the message came before it ended.
+        let mut later = self.held.iter().take(MOST_CALLS_AHEAD).map(|held| held.call);
+        let next = later.find(|call| call.thread == self.threads.main).unwrap_or(call).site;
+        self.output.locate(next.stack);
+        self.output.write(event(Op::Compute, next.before, start, until))?;
         if until < end {
+            self.output.locate(call.site.stack);
             self.output.write(event(Op::Test, call.site.region, until, end))?;
             // Only a poll ends a run of polls.
             (held.call.op, held.is_split) =

@@ -29,6 +29,8 @@ pub enum DoubtKind {
     Apart,
     /// With under three steps none is usual, so nothing was compared with it. All times are zero.
     FewSteps,
+    /// A rank took longer than its peers, partly before a listening thread had a message. It worked, or it waited.
+    Listening,
 }
 
 /// Time that may have been lost, and that no finding or origin holds.

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
 use itertools::Itertools;
-use ripplecast_sim::loss::{LossTable, Surplus, TimeKind};
+use ripplecast_sim::loss::{LossTable, PeerGroup, Surplus, TimeKind};
 use ripplecast_tile::Phase;
 use ripplecast_trace::{Nanos, RankId, Step};
 
@@ -129,6 +129,7 @@ impl Run {
             let surpluses = self.surpluses_within_steps(table, scope)?;
             doubts.extend(self.above_quickest(table, scope, surpluses));
             doubts.extend(self.slower_flights(scope)?);
+            doubts.extend(self.slower_listeners(table, scope));
             doubts.extend(self.few_steps(table));
         }
         let largest = doubts.into_iter().max_by_key(|doubt| doubt.excess_ns);
@@ -188,6 +189,36 @@ impl Run {
             })
         };
         Ok(scope.phases.iter().enumerate().filter_map(doubt).collect())
+    }
+
+    /// A replay makes what follows a listener's message wait for it, so mending such a rank may gain nothing
+    /// there, though the real one worked on. A part of the run gets its share of the whole run's excess.
+    fn slower_listeners(&self, table: &LossTable, scope: &Scope) -> Vec<Doubt> {
+        let (plan, total_ns) = (&self.summary.plan, self.summary.outline.total().0.max(1));
+        let in_scope =
+            |ns: i64| Nanos((ns as f64 * scope.judged_ns as f64 / total_ns as f64) as i64);
+        let steady_ns = |&rank: &RankId| {
+            let delays =
+                table.delays_of(rank).iter().filter(|it| it.column.kind == TimeKind::Compute);
+            table.compute_of(rank).map(|(_, all, _)| all.ns).sum::<i64>()
+                - delays.map(|delay| delay.excess_ns).sum::<i64>()
+        };
+        let doubt = |peers: &PeerGroup| {
+            let listeners =
+                peers.ranks.iter().filter(|&&rank| plan.listened_by(rank).compute_ns > 0);
+            let slowest =
+                listeners.filter(|&&rank| scope.has_any(&[rank])).max_by_key(|it| steady_ns(it))?;
+            let all_ns = peers.ranks.iter().map(steady_ns).sorted().collect_vec();
+            let excess_ns = in_scope(steady_ns(slowest) - all_ns[(all_ns.len() - 1) / 2]);
+            scope.counts(excess_ns.0).then(|| Doubt {
+                kind: DoubtKind::Listening,
+                ranks: evidence::runs_of(&[*slowest]),
+                spent_ns: in_scope(steady_ns(slowest)),
+                excess_ns,
+                ..Doubt::default()
+            })
+        };
+        table.peers.iter().filter_map(doubt).collect()
     }
 
     /// Most ranks are their own reference, so they have no entry.

@@ -42,6 +42,10 @@ pub(super) fn readings(doubt: &Doubt) -> String {
             "The steps of {who} lost {excess}, which `stalls` lists for their step group. The run pays for \
              that only if they end after the ranks that they never meet."
         ),
+        (DoubtKind::Listening, _) => format!(
+            "The compute of {who} took {excess} longer than its peers', and a listening thread received messages \
+             during it: the rank is slow or has more to do, or it was waiting for those."
+        ),
         (DoubtKind::FewSteps, _) => {
             "So few steps have no usual one, so what most ranks lost together is not seen, nor what a rank \
              without peers lost. `ripplecast restep` can choose other steps."

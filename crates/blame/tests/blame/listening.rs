@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ripplecast_blame::Run;
-use ripplecast_blame::answer::{OffCpuCause, WaitsQuery};
+use ripplecast_blame::answer::{DoubtKind, OffCpuCause, WaitsQuery};
 use ripplecast_trace::{MemoryTrace, Op, Part, RankId, Step, TraceBuilder};
 
 use crate::absences::Recording;
@@ -104,4 +104,46 @@ fn waits_says_how_much_of_a_listeners_time_may_be_either() {
         "{:?}",
         waits.notes
     );
+}
+
+/// Of three ranks, the middle one works for `extra_ms` more in each step. Its listener hears after 20 ms.
+fn halo(extra_ms: i64) -> MemoryTrace {
+    let mut trace = TraceBuilder::new(3);
+    for (step, rank) in (0..30u32).flat_map(|step| (0..3).map(move |rank| (step, rank))) {
+        let start_ns = i64::from(step) * ((20 + extra_ms) * MS + 10 * US);
+        let end_ns = start_ns + (20 + extra_ms) * MS + 10 * US;
+        let own = trace.rank(rank).step(step).region("solve");
+        if rank == 1 {
+            own.irecv(0, 0, start_ns);
+            own.call(Op::Compute, &[Part::LISTENING], start_ns + 20 * MS + 2 * US);
+            own.wait(&[0], start_ns + 20 * MS + 2 * US);
+            own.compute_until(end_ns - 5 * US).send(2, end_ns - 4 * US).send(0, end_ns - 3 * US);
+            own.compute_until(end_ns);
+        } else {
+            own.compute(20 * MS);
+            if rank == 0 {
+                own.send(1, start_ns + 20 * MS + US);
+            }
+            own.recv(1, end_ns);
+        }
+    }
+    trace.finish()
+}
+
+#[test]
+fn a_slow_rank_whose_listener_always_hears_first_is_not_denied() {
+    for extra_ms in [0, 10] {
+        let diagnosis = Arc::new(recorded(halo(extra_ms))).diagnose().unwrap();
+        let doubt = diagnosis.doubt.map(|it| (it.kind, it.ranks, it.excess_ns.0 / MS));
+        let expected = (extra_ms > 0).then(|| (DoubtKind::Listening, vec![[1, 1]], 300));
+        assert_eq!(doubt, expected, "{}", diagnosis.answer);
+    }
+}
+
+/// The open bug slow-listener-is-underpriced. A main thread that needs the message only after its send gains 300 ms.
+#[test]
+#[should_panic(expected = "the range ends at")]
+fn the_range_holds_what_a_slow_rank_with_a_listener_gains() {
+    let [most_ms, ..] = gains_ms(&Built::new(&halo(10)), ("slow-compute", "rank=1,by=-33%"));
+    assert!(most_ms >= 290, "the range ends at {most_ms} ms");
 }

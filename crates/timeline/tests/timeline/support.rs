@@ -2,8 +2,8 @@
 
 use ripplecast_timeline::{Call, Output, Site, Thread, Timeline};
 use ripplecast_trace::{
-    ChunkBody, Event, MemoryTrace, Nanos, Op, Part, PartKind, RankId, RankWriter, Reserved, Step,
-    WriteError,
+    ChunkBody, Event, MemoryTrace, Nanos, Op, Part, PartKind, RankId, RankWriter, RegionKey,
+    Reserved, Step, WriteError,
 };
 
 pub const MAIN: Thread = 0;
@@ -51,6 +51,7 @@ pub fn call(line: &mut Line, thread: Thread, op: Op, [start, end]: [i64; 2]) {
 #[derive(Debug)]
 pub struct Written {
     pub op: Op,
+    pub region: RegionKey,
     pub times: [i64; 2],
     pub parts: Vec<Part>,
 }
@@ -61,8 +62,9 @@ pub fn finish(line: Line) -> Vec<Written> {
     let mut all = Vec::new();
     for chunk in trace.chunks(RankId(0)) {
         let body = ChunkBody::decode(&chunk.bytes).unwrap();
-        all.extend(body.events().map(|Event { op, parts, start, end, .. }| Written {
+        all.extend(body.events().map(|Event { op, region, parts, start, end, .. }| Written {
             op,
+            region,
             times: [start, end].map(|time| time.0 / 1000),
             parts: parts.to_vec(),
         }));

@@ -1,7 +1,7 @@
 //! Whose wait the rank's time is.
 
-use ripplecast_timeline::{Ending, Sleep, Thread, Usage};
-use ripplecast_trace::{Collective, Op, Part, PartKind, Step};
+use ripplecast_timeline::{Call, Ending, Site, Sleep, Thread, Usage};
+use ripplecast_trace::{Collective, Op, Part, PartKind, RegionKey, Step};
 
 use crate::support::*;
 
@@ -298,4 +298,23 @@ fn the_time_before_a_listeners_message_is_marked_and_is_a_wait_once_it_outlasts_
         let totals = [Op::Compute, Op::Test].map(|op| total(&marked, op));
         assert_eq!(totals, [7000 * steps, 993_000], "{steps} steps");
     }
+}
+
+#[test]
+fn work_has_one_name_whether_or_not_a_listener_hears_during_it() {
+    let (mut line, mut since) = (line(), 0);
+    let (before, solve) = (RegionKey::of("before send"), RegionKey::of("send"));
+    send(&mut line, MAIN, 0);
+    for step in 1..=30 {
+        let at = 10_000 * step;
+        begin_step(&mut line, step, at);
+        receive(&mut line, HELPER, [since, at + 7000]);
+        since = at + 7000;
+        line.part(message(PartKind::Send, 1, 9));
+        let site = Site { region: solve, before, stack: 0 };
+        let (start, end) = (us(at + 9000), us(at + 9001));
+        line.call(Call { thread: MAIN, op: Op::Send, site, start, end }).unwrap();
+    }
+    let work = finish(line).into_iter().filter(|it| (it.op, it.region) == (Op::Compute, before));
+    assert_eq!(work.map(|it| it.times[1] - it.times[0]).sum::<i64>(), 30 * 9000);
 }
