@@ -58,7 +58,8 @@ fn every_family_of_calls_is_recorded_as_it_happened() {
                  Gather 0 0 8, Sync -1 0 0",
             ),
             ("one_sided", &["Sync -1 0 0"; 4].join(", ")),
-            ("files", &["Sync -1 0 0"; 5].join(", ")),
+            // The send to no rank is the request of a rank's own read.
+            ("files", &format!("{}, Send -1 0 0, Sync -1 0 0", ["Sync -1 0 0"; 4].join(", "))),
         ];
         for (region, expected) in expected {
             assert_eq!(rank.listing(region), expected, "{mpi} {region}");
