@@ -78,7 +78,7 @@ A tester (a model) that had not written the code compared it with 0.6.0 on made-
 | Slower links of one node were told as the whole job's transfers, with no second reading | The fitted costs gave the other ranks' hidden flights the same time | If slower flights end on few nodes, the finding has only their ranks. `twins.rs` builds both truths |
 | "Either a node's links or the network has changed", where neither had (139000016) | The note did not ask whether any flight was slower | With no slower flight, it also gives the readings of order, polls and the library |
 
-Pairs 139000200..139000400 hold as before these changes: 139 of 162, and 39 of 39 clean ones.
+Pairs 139000200..139000400 hold as before these changes: 139 of 162, and 39 of 39 clean ones. With the rest of the release merged, 154 of the 168 from 65000000 hold, before and after.
 An output that the common steps have only once gives no period, so up to twice its rate there still passes for the program's.
 
 ## What is stored
