@@ -59,15 +59,8 @@ fn a_costly_network_shows_in_the_flights() {
         let job = Mixed::draw(seed);
         let (table, cost_ns) = (&job.execution.table, network_ns(&job));
         for built in [built(table), with_drifting_clocks(seed, table)] {
-            let flights = built.run.flights().unwrap();
-            // Each held call proves less by the slack of estimated clocks.
-            let slack_ns = built.graph.plan.clock_slack_ns * flights.slower.len() as i64;
-            let lost_ns = worst_ns(&flights);
-            assert!(
-                2 * (lost_ns + slack_ns) >= cost_ns && 2 * lost_ns <= 3 * cost_ns,
-                "seed {seed}"
-            );
-            assert!(3 * lost_ns >= cost_ns, "seed {seed}");
+            let lost_ns = worst_ns(&built.run.flights().unwrap());
+            assert_near(lost_ns, cost_ns, cost_ns / 2);
         }
     });
 }

@@ -2,7 +2,9 @@
 
 use ripplecast_blame::answer::{CauseKind, OffCpuCause, OriginKind, Verdict, WaitKind, Why};
 use ripplecast_sim::{MemoryGraph, Model, Scenario};
-use ripplecast_trace::{Collective, Function, OffCpu, Op, Part, PartKind, Step, Unmodelled};
+use ripplecast_trace::{
+    Collective, Function, OffCpu, Op, Part, PartKind, RankId, Step, Unmodelled,
+};
 
 use crate::diagnosed::diagnosis;
 use crate::job::{CALL, FLIGHT, Job};
@@ -86,6 +88,30 @@ fn of_ranks_that_leave_late_the_one_that_was_off_its_processor_is_the_origin() {
             assert_near(origin.gain_ns.0, STALL, 10 * US);
             assert_eq!(built.gain_of(&why), origin.gain_ns.0);
         }
+    }
+}
+
+/// Every rank's flight is slow in that call, but the stopped rank held them back.
+#[test]
+fn a_rank_that_is_stopped_inside_a_call_that_holds_all_gets_the_loss_and_not_the_network() {
+    let lost = Part { bytes: STALL as u64, ..Part::new(PartKind::OffCpu(OffCpu::Stopped)) };
+    let trace = Job::run(6, 40, |job| {
+        job.work("work", &[]);
+        job.shift();
+        if job.step != STEP {
+            return job.allreduce();
+        }
+        let end = job.now(0) + 2 * FLIGHT + STALL;
+        (0..6).for_each(|rank| _ = job.rank(rank).allreduce(end));
+        job.rank(4).call(Op::OffCpu(OffCpu::Stopped), &[lost], end).call(Op::Resume, &[], end);
+    });
+    for built in Built::variants(&trace) {
+        let found = diagnosis(&built);
+        let faults = Vec::from_iter(found.findings.iter().filter(|it| it.first_step.is_some()));
+        let [fault] = faults[..] else { panic!("{found:?}") };
+        assert_eq!(fault.ranks, [RankId(4)]);
+        assert_near(fault.gain_ns.0, STALL, MS);
+        assert_near(found.lost_ns.0, STALL, MS);
     }
 }
 
