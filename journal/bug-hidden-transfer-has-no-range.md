@@ -6,9 +6,13 @@
 
 **Cause.** No call waited for the halo, so its edges had the default bandwidth, at both ends of the range too.
 
-**Closed as two truths with one input.** Any transfer of up to 10 ms gives the same rows. The ends now give such an edge the least and the greatest cost that the trace allows: 242 to 599 ms. A change that uncovers nothing keeps its narrow range.
+**Closed for large messages, as two truths with one input.** Any transfer of up to 10 ms gives the same rows. The ends now give such an edge the least and the greatest cost that the trace allows: 242 to 599 ms. A change that uncovers nothing keeps its narrow range.
 See [Open costs](open-costs.md).
 
 **Limits.** A doubt of under 20 us a transfer is left out, and no unseen link is taken to be slower than 10 ns a byte.
 
+**Still open** for latency, since the ends change only a hidden transfer's time per byte. If 300 us of work hide 8 bytes, and no other call crosses nodes, a tenth of that work is predicted to take 3 ms in all.
+With a latency of 200 us, which gives the same rows, it takes 20 ms, and no range holds that.
+
 **Tests.** `twins::quicker_work_may_uncover_a_transfer_of_any_length_that_it_hid` and `remedies::` in `crates/sim`.
+The expected failure is `tests/known_issues/explanations/hidden-transfer-has-no-range.py`.

@@ -79,6 +79,15 @@ fn ranges_hold_where_quicker_work_uncovers_a_transfer_or_slow_links_are_mended()
     assert!(do_hold, "fewer of some kind's ranges hold than docs/accuracy.md says");
 }
 
+/// The expected failure of repaired-link-gains-nothing. The range reaches under half of the true gain.
+#[test]
+#[should_panic(expected = "the range misses the gain")]
+fn the_range_holds_the_gain_of_a_nodes_mended_latency() {
+    let (kind, _, prediction) = prediction(139_002_149).unwrap();
+    assert_eq!(kind, RemedyKind::NodeLatency);
+    assert!(holds(&prediction), "the range misses the gain");
+}
+
 #[test]
 fn hardly_any_sound_machine_has_a_slow_node() {
     let slow_nodes = |seed| {
