@@ -66,4 +66,4 @@ A later snapshot reads under a fifth of its windows in `snapshot_flights::`, and
 ## Limits
 
 - Long calls without edges clear nothing, so beside them oversleeping can still add steps to a network finding (7 to the 22 of 120000015).
-- A what-if with `--slow-comm`, `--mend`, `--shorten`, `--trim`, `--remove-stall` or model costs pays for both passes at its first such question.
+- A what-if with `--slow-comm`, `--mend`, `--shorten`, `--trim`, `--remove-stall` or model costs pays for both passes at its first such question, [unless its calls are too short to matter](cost-of-measuring.md).

@@ -12,8 +12,8 @@ use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
 
 use crate::answer::Evidence;
-use crate::evidence;
-use crate::flights::{Flights, explains};
+use crate::flights::explains;
+use crate::{Result, Run, evidence};
 
 /// A call that lost under one part in so many of a stall did not wait for it.
 const HELD_PARTS: i64 = 16;
@@ -210,12 +210,16 @@ impl<'a> Incident<'a> {
     }
 
     /// Whether it lies mostly in calls whose flights were no slower than their like, or that may have waited unseen.
-    pub fn is_cleared(&self, flights: &Flights) -> bool {
+    pub fn is_cleared(&self, run: &Run) -> Result<bool> {
+        if !self.is_in_calls() {
+            return Ok(false);
+        }
+        let flights = run.flights()?;
         let open_ns = flights.in_phase(self.phase).iter().map(|slower| {
             slower.most_ns
                 + Some(slower.unlinked_ns).filter(|&ns| ns > UNLINKED_WAIT_NS).unwrap_or(0)
         });
-        self.is_in_calls() && !explains(open_ns.sum(), self.entries[0].excess_ns())
+        Ok(!explains(open_ns.sum(), self.entries[0].excess_ns()))
     }
 
     /// Whether it lies mostly in calls or between polls.

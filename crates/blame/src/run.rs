@@ -129,7 +129,7 @@ impl Cache {
             }
         };
         self.losses.retain(is_kept);
-        self.flights.whole.retain(is_kept);
+        self.flights.retain(is_kept);
     }
 }
 

@@ -22,7 +22,6 @@ use crate::answer::{
 use crate::bounds::{Bounds, OTHER_KIND, routine_ns};
 use crate::denial::{Claim, Scope};
 use crate::diagnose::LEAST_PARTS;
-use crate::flights::Flights;
 use crate::incident::{Entry, Incident};
 use crate::rhythm::notable_ns;
 use crate::stats::median_ns;
@@ -190,7 +189,6 @@ struct Listing<'a> {
     bounds: Bounds,
     /// By phase: how much shorter it is in the replay.
     lost_ns: Arc<Vec<i64>>,
-    flights: Arc<Flights>,
     /// That of the median step.
     usual_loss_ns: i64,
     group_ranks: usize,
@@ -386,7 +384,6 @@ impl<'a> Listing<'a> {
                 (0..group.steps.len()).map(|it| lost_ns[group.phase_at(it).index()]),
             ),
             lost_ns,
-            flights: run.flights()?,
             group_ranks: run.summary.plan.group_ranks(run.summary.group_index).count(),
             items: Vec::new(),
             series: BTreeMap::new(),
@@ -401,7 +398,9 @@ impl<'a> Listing<'a> {
             all.map(|step| summary.outline.phases[summary.group().phase_at(step).index()].longest);
         let usual_wait_ns = median_ns(waits.map(|wait| wait.length.0));
         if listing.has_steps(summary.group_index) {
-            steps.for_each(|step| listing.add_step(step, routine_ns, usual_wait_ns));
+            for step in steps {
+                listing.add_step(step, routine_ns, usual_wait_ns)?;
+            }
             listing.add_series();
         }
         Ok(listing)
@@ -434,7 +433,7 @@ impl<'a> Listing<'a> {
         later > 0 && later + (0..step).rev().take(FEWEST).take_while(is_slowed).count() >= FEWEST
     }
 
-    fn add_step(&mut self, step: usize, routine_ns: i64, usual_wait_ns: i64) {
+    fn add_step(&mut self, step: usize, routine_ns: i64, usual_wait_ns: i64) -> Result<()> {
         let (summary, table) = (&*self.run.summary, self.table);
         let (bounds, phase) = (self.bounds.in_step(summary, step), summary.group().phase_at(step));
         let (replayed_ns, excess_ns) = (self.lost_in(step), summary.lengths.excess_ns(step));
@@ -443,17 +442,22 @@ impl<'a> Listing<'a> {
             (excess_ns >= bound_ns, summary.outline.phases[phase.index()].longest);
         let (waited_ns, least_wait_ns) =
             (wait.length.0 - usual_wait_ns, notable_ns(summary.lengths.usual_ns));
-        let flights_ns = self.flights.lengthen_ns(summary, step);
         if !is_long
-            && replayed_ns.max(flights_ns) < bounds.notable_ns
+            && replayed_ns < bounds.notable_ns
             && 2 * waited_ns < least_wait_ns
+            && self.run.lengthened_ns(step, bounds.notable_ns)?.is_none()
         {
-            return self.add_doubted(phase);
+            self.add_doubted(phase);
+            return Ok(());
         }
         let incidents = Incident::all_in(table, phase);
-        let stall = incidents.iter().find(|incident| {
-            !incident.is_network(self.run, table) && !incident.is_cleared(&self.flights)
-        });
+        let mut stall = None;
+        for incident in &incidents {
+            if !incident.is_network(self.run, table) && !incident.is_cleared(self.run)? {
+                stall = Some(incident);
+                break;
+            }
+        }
         let stall_ns = stall.map_or(0, Incident::size_ns);
         let shared_ns = Entry::all_in(table, phase).map(Entry::excess_ns).sum::<i64>() - stall_ns;
         // What each rank of a pipeline loses adds up along it.
@@ -484,9 +488,9 @@ impl<'a> Listing<'a> {
                 .sum::<i64>()
         };
         let is_heavier = is_long
-            && !self.flights.prove(phase..=phase, excess_ns)
             && MORE_WORK_PARTS * more_ns() >= excess_ns
-            && (is_lost || 2 * shared_ns < excess_ns);
+            && (is_lost || 2 * shared_ns < excess_ns)
+            && !self.run.flights_prove(phase, excess_ns)?;
         // The first step also holds a pipeline's fill, and some step of many is the longest by a little.
         let is_plain = is_long
             && !is_heavier
@@ -495,7 +499,7 @@ impl<'a> Listing<'a> {
             excess_ns
         } else if is_lost {
             replayed_ns
-        } else if flights_ns >= bounds.notable_ns.max(excess_ns / 2) {
+        } else if self.run.lengthened_ns(step, bounds.notable_ns.max(excess_ns / 2))?.is_some() {
             excess_ns
         } else {
             self.heavier.extend(is_heavier.then_some(step));
@@ -504,20 +508,23 @@ impl<'a> Listing<'a> {
                 && bounds.is_beyond(bounds.routine_ns, stall_ns)
                 && waited_ns >= stall_ns / 2
                 && 2 * self.lost_in(step + 1) < stall_ns;
-            let Some(stall) = stall.filter(|_| is_absorbed) else { return self.add_doubted(phase) };
+            let Some(stall) = stall.filter(|_| is_absorbed) else {
+                self.add_doubted(phase);
+                return Ok(());
+            };
             if waited_ns >= 2 * stall_ns {
                 // The step's longest wait is for something else, and may hide the one for this stall.
-                return match stall_ns >= summary.lengths.usual_ns / 2 && !stall.may_be_waiting() {
+                match stall_ns >= summary.lengths.usual_ns / 2 && !stall.may_be_waiting() {
                     true => self
                         .items
                         .push(Item { what: What::Work(stall.clone()), excess_ns: stall_ns }),
                     false => self.add_doubted(phase),
-                };
+                }
+                return Ok(());
             }
             let excess_ns = stall_ns.min(waited_ns);
-            return self
-                .items
-                .push(Item { what: What::Wait(step, wait.rank, stall.clone()), excess_ns });
+            self.items.push(Item { what: What::Wait(step, wait.rank, stall.clone()), excess_ns });
+            return Ok(());
         };
         // A stall of an earlier step may be what made it long, and so may a detour.
         let is_shared = self.run.replayer.scenario().jitter.is_empty()
@@ -541,6 +548,7 @@ impl<'a> Listing<'a> {
             None if lost_ns >= self.bounds.notable_ns => self.items.push(Item::step(step, lost_ns)),
             None => {}
         }
+        Ok(())
     }
 
     /// Lists a step's largest stall by its measured excess, if a replay cannot show that it cost nothing
@@ -638,10 +646,11 @@ impl<'a> Listing<'a> {
             own_ns.start < span_ns.end && own_ns.end >= span_ns.start
                 || group.step_index(*phase).is_some_and(|step| steps.contains(&step))
         };
-        let mut others = Vec::from_iter(
-            phases.filter(is_meanwhile).flat_map(|phase| Incident::all_in(table, phase)),
-        );
-        others.retain(|incident| self.is_stall(incident));
+        let mut others = Vec::new();
+        for incident in phases.filter(is_meanwhile).flat_map(|phase| Incident::all_in(table, phase))
+        {
+            others.extend(self.is_stall(&incident)?.then_some(incident));
+        }
         if !are_all {
             // A rank without steps has one phase for the whole run.
             for incident in std::mem::take(&mut others) {
@@ -688,9 +697,11 @@ impl<'a> Listing<'a> {
     }
 
     /// Whether an incident outside the group's steps is notable, and cost its own group time.
-    fn is_stall(&self, incident: &Incident) -> bool {
+    fn is_stall(&self, incident: &Incident) -> Result<bool> {
         let (plan, phase, size_ns) = (&self.run.summary.plan, incident.phase, incident.size_ns());
-        let Some(peers) = incident.rank.map(|rank| self.table.peers_of(rank)) else { return false };
+        let Some(peers) = incident.rank.map(|rank| self.table.peers_of(rank)) else {
+            return Ok(false);
+        };
         let (group, is_away) =
             (&plan.groups[plan.group_at(phase)], incident.entries[0].column().kind.is_away());
         let is_in_step = group.step_index(phase).is_some();
@@ -712,18 +723,19 @@ impl<'a> Listing<'a> {
         let is_late_poll = incident.may_be_late_poll(self.table)
             && group.step_index(phase).is_some_and(|step| !lengths.is_long(step));
         // Start-up and shut-down have no like, so only a record tells a stall there from reading input.
-        size_ns >= least_ns
+        Ok(size_ns >= least_ns
             && (is_away
                 || (is_in_step || group.steps.is_empty() || peers.master.is_some())
                     && !incident.is_network(self.run, self.table)
                     && !is_late_poll
-                    && !incident.is_cleared(&self.flights)
                     && !(incident.is_in_calls() && (plan.clocks_are_estimated || may_have_queued))
                     && (has_cost
                         || peers.master.is_some()
                         || group.steps == self.run.summary.group().steps
                             && peers.has_steps
-                            && plan.are_linked(plan.group_at(phase), self.run.summary.group_index)))
+                            && plan
+                                .are_linked(plan.group_at(phase), self.run.summary.group_index))
+                    && !incident.is_cleared(self.run)?))
     }
 
     /// The error is an incident that lies in no step of the group.

@@ -165,9 +165,27 @@ impl Run {
         by_peers.into_iter().sorted_by_key(|it| it.0).filter_map(doubt).collect()
     }
 
+    /// No step counts for more than the usual one, so that one's calls bound the doubt of any number of steps.
+    fn flights_may_count(&self, scope: &Scope) -> Result<bool> {
+        for (at, phases) in scope.phases.iter().enumerate() {
+            let (summary, Some(phases)) = (self.summary.of_group(at), phases) else { continue };
+            let Some(usual) = summary.lengths.usual_step else { return Ok(true) };
+            let count = i64::from(phases.end().0) - i64::from(phases.start().0) + 1;
+            let counts =
+                |ns: i64| scope.counts(ns.saturating_mul(count).min(i64::MAX / LEAST_PARTS));
+            if self.flights_may_lose(summary.group().phase_at(usual), counts)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// For each step group, the time for which slower flights held up its calls. A step counts only as far as they
     /// held up the usual one too: the rest either made it long, or was hidden by slack.
     fn slower_flights(&self, scope: &Scope) -> Result<Vec<Doubt>> {
+        if !self.flights_may_count(scope)? {
+            return Ok(Vec::new());
+        }
         let (plan, flights) = (&self.summary.plan, self.flights()?);
         let doubt = |(at, phases): (usize, &Option<RangeInclusive<Phase>>)| {
             let (summary, ranks) = (self.summary.of_group(at), plan.group_ranks(at).collect_vec());

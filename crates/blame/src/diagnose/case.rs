@@ -29,6 +29,12 @@ pub(super) struct Case<'a> {
 
 impl<'a> Case<'a> {
     pub fn new(run: &'a Run, table: &'a LossTable, steps: Option<Interval>) -> Result<Self> {
+        let case = Self::of_compute(run, table, steps)?;
+        Ok(Self { flights: run.flights()?, ..case })
+    }
+
+    /// One that knows no flights, and so must not judge time in calls.
+    pub fn of_compute(run: &'a Run, table: &'a LossTable, steps: Option<Interval>) -> Result<Self> {
         let (summary, plan) = (&*run.summary, &*run.summary.plan);
         let judged_ns = match steps {
             Some(_) => summary
@@ -46,7 +52,7 @@ impl<'a> Case<'a> {
         let mut node_sizes = vec![0; plan.nodes.len()];
         plan.rank_node.iter().for_each(|&node| node_sizes[node as usize] += 1);
         let judged_ns = judged_ns.unwrap_or(summary.outline.total().0);
-        let (flights, phases) = (run.flights()?, phases.collect());
+        let (flights, phases) = (Arc::default(), phases.collect());
         Ok(Self { run, plan, table, flights, steps, phases, judged_ns, node_sizes })
     }
 

@@ -230,7 +230,7 @@ impl Run {
         table: &LossTable,
         steps: Option<Interval>,
     ) -> Result<Vec<Finding>> {
-        let case = Case::new(self, table, steps)?;
+        let case = Case::of_compute(self, table, steps)?;
         let slow = case.slow_majorities()?.into_iter().map(|candidate| candidate.finding);
         let heavy = case.uneven_roles().filter_map(|roles| case.heavy_majority(&roles));
         Ok(slow.chain(heavy.map(|(finding, _)| finding)).collect())

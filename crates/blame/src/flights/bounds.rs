@@ -190,7 +190,7 @@ impl LinkBounds {
             let is_passed = (0..2).all(|at| bounds.longest_ns[at] > quickest_ns[at]);
             is_passed.then_some((path, Limit { quickest_ns, own_ns, any_ns, doubt_ns }))
         };
-        Limits(self.0.iter().filter_map(limit).collect())
+        Limits(Some(self.0.iter().filter_map(limit).collect()))
     }
 }
 
@@ -211,19 +211,27 @@ impl Limit {
     /// Such a call proves nothing, and clears nothing.
     const UNLINKED: Self =
         Self { quickest_ns: [0; 2], own_ns: [0; 2], any_ns: [0; 2], doubt_ns: i64::MAX / 2 };
+
+    /// Below every path's: all that a call stays after its causes may have been lost.
+    pub const LOWEST: Self = Self { quickest_ns: [i64::MIN / 2, 0], ..Self::UNLINKED };
 }
 
-/// Those of the paths on which a flight may have been slower, ascending.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Limits(Vec<(Path, Limit)>);
+/// Those of the paths on which a flight may have been slower, ascending. `None` gives all the [lowest](Limit::LOWEST).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Limits(Option<Vec<(Path, Limit)>>);
 
 impl Limits {
-    pub(super) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub(super) fn none() -> Self {
+        Self(None)
     }
 
-    pub(super) fn of(&self, rank: RankId) -> &[(Path, Limit)] {
-        let later = &self.0[self.0.partition_point(|(path, _)| path.rank < rank)..];
-        &later[..later.partition_point(|(path, _)| path.rank == rank)]
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    pub(super) fn of(&self, rank: RankId) -> Option<&[(Path, Limit)]> {
+        let all = self.0.as_ref()?;
+        let later = &all[all.partition_point(|(path, _)| path.rank < rank)..];
+        Some(&later[..later.partition_point(|(path, _)| path.rank == rank)])
     }
 }

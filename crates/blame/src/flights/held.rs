@@ -46,7 +46,7 @@ type Key = (Phase, RegionId, RankId);
 /// The held calls of one shard.
 pub(super) struct Holding<'a> {
     /// By track.
-    limits: Vec<&'a [(Path, Limit)]>,
+    limits: Vec<Option<&'a [(Path, Limit)]>>,
     cells: Vec<(Key, Cell)>,
 }
 
@@ -59,7 +59,7 @@ impl<'a> Holding<'a> {
     }
 
     pub fn has_limits(&self) -> bool {
-        self.limits.iter().any(|limits| !limits.is_empty())
+        self.limits.iter().any(|limits| limits.is_none_or(|limits| !limits.is_empty()))
     }
 
     /// Notes a call if it may have been held. It was not, unless it outlasted the limits of all its flights.
@@ -67,10 +67,10 @@ impl<'a> Holding<'a> {
         let (limits, until_ns) = (self.limits[call.track], call.blocked_until_ns);
         let (mut soonest, mut sure_ns, mut own_sure_ns) = ((i64::MIN, None), i64::MIN, i64::MIN);
         for flight in call.flights {
-            let Ok(at) = limits.binary_search_by(|(path, _)| path.cmp(&flight.path)) else {
-                return;
-            };
-            let Limit { quickest_ns, own_ns, any_ns, doubt_ns } = limits[at].1;
+            let limit = limits.map_or(Ok(Limit::LOWEST), |all| {
+                all.binary_search_by(|(path, _)| path.cmp(&flight.path)).map(|at| all[at].1)
+            });
+            let Ok(Limit { quickest_ns, own_ns, any_ns, doubt_ns }) = limit else { return };
             let due_ns = |[flight_ns, stay_ns]: [i64; 2]| {
                 (flight.latest_ns + flight_ns).max(call.ready_ns + stay_ns)
             };

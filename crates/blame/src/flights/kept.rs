@@ -9,12 +9,14 @@ use ripplecast_sim::loss::GrowingJob;
 use ripplecast_tile::Phase;
 use ripplecast_trace::ChunkHash;
 
+use super::ceiling::Ceilings;
 use super::{Flights, Held, LinkBounds, has_recorded_flights};
 use crate::answer::Interval;
 use crate::run::TableOf;
 use crate::{Result, Run};
 
 const FLIGHTS_BYTES: usize = 32 << 20;
+const CEILINGS_BYTES: usize = 4 << 20;
 /// Enough for a job of 65,536 ranks with twenty paths each.
 const LASTING_BYTES: usize = 256 << 20;
 
@@ -31,14 +33,26 @@ fn hash_of(job: &GrowingJob, windows: u32) -> Option<ChunkHash> {
 }
 
 pub(crate) struct FlightCache {
-    pub whole: Memo<TableOf, Arc<Flights>>,
+    whole: Memo<TableOf, Arc<Flights>>,
+    pub(super) ceilings: Memo<TableOf, Arc<Ceilings>>,
     /// By job.
     lasting: Memo<u64, Arc<Lasting>>,
 }
 
 impl Default for FlightCache {
     fn default() -> Self {
-        Self { whole: Memo::new(FLIGHTS_BYTES), lasting: Memo::new(LASTING_BYTES) }
+        Self {
+            whole: Memo::new(FLIGHTS_BYTES),
+            ceilings: Memo::new(CEILINGS_BYTES),
+            lasting: Memo::new(LASTING_BYTES),
+        }
+    }
+}
+
+impl FlightCache {
+    pub fn retain(&self, is_kept: impl Fn(&TableOf) -> bool) {
+        self.whole.retain(&is_kept);
+        self.ceilings.retain(is_kept);
     }
 }
 
@@ -120,7 +134,8 @@ impl Run {
         Ok(held.finish(&self.summary.plan))
     }
 
-    fn known_flights(&self) -> Option<Arc<Flights>> {
+    /// Those of the whole run, if any question has needed them.
+    pub fn known_flights(&self) -> Option<Arc<Flights>> {
         self.cache.flights.whole.peek(&self.flights_key()).or_else(|| {
             let of_recording = has_recorded_flights(self.replayer.scenario());
             let flights = Arc::new(self.tables.as_ref()?.load_flights(of_recording)?);
@@ -129,7 +144,7 @@ impl Run {
         })
     }
 
-    fn flights_key(&self) -> TableOf {
+    pub(super) fn flights_key(&self) -> TableOf {
         self.table_key(has_recorded_flights(self.replayer.scenario()))
     }
 

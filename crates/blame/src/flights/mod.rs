@@ -9,6 +9,7 @@
 //! journal/flights.md has the measurements.
 
 mod bounds;
+mod ceiling;
 mod closing;
 mod held;
 mod kept;
@@ -29,7 +30,7 @@ pub(crate) use self::held::Held;
 use self::held::Holding;
 pub(crate) use self::kept::FlightCache;
 use crate::tasks::MOST_AT_ONCE;
-use crate::{Result, Run, Summary};
+use crate::{Result, Run};
 
 /// Goes up whenever the same run would give other [`Flights`], or those get another layout.
 pub const FLIGHTS_VERSION: u32 = 1;
@@ -120,14 +121,6 @@ impl Flights {
         2 * self.lost_ns(phases) >= lost_ns
     }
 
-    /// How much of a step's length beyond the usual one went to flights, by both measures.
-    pub(crate) fn lengthen_ns(&self, summary: &Summary, step: usize) -> i64 {
-        let Some(usual) = summary.lengths.usual_step else { return 0 };
-        let [now_ns, usual_ns] =
-            [step, usual].map(|at| summary.group().phase_at(at)).map(|at| self.most_ns(at..=at));
-        (now_ns - usual_ns).min(summary.lengths.excess_ns(step))
-    }
-
     pub(crate) fn bytes(&self) -> usize {
         size_of::<Self>() + size_of_val(&*self.rank_ns) + size_of_val(&*self.slower)
     }
@@ -148,6 +141,27 @@ fn has_recorded_flights(scenario: &Scenario) -> bool {
 }
 
 impl Run {
+    /// How much of a step's length beyond the usual one went to flights by both measures, if that is at least some time.
+    pub(crate) fn lengthened_ns(&self, step: usize, least_ns: i64) -> Result<Option<i64>> {
+        let (lengths, group) = (&self.summary.lengths, self.summary.group());
+        let is_enough = |ns| ns >= least_ns;
+        let Some(usual) = lengths.usual_step else { return Ok(is_enough(0).then_some(0)) };
+        let excess_ns = lengths.excess_ns(step);
+        if !is_enough(excess_ns) || !self.flights_may_lose(group.phase_at(step), is_enough)? {
+            return Ok(None);
+        }
+        let flights = self.flights()?;
+        let [now_ns, usual_ns] =
+            [step, usual].map(|at| group.phase_at(at)).map(|at| flights.most_ns(at..=at));
+        Ok(Some((now_ns - usual_ns).min(excess_ns)).filter(|&ns| is_enough(ns)))
+    }
+
+    /// Whether slower flights are proven to be most of what a phase lost.
+    pub(crate) fn flights_prove(&self, phase: Phase, lost_ns: i64) -> Result<bool> {
+        Ok(self.flights_may_lose(phase, |ns| 2 * ns >= lost_ns)?
+            && self.flights()?.prove(phase..=phase, lost_ns))
+    }
+
     pub(crate) fn flight_bounds_here(&self, parts: &[Range<u32>]) -> Result<LinkBounds> {
         let of_parts = |parts| {
             let shards = &self.summary.plan.shards;

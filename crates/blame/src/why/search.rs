@@ -311,10 +311,10 @@ impl<'a> Search<'a> {
                 let mut now = self.ledger.incidents(self.target.phase).iter();
                 if incident.size_ns() < least_ns
                     || incident.is_in_calls() && share.piece.may_have_overslept()
-                    || incident.is_in_calls() && incident.is_cleared(&*self.run.flights()?)
                     || self.priced.iter().any(has_it)
                     || incident.is_network(self.run, table)
                     || is_sum && now.any(|it| it.rank.is_none() && it.is_network(self.run, table))
+                    || incident.is_cleared(self.run)?
                 {
                     return Ok(false);
                 }

@@ -57,10 +57,12 @@ impl Search<'_> {
         if target.wait.is_some() || target.excess_ns() < self.bounds.notable_ns {
             return Ok(None);
         }
+        let Some(lost_ns) = self.run.lengthened_ns(target.step, self.bounds.notable_ns)? else {
+            return Ok(None);
+        };
         let flights = self.run.flights()?;
-        let lost_ns = flights.lengthen_ns(summary, target.step);
         let worst = flights.in_phase(target.phase).iter().max_by_key(|slower| slower.most_ns);
-        Ok(worst.filter(|_| lost_ns >= self.bounds.notable_ns).map(|slower| {
+        Ok(worst.map(|slower| {
             let times_ns = [slower.spent_ns.max(lost_ns), lost_ns];
             let cause =
                 summary.cause(CauseKind::SlowTransfers, (slower.rank, slower.region), times_ns);

@@ -78,6 +78,43 @@ fn flights_are_the_same_whatever_the_windows() {
 }
 
 #[test]
+fn no_step_loses_more_than_its_ceiling() {
+    for_each_seed("132000000..132000008,132000035,132000070,132000118,132000179", |seed| {
+        let [own, _, short] = Built::variants(&Mixed::draw(seed).execution.table.import().unwrap());
+        let slower = short.under(&[("slow-comm", "by=300%"), ("jitter", "share=5%")]);
+        for phase in own.graph.plan.all_phases() {
+            for run in [&own.run, &short.run, &slower.run] {
+                let (flights, ceiling_ns) =
+                    (run.flights().unwrap(), run.flight_ceiling_ns(phase).unwrap());
+                let open_ns = flights.in_phase(phase).iter().map(Slower::open_ns).sum::<i64>();
+                assert!(
+                    flights.lost_ns(phase..=phase).max(open_ns) <= ceiling_ns,
+                    "seed {seed}, {phase:?}"
+                );
+            }
+        }
+    });
+}
+
+/// The second job's network is slow in all but its first steps, so that its usual step is in doubt.
+#[test]
+fn flights_are_measured_only_where_calls_are_long_enough() {
+    for (slow_ns, is_measured) in [(21 * US, false), (2 * MS, true)] {
+        let trace = Job::run(4, 200, |job| {
+            job.work("work", &[]);
+            let end_ns = job.now(0) + if job.step < 3 { 20 * US } else { slow_ns };
+            (0..4).for_each(|rank| _ = job.rank(rank).allreduce(end_ns));
+        });
+        let [fresh, informed] = [(); 2].map(|()| Built::windowed(&trace, Some(100)));
+        informed.run.flights().unwrap();
+        assert_eq!(fresh.why(100), informed.why(100));
+        assert_eq!(fresh.stalls(), informed.stalls());
+        assert_eq!(fresh.why(100).doubt.is_some(), is_measured, "{:?}", fresh.why(100));
+        assert_eq!(fresh.run.known_flights().is_some(), is_measured);
+    }
+}
+
+#[test]
 fn a_what_if_has_slower_flights_only_if_it_slows_calls() {
     let recorded = Built::new(&Job::run(8, 30, |job| {
         job.work("work", &[]);

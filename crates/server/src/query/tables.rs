@@ -135,7 +135,7 @@ pub(crate) async fn make_tables_for_mends(
     }
 }
 
-/// Asks for nothing but that the run's table and flights be there.
+/// Asks for nothing but that the run's table be there.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct MakeTable;
 
@@ -152,13 +152,8 @@ impl Question for MakeTable {
     async fn answer(self, opened: Opened) -> Result<Made, ApiError> {
         let work = Work::Sweep { events: opened.summary.plan.events() };
         opened
-            .ask(&self, work, |Opened { run: published, .. }, run| {
-                let (run, graph) = (run?, &published.graph);
-                run.losses()?;
-                // Questions about a snapshot need the flights of its last steps alone.
-                if graph.shared_windows().is_none_or(|(job, _)| job == graph.trace) {
-                    run.flights()?;
-                }
+            .ask(&self, work, |_, run| {
+                run?.losses()?;
                 Ok(Made {})
             })
             .await

@@ -1,0 +1,46 @@
+# The cost of measuring flights
+
+**The problem.** [Flights](flights.md) take two passes over all single events. They were measured as soon as a recording was published, and every healthy step waited for them.
+On `benches/main_job.py` at 65,536 ranks, `why` about a healthy step rose from 0.04 s to 17 s, and the what-ifs beside that pass took several times as long.
+
+**The cause was that pass alone.** Once it had ended, the what-ifs of `ocean` and their first `why` each took under a CPU second at 16,384 ranks. Its `--slow-comm` run has no range, so nothing was done about [ranges' ends](open-costs.md).
+
+## Changes
+
+- **No pass on publishing.** The first question that needs flights measures them, or else the trace's summary does. A large trace's summary waits for a lull.
+- **A ceiling for each step** (`blame/src/flights/ceiling.rs`). No flight held a call for longer than that went on after its last cause. So the second pass with the lowest limits bounds a step from its own windows.
+  If the bound is too small to change the answer, flights are not measured. It is never part of an answer, and ceilings read at most a quarter of a run.
+- **A denial needs only the usual step's ceiling,** since no step counts for more than that one.
+- **`stalls` and the search for slower majorities ask for flights only where they use them.** The latter never did.
+
+## What each gained
+
+CPU seconds of two servers in a test build, on a busy machine of 32 cores, with one run each. The trace is `ocean` with 16,384 ranks, 100 steps and a stall in step 60. Each command began once the servers were idle.
+
+| | Before | All but the majorities | All | 0.6.0, a release build |
+|---|---|---|---|---|
+| In the background, right after `generate` | 34.5 | 3.9 | 3.4 | 1.0 |
+| `why` about the stall | 0.08 | 0.09 | 0.07 | 0.07 |
+| `why` about a healthy step | 0.04, after that pass | 0.04, after the summary's pass | 0.36 | 0.02 |
+| `run --slow-comm region=halo,by=20%` | 0.58 | 0.64 | 0.58 | 0.33 |
+| Its `why` about the stall | 0.95 | 1.05 | 0.89 | 0.34 |
+| Its `why` about a healthy step | 41.1 | 38.8 | 0.47 | 0.02 |
+| `run --jitter node=17,share=2%` | 0.13 | 0.13 | 0.16 | 0.04 |
+| `stalls` | 0.05, after that pass | 0.06, after the summary's pass | 0.05 | 0.02 |
+
+The first row is the gain of the first change. The ceilings gained nothing while the majorities still asked for flights, and the two were not measured the other way round.
+Every `why` and `stalls` gave the same JSON before and after, as did those asked of `coupled` and `solver`.
+
+| Other traces | Before | After |
+|---|---|---|
+| `ocean`, 65,536 ranks, 64 steps: a healthy step of the recording, and of `--slow-comm` | Not measured | 1.8 and 1.7 |
+| `coupled`, 16,384 ranks: a healthy step of `--slow-comm` | 19.4 | 0.82 |
+| `coupled`: `stalls` | 0.61, after 20 in the background | 23.5, with 3.8 in the background |
+| `solver`, 256 ranks: a healthy step of `--slow-comm` | 11.4 | 10.8 |
+
+## What remains
+
+- Where calls take 1% of a step after their causes, as in `solver`, the ceiling clears nothing. A path's level is its lowest in the whole run, so a tighter bound needs the first pass.
+- `diagnose` and the summary always need the whole pass, and so does a delay in calls. `stalls` on `coupled` needed it too. Whichever comes first pays, once for a recording.
+- The summary begins after two idle seconds. A run breaks it off, but a question does not, and shares the cores with it.
+- A ceiling reads one step's single events, so it grows with the ranks. The loss table's medians might spare that, but it was not shown that they bound every call.
