@@ -26,3 +26,6 @@ The two are now [groups of their own](components.md), and `blame/src/members.rs`
 **Open.** A second reader (a model) found that a member less than a tenth slower gets neither reading, in a table whose members each end with a whole step.
 It has made fewer steps, so it is nobody's peer, and it counts as having the same pace. `diagnose` says that under 1% was lost, where the uncut job has a slow node of 4% or 8%.
 `tests/known_issues/explanations/cut-ensemble.py` shows it.
+
+**Tried, and dropped.** Both readings for any member that is two or more steps behind at the cut, and 1% slower. That gave them to members 4% and 8% slower, in ensembles of two, three and five.
+But it also gave them to a healthy killed job of the judge (seed 132003017), whose two models have the same regions and paces 2.4% apart.

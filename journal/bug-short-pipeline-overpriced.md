@@ -1,4 +1,4 @@
-# A short pipeline's bottleneck is priced too high (open)
+# A short pipeline's bottleneck was priced too high (fixed)
 
 **Found by** a tester (a model) that had not written the code, with the same pipeline simulated with even stages.
 
@@ -8,9 +8,11 @@
 | 10, 10, 10, 25 | 8 | 90.0 ms | 78.6 ms | 125.1 ms |
 | Seven of 10, and one of 20 | 5 | 43.8 ms | 34.8 ms | 55.0 ms |
 
-**Cause.** The flags take the slow stage to the mean, and leave the others as they are. But stages that take on work also fill and drain more slowly, which costs one step's gain.
-So the gain of n steps is too high by one part in n − 1: over a tenth in up to ten steps. It is exact for its flags, and the right stage is named.
+**Cause.** The flags took the slow stage to the mean, and left the others as they were. But stages that take on work also fill and drain more slowly, which costs one step's gain.
+So the gain of n steps was too high by one part in n − 1: over a tenth in up to ten steps.
 
-**A cure** needs the other stages' time on the critical path. The account does not have it where the slow stage is the last, since that never waits.
+**Fix.** One more replay, without the other ranks' compute, measures which share of that lies on the critical path. The same share of the work that they take over lies on it too, and comes off the gain
+(`filling_share` in `blame/src/diagnose/bottlenecks.rs`). It is one step's in a pipeline, and none where ranks step together. The replay's cost was not measured.
 
-**Expected failure.** `stages::a_short_pipelines_gain_is_that_of_even_stages`.
+**Test.** `stages::a_short_pipelines_gain_is_that_of_even_stages` holds 30 pipelines of 4 to 8 steps to within 5% of the same with even stages.
+The other tests of `stages` expected the gain of n steps. They now expect that of n − 1, within the same bounds.

@@ -14,7 +14,7 @@ use crate::{Run, Summary};
 const PACE_PARTS: i64 = 10;
 
 /// Those in which any rank of a step group has compute blocks.
-fn regions(plan: &GraphPlan, group: usize) -> BTreeSet<RegionId> {
+pub(crate) fn regions(plan: &GraphPlan, group: usize) -> BTreeSet<RegionId> {
     let kinds =
         BTreeSet::from_iter(plan.group_ranks(group).map(|rank| plan.rank_blocks[rank.index()]));
     kinds.into_iter().flat_map(|kind| &plan.blocks[kind as usize].regions).copied().collect()

@@ -1,7 +1,8 @@
 //! Ordinary work that other ranks wait for.
 //!
 //! Such work can be shared, but does not go away. The waiting ranks take over their part in the time that they
-//! waited, so a replay needs only to shorten the busy ranks to what they keep.
+//! waited, so a replay needs only to shorten the busy ranks to what they keep, less what a pipeline then takes
+//! longer to fill.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -169,6 +170,23 @@ impl Case<'_> {
         Ok(share)
     }
 
+    /// The share of the other ranks' compute that lies on the critical path, up to one step's. A pipeline's other
+    /// stages lie on it while it fills and drains, and so does that share of any work that they take over.
+    fn filling_share(&self, work: &Work, base: &[Mend]) -> Result<f64> {
+        let is_other = |rank: &RankId| work.ranks.binary_search(rank).is_err();
+        let group = self.plan.rank_group[work.ranks[0].index()].into();
+        let others = self.plan.group_ranks(group).filter(is_other).collect_vec();
+        let judged = self.judged_share(work.ranks[0]);
+        let steps = judged * self.plan.groups[group].steps.len() as f64;
+        if others.is_empty() || steps < 2. {
+            return Ok(0.);
+        }
+        let cells = others.iter().flat_map(|&rank| self.table.compute_of(rank));
+        let compute_ns = judged * cells.map(|(_, all, _)| all.ns).sum::<i64>() as f64;
+        let none = self.in_judged_steps(Mend::by(1.).ranks(self.plan, &others));
+        Ok((self.gain_beyond_ns(none, base)? as f64 / compute_ns.max(1.)).clamp(0., 1. / steps))
+    }
+
     /// Priced by what its ranks give up if all ranks share it. What may be a stall may also just go, and so may
     /// the lag of a member of an ensemble, for which nobody waits.
     fn shared(&self, work: &Work, hold: &Hold) -> Result<Candidate> {
@@ -185,8 +203,13 @@ impl Case<'_> {
         let steps = self.plan.group_of(work.ranks[0]).steps.len().max(1) as i64;
         let alone_ns =
             waited_ns - surplus_ns - if surplus_ns > 0 { work.busy_ns / steps } else { 0 };
-        let given_ns = mean_ns.max(0) as f64 + most * alone_ns.max(0) as f64;
         let each_ns = work.busy_ns as f64 * self.judged_share(work.ranks[0]) / ranks;
+        let is_beside_others = 2 * (waited_ns - surplus_ns) <= each_ns as i64 - surplus_ns;
+        let filling = match mean_ns > 0 && is_beside_others {
+            true => self.filling_share(work, &ideal)?,
+            false => 0.,
+        };
+        let given_ns = (1. - filling) * mean_ns.max(0) as f64 + most * alone_ns.max(0) as f64;
         let group = self.plan.rank_group[work.ranks[0].index()].into();
         let is_member = matches!(hold.waiter, Waiter::Run)
             && self.table.peers_of(work.ranks[0]).has_steps

@@ -343,12 +343,12 @@ impl Case<'_> {
     /// The kind that a loss's shape gives it.
     fn kind(&self, suspect: &Suspect, finding: &Finding) -> FindingKind {
         let sum = |of: fn(&Evidence) -> i64| finding.evidence.iter().map(of).sum::<i64>();
-        let Suspect { line, entries, ranks, .. } = suspect;
+        let Suspect { line, entries, .. } = suspect;
         let is_dense = 8 * line.steps as usize >= 7 * line.extent().count();
         match entries {
             Entries::Calls => FindingKind::Communication,
             Entries::Slowdowns { kind: TimeKind::Files, .. } => FindingKind::Io,
-            Entries::Slowdowns { .. } if ranks.len() > 1 => FindingKind::Slowdown,
+            Entries::Slowdowns { .. } if suspect.all_ranks().len() > 1 => FindingKind::Slowdown,
             Entries::Levels { .. }
                 if sum(|it| it.spent_ns.0) > OWN_WORK * sum(|it| it.reference_ns.0) =>
             {
@@ -387,13 +387,18 @@ impl Case<'_> {
         let own = self.selected(&mends[..mends.len() - suspect.elsewhere.len()])?;
         let by_rank = self.evidence_by_rank(&own)?;
         let ranks = ranks_of(&own).unwrap_or_else(|| suspect.ranks.clone());
+        let ranks = if suspect.members().is_empty() { ranks } else { suspect.all_ranks() };
         let mut finding = self.blank(FindingKind::Stall, ranks);
+        if !suspect.members().is_empty() {
+            // The evidence and the line are those of the costliest member.
+            finding.group = self.plan.rank_group[suspect.ranks[0].index()].into();
+        }
 
         let mut each = Vec::from_iter(by_rank.values().cloned());
         let widest =
             own.slowdowns.iter().max_by_key(|set| set.0.len()).into_iter().flat_map(|set| &set.1);
         let mut of_all = evidence::of_slowdowns((self.plan, self.table), widest.copied());
-        if let ([rank], Entries::Slowdowns { .. }) = (&suspect.ranks[..], suspect.entries) {
+        if let ([rank], Entries::Slowdowns { .. }) = (&suspect.all_ranks()[..], suspect.entries) {
             of_all.iter_mut().for_each(|evidence| evidence.rank = Some(*rank));
         }
         each.push(of_all);

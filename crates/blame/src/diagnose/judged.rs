@@ -46,7 +46,10 @@ impl StepsLoss {
 fn is_part(Candidate { finding, line, .. }: &Candidate, suspect: &Suspect) -> bool {
     let has_its_ranks = match suspect.entries {
         Entries::Calls => finding.kind == FindingKind::Communication,
-        _ => finding.ranks.iter().all(|rank| suspect.ranks.binary_search(rank).is_ok()),
+        _ => {
+            let ranks = suspect.all_ranks();
+            finding.ranks.iter().all(|rank| ranks.binary_search(rank).is_ok())
+        }
     };
     has_its_ranks && line.as_ref().is_some_and(|it| it.shared_steps(&suspect.line) > 0)
 }

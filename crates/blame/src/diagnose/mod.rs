@@ -4,6 +4,7 @@
 //! [`candidate`] with the clauses that mend it, and is [`price`]d by exactly those. The time lost is
 //! that of a replay without any entry, so what the findings do not give back is stated as unexplained.
 
+mod alike_members;
 mod bottlenecks;
 mod calls;
 mod candidate;

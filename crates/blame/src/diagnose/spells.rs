@@ -39,7 +39,11 @@ impl Case<'_> {
         };
         let (echo, elsewhere) = (Vec::new(), Vec::new());
         let alone = Suspect { entries, echo, elsewhere, ..suspect.clone() };
-        let each = lines.into_iter().map(|line| Suspect { line, ..alone.clone() });
+        let each = lines.into_iter().map(|line| Suspect {
+            elsewhere: self.members_in(suspect, &line),
+            line,
+            ..alone.clone()
+        });
         each.map(|spell| (spell.line.extent(), self.mend_of(&spell))).collect()
     }
 

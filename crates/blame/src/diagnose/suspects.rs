@@ -82,7 +82,7 @@ pub(super) struct Suspect {
     pub is_stretch: bool,
     /// The distinct stretches of its ranks that other suspects have. Its clauses leave those out.
     pub spared: Spared,
-    /// For calls: what other step groups lost in theirs at the same time.
+    /// For calls: what other step groups lost in theirs at the same time. For slowdowns: other members' like ones.
     pub elsewhere: Vec<Suspect>,
 }
 
@@ -144,12 +144,23 @@ impl Suspect {
         self.spared = each.collect();
     }
 
+    /// The slowdowns of an ensemble's other members that are a part of it.
+    pub fn members(&self) -> &[Self] {
+        if matches!(self.entries, Entries::Slowdowns { .. }) { &self.elsewhere } else { &[] }
+    }
+
+    /// Its ranks and those of such members, ascending.
+    pub fn all_ranks(&self) -> Vec<RankId> {
+        let theirs = self.members().iter().flat_map(|it| &it.ranks);
+        self.ranks.iter().chain(theirs).copied().sorted().dedup().collect()
+    }
+
     fn has_steps_of(&self, other: &Self) -> bool {
         self.entries == other.entries && self.line.has_steps_of(&other.line)
     }
 }
 
-fn are_alike(one_ns: i64, other_ns: i64, within: f64) -> bool {
+pub(super) fn are_alike(one_ns: i64, other_ns: i64, within: f64) -> bool {
     one_ns.max(other_ns) as f64 <= within * one_ns.min(other_ns) as f64
 }
 
@@ -552,7 +563,7 @@ impl Case<'_> {
         };
         left.extend(slight);
         let (slowdowns, more) = self.join_alike(self.of_slowdowns());
-        apart.extend(kept.into_iter().chain(slowdowns).chain(more));
+        apart.extend(kept.into_iter().chain(self.join_members(slowdowns)).chain(more));
         for suspect in apart.iter_mut().filter(|it| matches!(it.entries, Entries::Delays(Some(_))))
         {
             let own = echoes.iter().filter(|echo| {

@@ -100,6 +100,37 @@ fn of_two_members_the_slower_gets_both_readings() {
 }
 
 #[test]
+fn members_that_slow_down_alike_are_one_finding() {
+    let slowdowns = [(40..60, 60, 5), (0..1, 60, 100), (20..30, 30, 5)];
+    for (members, (steps, period, more_ms)) in itertools::iproduct!([2, 3], slowdowns) {
+        let work_ms = |_, step| 10 + more_ms * i64::from(steps.contains(&(step % period)));
+        let built = Built::new(&ensemble(members, work_ms));
+        let found = diagnosis(&built);
+        let [finding] = &found.findings[..] else { panic!("{found:?}") };
+        assert_eq!(finding.ranks, Vec::from_iter((0..4 * members).map(RankId)));
+        assert!(finding.text.starts_with("most ranks") && found.exclude.is_empty(), "{found:?}");
+        assert_near(finding.gain_ns.0, 100 * MS, MS);
+        finding.spells.iter().for_each(|spell| assert_near(spell.gain_ns.0, 50 * MS, MS));
+        let some = built.run.diagnose_steps(Some(Interval { first: 0, last: 55 })).unwrap();
+        assert!(!some.findings.is_empty());
+        assert!(some.findings.iter().all(|it| it.ranks == finding.ranks), "{some:?}");
+    }
+}
+
+#[test]
+fn members_that_slow_down_in_other_steps_or_by_another_time_are_not() {
+    for (steps, ms) in [(10..30, 15), (40..60, 25)] {
+        let found = diagnosis(&Built::new(&ensemble(2, |rank, step| match rank {
+            ..4 if step >= 40 => 15,
+            4.. if steps.contains(&step) => ms,
+            _ => 10,
+        })));
+        assert!(found.findings.iter().all(|it| it.ranks.len() == 4), "{found:?}");
+        assert!(!found.findings.is_empty());
+    }
+}
+
+#[test]
 fn a_slowdown_of_all_members_is_mended_and_explained_in_each() {
     for members in [2, 4] {
         let built = Built::new(&ensemble(members, |_, step| if step < 40 { 10 } else { 15 }));

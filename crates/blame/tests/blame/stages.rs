@@ -24,10 +24,10 @@ fn pipeline(stages_ms: &[i64], steps: u32, meets: bool) -> Diagnosis {
     Built::new(&trace).run.diagnose().unwrap()
 }
 
-/// What the slowest stage gives up in all steps if it keeps the mean.
+/// What even stages gain. The first step passes through all stages, and so takes as long as before.
 fn shared_ns(stages_ms: &[i64], steps: u32) -> i64 {
     let mean_ns = stages_ms.iter().sum::<i64>() * MS / stages_ms.len() as i64;
-    i64::from(steps) * (stages_ms.iter().max().unwrap() * MS - mean_ns)
+    i64::from(steps - 1) * (stages_ms.iter().max().unwrap() * MS - mean_ns)
 }
 
 fn named(found: &Diagnosis) -> Vec<usize> {
@@ -46,15 +46,34 @@ fn the_slow_stage_alone_is_named_wherever_it_lies() {
     }
 }
 
-/// The expected failure of short-pipeline-overpriced.
 #[test]
-#[should_panic(expected = "the gain is too high")]
 fn a_short_pipelines_gain_is_that_of_even_stages() {
-    let [found, even] = [[10, 40, 10], [20; 3]].map(|stages_ms| pipeline(&stages_ms, 4, false));
-    assert_eq!(named(&found), [1]);
-    let (first, shared_ns) = (&found.findings[0], (found.total_ns - even.total_ns).0);
-    let least_ns = first.gain_range_ns.map_or(first.gain_ns, |ends| ends[0]).0;
-    assert!(10 * least_ns <= 11 * shared_ns, "the gain is too high");
+    let all: [&[i64]; 5] = [
+        &[10, 40, 10],
+        &[40, 10, 10],
+        &[10, 10, 10, 30],
+        &[8, 12, 30, 10],
+        &[10, 10, 10, 10, 10, 26, 10, 10],
+    ];
+    for (stages_ms, steps, meets) in iproduct!(all, [4, 5, 8], [false, true]) {
+        let even_ms = vec![stages_ms.iter().sum::<i64>() / stages_ms.len() as i64; stages_ms.len()];
+        let [found, even] = [stages_ms, &even_ms].map(|it| pipeline(it, steps, meets));
+        let first = found.findings[0].ranks.iter().map(|it| it.index()).collect_vec();
+        assert_eq!(first, [stages_ms.iter().position_max().unwrap()], "{found:?}");
+        // The exception is four-steps-name-a-sound-stage.
+        assert!(steps == 4 && stages_ms.len() > 3 || named(&found) == first, "{found:?}");
+        let (gain_ns, shared_ns) =
+            (found.findings[0].gain_ns.0, (found.total_ns - even.total_ns).0);
+        let error_ns = (gain_ns - shared_ns).abs();
+        assert!(20 * error_ns <= shared_ns, "{stages_ms:?} {steps} {meets}: {gain_ns} {shared_ns}");
+    }
+}
+
+/// The expected failure of four-steps-name-a-sound-stage.
+#[test]
+#[should_panic(expected = "a sound stage is named")]
+fn a_pipeline_of_four_steps_has_only_its_slow_stage_named() {
+    assert!(named(&pipeline(&[10, 10, 10, 30], 4, true)) == [3], "a sound stage is named");
 }
 
 #[test]
