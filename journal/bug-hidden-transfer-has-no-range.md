@@ -11,8 +11,8 @@ See [Open costs](open-costs.md).
 
 **Limits.** A doubt of under 20 us a transfer is left out, and no unseen link is taken to be slower than 10 ns a byte.
 
-**Still open** for latency, since the ends change only a hidden transfer's time per byte. If 300 us of work hide 8 bytes, and no other call crosses nodes, a tenth of that work is predicted to take 3 ms in all.
-With a latency of 200 us, which gives the same rows, it takes 20 ms, and no range holds that.
+**Closed for latency in the same way.** If 300 us of work hide 8 bytes, and no other call crosses nodes, a tenth of that work takes 3 ms in all, or 20 ms with a latency of 200 us.
+Where the fit does not tell L between nodes, the high end now gives a hidden transfer the greater of two costs: all of the quickest flight as time for bytes, or all of it as latency. No unseen latency is taken to be over 1 ms, nor over 20 us within a node.
 
 **Tests.** `twins::quicker_work_may_uncover_a_transfer_of_any_length_that_it_hid` and `remedies::` in `crates/sim`.
-The expected failure is `tests/known_issues/explanations/hidden-transfer-has-no-range.py`.
+For latency: `twins::quicker_work_may_uncover_a_latency_that_no_call_shows`.

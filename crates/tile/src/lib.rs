@@ -53,5 +53,7 @@ pub use tile::{
     Action, Arrival, Group, Inlet, Link, LinkKind, Outlet, Recorded, Seen, Span, Tile, Track,
     WaitKind, WorkKind,
 };
-pub use transfers::{LinkCosts, OwnCost, SLOWEST_PER_BYTE_FS, SlowNode, Transfers};
+pub use transfers::{
+    LinkCosts, OwnCost, SLOWEST_LATENCY_NS, SLOWEST_PER_BYTE_FS, SlowNode, Transfers,
+};
 pub use wiring::Wiring;

@@ -10,6 +10,9 @@ use crate::{Algorithm, End, Link, LinkKind, LogGps, Network};
 /// No network is taken to be slower than 10 ns a byte, which is 0.8 Gbit/s, unless the trace shows it.
 pub const SLOWEST_PER_BYTE_FS: i64 = 10_000_000;
 
+/// Nor is one taken to have more latency than 1 ms.
+pub const SLOWEST_LATENCY_NS: i64 = 1_000_000;
+
 /// How an edge between nodes differs from the fit to all links.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct OwnCost {
@@ -49,6 +52,8 @@ pub struct Transfers {
     /// On a node and between nodes, by [`End`]: the G of a transfer that no call waited for, if that
     /// may differ from the fit.
     pub hidden_per_byte_fs: [[Option<i64>; 2]; 2],
+    /// The most that L between nodes may be, if no call shows it.
+    pub hidden_latency_ns: Option<i64>,
     /// Ascending.
     pub slow_nodes: Vec<SlowNode>,
 }
@@ -77,7 +82,13 @@ impl LinkCosts {
             let hidden = self.transfers.hidden_per_byte_fs[usize::from(off_node)][end as usize];
             LogGps { per_byte_fs: hidden.unwrap_or(path.per_byte_fs), ..*path }
         });
-        Network { on_node, off_node, ..self.network }.change_ns(&self.network, link)
+        let change_ns =
+            |off_node| Network { on_node, off_node, ..self.network }.change_ns(&self.network, link);
+        // The same flights bound L and G, so only one of them can be at its most.
+        let latency_ns = self.transfers.hidden_latency_ns.filter(|_| end == End::High);
+        let by_latency =
+            latency_ns.map(|latency_ns| LogGps { latency_ns, per_byte_fs: 0, ..off_node });
+        by_latency.map(change_ns).into_iter().fold(change_ns(off_node), i64::max)
     }
 
     pub fn slow_node(&self, node: u32) -> Option<SlowNode> {

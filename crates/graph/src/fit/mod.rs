@@ -149,11 +149,13 @@ pub(crate) fn network(
     if has_estimated_clocks {
         rivals.extend(rivals::hidden_by_clocks(&network));
     }
-    let hidden_per_byte_fs = [0, 1].map(|path| {
-        transfers::hidden_per_byte_fs(&lines[path], &waits.flights(path, &lines, skips_handshake))
-    });
+    let flights = [0, 1].map(|path| waits.flights(path, &lines, skips_handshake));
+    let hidden_per_byte_fs =
+        [0, 1].map(|path| transfers::hidden_per_byte_fs(&lines[path], &flights[path]));
+    let hidden_latency_ns =
+        transfers::hidden_latency_ns(&lines[1], &flights[1]).filter(|_| nodes > 1);
     let slow_nodes = slow_nodes.into_iter().filter_map(|slow| slow.beyond(&lines[1])).collect();
-    let transfers = Transfers { hidden_per_byte_fs, slow_nodes };
+    let transfers = Transfers { hidden_per_byte_fs, hidden_latency_ns, slow_nodes };
     (LinkCosts { network, transfers }, evidence, rivals)
 }
 

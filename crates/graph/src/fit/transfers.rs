@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use ripplecast_tile::{OwnCost, SLOWEST_PER_BYTE_FS, SlowNode};
+use ripplecast_tile::{OwnCost, SLOWEST_LATENCY_NS, SLOWEST_PER_BYTE_FS, SlowNode};
 
 use super::flights::Flight;
 use super::line::{Line, Point};
@@ -43,6 +43,16 @@ pub(super) fn hidden_per_byte_fs(fitted: &Line, flights: &[Flight]) -> [Option<i
         (least_fs < fitted_fs).then_some(least_fs as i64),
         (most_fs > fitted_fs).then_some(most_fs as i64),
     ]
+}
+
+/// The most that L may be on that path, unless the fit tells it.
+pub(super) fn hidden_latency_ns(fitted: &Line, flights: &[Flight]) -> Option<i64> {
+    (!fitted.fits_latency).then_some(())?;
+    let ceiling =
+        |point: Point| (point.flight_ns - fitted.overhead_ns) / point.crossings.max(1) as f64;
+    let ceilings_ns = quickest(fitted, flights).into_values().map(ceiling);
+    let most_ns = ceilings_ns.fold(SLOWEST_LATENCY_NS as f64, f64::min);
+    (most_ns > fitted.latency_ns).then_some(most_ns as i64)
 }
 
 /// A node whose flights are all slow.

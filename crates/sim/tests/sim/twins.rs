@@ -71,6 +71,33 @@ fn quicker_work_may_uncover_a_transfer_of_any_length_that_it_hid() {
     }
 }
 
+/// No other call crosses nodes, so the rows are the same for any latency that is shorter than the work.
+#[test]
+fn quicker_work_may_uncover_a_latency_that_no_call_shows() {
+    const STEPS: i64 = 200;
+    for seed in 0..12 {
+        let rng = &mut Rng::with_seed(seed);
+        let (work_ns, bytes) = (rng.i64(10..=100) * 10 * US, 8 << rng.u32(0..8));
+        let mut trace = TraceBuilder::new(2).ranks_per_node(1);
+        for (step, number) in (0..STEPS).flat_map(|step| [(step, 0), (step, 1)]) {
+            let rank = trace.rank(number).step(step as u32).region("halo").bytes(bytes);
+            let now_ns = rank.now_ns();
+            rank.irecv(1 - number, 0, now_ns).isend(1 - number, 1, now_ns);
+            rank.region("work").compute(work_ns).region("halo");
+            rank.wait(&[0, 1], now_ns + work_ns + US);
+        }
+        let trace = trace.finish();
+        let true_ns = |latency_ns: i64| STEPS * (latency_ns.max(work_ns / 10) - work_ns);
+        let range = added_ns(&trace, "--slow-compute region=work,by=-90%");
+        assert_holds(range, [rng.i64(0..work_ns), work_ns].map(true_ns));
+        assert!(range[1] == true_ns(0) && range[2] <= 0, "seed {seed}: {range:?}");
+        assert_eq!(
+            added_ns(&trace, "--slow-compute region=work,by=10%"),
+            [STEPS * work_ns / 10; 3]
+        );
+    }
+}
+
 /// Rank 1 enters `MPI_File_sync` after 2 ms of a step of 30, and rank 0 after 10.
 fn syncing(leaves_ns: [i64; 2]) -> MemoryTrace {
     let mut trace = TraceBuilder::new(2);
