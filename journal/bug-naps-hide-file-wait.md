@@ -7,7 +7,7 @@
 **Cause.** Only the tests are file calls. The pauses between them are compute.
 
 **Fix.** A loop that naps until its write ends gives the same rows as work with tests in it, within which the write ends. So the recorder and the readers of tables and OTF2 add those pauses up (`trace/src/file_waits.rs`).
-The health report and each what-if name both readings, and the range of `--slow-io` holds both. The figure is still that of work. Tests that end in a wait [have no such range](bug-tests-before-a-wait-hide-slow-io.md), except in OTF2.
+The health report and each what-if name both readings, and the range of `--slow-io` holds both. The figure is still that of work. Tests that end in a wait [have a range of their own](bug-tests-before-a-wait-hide-slow-io.md).
 
 **Not taken.** The recorder could take a pause in which the thread slept for a part of the call. But a sleep may be work on a device, or for another file.
 

@@ -248,7 +248,10 @@ impl Calls {
             line.output.writer.count(&format!("not modelled: {} calls that failed", site.call), 1);
             Some(Unmodelled::Other)
         } else if !modelled {
-            line.output.writer.count(&format!("not modelled: {} calls", site.call), 1);
+            // The word tells these from the file requests that earlier releases did not keep.
+            let is_kept = call.mode == mode::IMMEDIATE && site.family == Unmodelled::FileIo;
+            let what = if is_kept { "requests" } else { "calls" };
+            line.output.writer.count(&format!("not modelled: {} {what}", site.call), 1);
             purpose.unmodelled
         } else {
             awaited

@@ -130,17 +130,19 @@ pub fn run_with_groups(text: &mut Text, run: &RunInfo, others: &[(GroupSteps, Co
         return text.line(format!("{} of {} is {}.", run.run, run.trace, run_state(run)));
     };
     text.line(format!("{} of {}: {}", run.run, run.trace, scenario(&run.scenario)));
+    let is_open = (run.against_recording.as_ref())
+        .is_some_and(|against| may_be_noticed(against, &summary.variants));
     for (GroupSteps { group, members, .. }, against) in others {
         let first = if summary.variants.len() > 1 { ", in the first timeline" } else { "" };
         text.line(format!("Step group {group}, {members}{first}:"));
-        one_timeline(text, against, &[]);
+        one_timeline(text, against, &[], is_open);
     }
     if summary.has_other_groups() {
         text.line("Step group 0:");
     }
     match (&run.against_recording, run.spread.as_slice()) {
         (None, _) => text.line(format!("It takes {} in all.", time(summary.total_ns))),
-        (Some(against), []) => one_timeline(text, against, &summary.variants),
+        (Some(against), []) => one_timeline(text, against, &summary.variants, is_open),
         (Some(against), [only]) if only.value.is_none() => {
             seeds(text, against, only, &summary.variants)
         }
@@ -183,11 +185,26 @@ pub fn scenario(scenario: &Scenario) -> String {
     }
 }
 
-fn one_timeline(text: &mut Text, against: &Comparison, variants: &[VariantSummary]) {
+/// Whether an end of any range changes the mean step by more than a negligible share.
+fn may_be_noticed(recorded: &Comparison, variants: &[VariantSummary]) -> bool {
+    let ends = variants.iter().filter_map(|it| it.range).flat_map(|range| range.mean_step_ns);
+    let mut percents =
+        ends.filter_map(|ns| Change::new(recorded.mean_step.base_ns, ns).change_percent);
+    percents.any(|percent| percent.abs() >= NEGLIGIBLE_PERCENT)
+}
+
+/// `is_open` if the range allows a change that the job would notice.
+fn one_timeline(text: &mut Text, against: &Comparison, variants: &[VariantSummary], is_open: bool) {
     let mean = against.mean_step;
+    let is_negligible = mean.change_percent.is_some_and(|it| it.abs() < NEGLIGIBLE_PERCENT);
     text.line(match mean.change_ns.0 {
+        _ if is_negligible && is_open => format!(
+            "In one reading of this trace, the mean step of {} changes by {}.",
+            time(mean.base_ns),
+            signed_time(mean.change_ns)
+        ),
         0 => format!("The mean step stays at {}.", time(mean.other_ns)),
-        _ if mean.change_percent.is_some_and(|it| it.abs() < NEGLIGIBLE_PERCENT) => {
+        _ if is_negligible => {
             format!(
                 "The job hardly notices: the mean step of {} changes by {}.",
                 time(mean.base_ns),

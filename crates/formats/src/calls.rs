@@ -26,7 +26,7 @@ pub(crate) fn counter(op: Op) -> Option<&'static str> {
     let Op::Unmodelled(family) = op else { return None };
     Some(match family {
         Unmodelled::OneSided => "not modelled: one-sided operations",
-        Unmodelled::FileIo => "not modelled: MPI-IO calls",
+        Unmodelled::FileIo => "not modelled: MPI-IO operations",
         Unmodelled::Neighbourhood => "not modelled: neighbourhood collectives",
         Unmodelled::Other => "not modelled: calls whose partners the trace does not name",
     })

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ripplecast_tile::{
     Blocks, GraphPlan, Network, NodeInfo, OddSteps, RegionId, RegionInfo, Shard, StepGroup,
 };
-use ripplecast_trace::file_waits::{PAUSES_NS, UNSURE_NS};
+use ripplecast_trace::file_waits::{PAUSES_NS, UNSURE_NS, hides_requests};
 use ripplecast_trace::setup::REORDERED_WORLD;
 use ripplecast_trace::{CommId, Nanos, NodeId, Part, RegionKey};
 
@@ -106,7 +106,10 @@ pub(crate) fn recipe(
         clock_slack_ns: spec.reading.clock_slack_ns.unwrap_or(0),
         possible_jumps: Vec::new(),
         tasks_each: tasks_each(survey),
-        file_pauses_ns: survey.counters.get(PAUSES_NS).copied().unwrap_or(0),
+        file_pauses_ns: match survey.counters.keys().any(|name| hides_requests(name)) {
+            true => u64::MAX,
+            false => survey.counters.get(PAUSES_NS).copied().unwrap_or(0),
+        },
         unsure_waits_ns: survey.counters.get(UNSURE_NS).copied().unwrap_or(0),
         rank_node,
         nodes,

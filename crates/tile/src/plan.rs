@@ -232,7 +232,7 @@ pub struct GraphPlan {
     pub unsure_waits_ns: u64,
     /// Whether the trace says which those are where they count as communication, so that the low end has them too.
     pub knows_mixed_waits: bool,
-    /// The same between the tests of file requests, which may be work or waiting.
+    /// The same beside file requests, where no edge stands for those. It is `u64::MAX` if they may be anywhere.
     pub file_pauses_ns: u64,
 }
 

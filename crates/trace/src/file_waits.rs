@@ -23,7 +23,7 @@ pub const MAY_END_FILE: &str = "not modelled: waits for messages that may also e
 pub const UNSURE_NS: &str = "nanoseconds in waits that may be for a file or for messages";
 const PAUSES: &str = "not modelled: pauses between the tests of a file request, \
     which are taken for work and may be waiting";
-/// Adds up those pauses, which widen the range of `--slow-io`.
+/// Adds up those pauses, and other time beside a request that has no part. They widen the range of `--slow-io`.
 pub const PAUSES_NS: &str = "nanoseconds between the tests of file requests";
 
 impl Part {
@@ -56,6 +56,41 @@ impl Pauses {
         let (count, sum_ns) = (take(&mut self.count), take(&mut self.sum_ns));
         [(PAUSES, count), (PAUSES_NS, sum_ns)].into_iter().filter(move |_| sum_ns > 0)
     }
+}
+
+/// The time in which a rank's file requests may have been under way, if the tracer does not say when they end.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Overlap {
+    /// At most so many are open.
+    open: u32,
+    since_ns: i64,
+}
+
+impl Overlap {
+    pub fn post(&mut self, end_ns: i64) {
+        if self.open == 0 {
+            self.since_ns = end_ns;
+        }
+        self.open = self.open.saturating_add(1);
+    }
+
+    /// Takes a wait or a test that may be for one of them, and surely `ends` so many. Gives the time since the last.
+    pub fn take_ns(&mut self, [start_ns, end_ns]: [i64; 2], is_file_call: bool, ends: u32) -> u64 {
+        let until_ns = if is_file_call { start_ns } else { end_ns };
+        let open_ns = if self.open > 0 { until_ns.saturating_sub(self.since_ns).max(0) } else { 0 };
+        (self.open, self.since_ns) = (self.open.saturating_sub(ends), end_ns);
+        open_ns as u64
+    }
+}
+
+/// Whether only releases before 0.7 wrote a counter, for file calls that may start requests. They kept none of those.
+pub fn hides_requests(counter: &str) -> bool {
+    let Some(call) =
+        counter.strip_prefix("not modelled: ").and_then(|it| it.strip_suffix(" calls"))
+    else {
+        return false;
+    };
+    call == "MPI-IO" || call.starts_with("MPI_File_iread") || call.starts_with("MPI_File_iwrite")
 }
 
 /// Whether what a trace does not model says that a file may have some time which counts as communication.

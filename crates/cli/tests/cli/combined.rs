@@ -149,6 +149,41 @@ fn the_wait_for_a_file_request_in_a_table_follows_slow_io_alone() {
     assert_eq!(["--slow-io", "--slow-comm"].map(total_ms), [300, 150]);
 }
 
+/// Each step has 90 ms of work, a write, and 10 ms more with so many failed tests. The wait takes no time.
+#[test]
+fn the_range_of_slow_io_holds_a_write_that_work_hid_in_a_paraver_trace() {
+    const NAMES: &str = "1 MPI_File_iwrite\n2 MPI_Test\n3 MPI_Wait\n4 MPI_Allreduce\n";
+    for tests in [0, 99] {
+        let site = Site::embedded();
+        let mut records =
+            "#Paraver (1/1/2027 at 1:00):1000020000_ns:1(2):1:2(1:1,1:1),1\nc:1:1:2:1:2\n"
+                .to_owned();
+        let mut call = |entry: &str, start_us: i64| {
+            for (time_us, value) in [(start_us, entry), (start_us + 1, "0")] {
+                for task in 1..=2 {
+                    records += &format!("2:1:1:{task}:1:{time_us}000:50000001:{value}\n");
+                }
+            }
+        };
+        for posted_us in (0..10).map(|step| step * 100_002 + 90_000) {
+            call("1", posted_us);
+            (1..=tests).for_each(|test| call("2", posted_us + test * 100));
+            call("3", posted_us + 10_000);
+            call("4:50100001:8:50100002:8:50100004:1", posted_us + 10_001);
+        }
+        std::fs::write(site.path("t.prv"), records).unwrap();
+        let labels = format!("EVENT_TYPE\n9 50000001 MPI\nVALUES\n{NAMES}");
+        std::fs::write(site.path("t.pcf"), labels).unwrap();
+        site.text("import t.prv --name t");
+        // The trace starts at its first call. Each of two ranks has 100 ms beside its writes.
+        let range = &site.json("run t --slow-io by=100%")["range"];
+        let [low, high] = [0, 1].map(|end| int(&range["total_ns"][end]) / 1_000_000 - 910);
+        assert!(low == 0 && (100..=200).contains(&high), "{tests}: {range}");
+        let text = site.text("run t --slow-io by=100%");
+        assert!(text.contains("In one reading") && !text.contains("hardly notices"), "{text}");
+    }
+}
+
 /// The same rows come of a loop that naps until its write ends, and of work that the write ends in.
 #[test]
 fn the_range_of_slow_io_holds_whether_the_pauses_between_tests_of_a_write_are_naps_or_work() {

@@ -42,6 +42,10 @@ impl FileRequests {
         self.open > 0 && !self.has_records
     }
 
+    pub fn open(&self) -> u32 {
+        self.open
+    }
+
     /// Takes a call that has ended, and says whether it waited for a file request or polled one.
     /// `polls_file` says that of a loop of tests that begins with it.
     #[inline(always)]

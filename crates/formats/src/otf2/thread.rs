@@ -2,7 +2,7 @@
 //!
 //! Items come in the order of their times, which never go back.
 
-use ripplecast_trace::file_waits::{MAY_END_FILE, Pauses, UNSURE_NS};
+use ripplecast_trace::file_waits::{MAY_END_FILE, Overlap, PAUSES_NS, Pauses, UNSURE_NS};
 use ripplecast_trace::{MpiCall, Nanos, Op, Quirk, RankId, Unmodelled};
 
 use super::Archive;
@@ -86,6 +86,7 @@ pub(super) struct Thread<'a> {
     /// Whether it has made a request of which the tracer records neither start nor end.
     has_blind_requests: bool,
     file_requests: FileRequests,
+    overlap: Overlap,
     /// At most so many requests of messages and collectives are open.
     requests: u32,
     has_persistent_messages: bool,
@@ -130,6 +131,7 @@ impl<'a> Thread<'a> {
             off: false,
             has_blind_requests: false,
             file_requests: FileRequests::default(),
+            overlap: Overlap::default(),
             requests: 0,
             has_persistent_messages: false,
             has_peeked: false,
@@ -313,6 +315,7 @@ impl<'a> Thread<'a> {
         self.requests = self.requests.saturating_add(u32::from(op == Op::Irecv && !call.recorded));
         let Self { records, regions, damage_ahead, requests, file_requests, call, .. } = self;
         let is_brief = call.end.0.saturating_sub(call.start.0) < NULL_CALL_NS;
+        let (open, may_end_unseen) = (file_requests.open(), file_requests.may_end_unseen());
         let is_of_file = file_requests.claim((call.function, is_brief), others, || {
             *requests == 0
                 || ends_with_file(records.clone(), regions)
@@ -325,10 +328,23 @@ impl<'a> Thread<'a> {
             counters.add(MAY_END_FILE);
             counters.add_many(UNSURE_NS, call.end.0.abs_diff(call.start.0));
         }
-        // No record says which of them succeeds.
+        if quirk == Quirk::FileRequest {
+            self.overlap.post(call.end.0);
+        } else if is_of_file
+            || call.ends_file
+            || may_end_unseen && matches!(op, Op::Wait | Op::Test)
+        {
+            let ends = open.saturating_sub(file_requests.open());
+            match self.overlap.take_ns([call.start.0, call.end.0], is_of_file, ends) {
+                0 => {}
+                overlap_ns => counters.add_many(PAUSES_NS, overlap_ns),
+            }
+        }
+        // No record says which of them succeeds. The overlap has the time between them.
         if is_of_file && op == Op::Test {
             self.pauses.add_test(call.start.0, call.end.0);
-            self.pauses.take_counters().for_each(|(name, count)| counters.add_many(name, count));
+            let counts = self.pauses.take_counters().filter(|&(name, _)| name != PAUSES_NS);
+            counts.for_each(|(name, count)| counters.add_many(name, count));
         } else if op != Op::Other {
             self.pauses = Pauses::default();
         }

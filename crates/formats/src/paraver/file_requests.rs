@@ -1,6 +1,7 @@
 //! Tells which waits and tests are for file requests. Extrae records their end no more than a send's.
 
 use ripplecast_trace::Op;
+use ripplecast_trace::file_waits::Overlap;
 
 /// A wait that takes longer is not for a send that the library has copied.
 const BRIEF_NS: i64 = 100_000;
@@ -13,6 +14,7 @@ pub(super) struct FileRequests {
     small: u32,
     /// Other sends, and collectives.
     large: u32,
+    overlap: Overlap,
 }
 
 /// What a wait or a test with no receive is for.
@@ -24,7 +26,8 @@ pub(super) enum Awaited {
 }
 
 impl FileRequests {
-    pub fn start_file(&mut self) {
+    pub fn start_file(&mut self, end_ns: i64) {
+        self.overlap.post(end_ns);
         self.files = self.files.saturating_add(1);
     }
 
@@ -37,8 +40,30 @@ impl FileRequests {
         *own = own.saturating_add(1);
     }
 
-    /// Takes a call that lasted so long with its polls. `ends_all` if it takes a list of requests.
-    pub fn end(&mut self, op: Op, length_ns: i64, receives: bool, ends_all: bool) -> Awaited {
+    /// Takes a call with its polls. `ends_all` if it takes a list of requests. Also gives the time before it
+    /// in which a file request may have been under way.
+    pub fn end(
+        &mut self,
+        op: Op,
+        times_ns: [i64; 2],
+        receives: bool,
+        ends_all: bool,
+    ) -> (Awaited, u64) {
+        let has_others = self.small > 0 || self.large > 0;
+        let awaited = self.claim(op, times_ns[1] - times_ns[0], receives, ends_all);
+        if !matches!(op, Op::Wait | Op::Test) || receives && !ends_all {
+            return (awaited, 0);
+        }
+        // A test may have failed, so only a wait surely ends one.
+        let is_of_file = awaited == Awaited::File;
+        let ends = match op == Op::Wait && (is_of_file || !has_others && !receives) {
+            true if ends_all => u32::MAX,
+            ends => u32::from(ends),
+        };
+        (awaited, self.overlap.take_ns(times_ns, is_of_file, ends))
+    }
+
+    fn claim(&mut self, op: Op, length_ns: i64, receives: bool, ends_all: bool) -> Awaited {
         let (awaited, own) = match op {
             Op::Wait | Op::Test if receives && ends_all => (Awaited::Message, &mut self.large),
             Op::Wait | Op::Test if !receives => match (self.files, self.large, self.small) {

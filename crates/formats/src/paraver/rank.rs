@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use ripplecast_trace::file_waits::{MAY_END_FILE, UNSURE_NS};
+use ripplecast_trace::file_waits::{MAY_END_FILE, PAUSES_NS, UNSURE_NS};
 use ripplecast_trace::setup::MERGED_REGIONS;
 use ripplecast_trace::{Collective, CommId, MpiCall, Op, Part, PartKind, Quirk, RankId, Step};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -315,9 +315,12 @@ impl Rank {
         if let Some((sent_ns, bytes)) = received {
             context.signs.note_transfer(bytes, end_ns - sent_ns.max(call.start_ns));
         }
-        let length_ns = end_ns - polling.as_ref().map_or(call.start_ns, |it| it.start_ns);
-        let awaited =
-            self.file_requests.end(function.op, length_ns, received.is_some(), call.ends_all);
+        let with_polls = [polling.as_ref().map_or(call.start_ns, |it| it.start_ns), end_ns];
+        let (awaited, overlap_ns) =
+            self.file_requests.end(function.op, with_polls, received.is_some(), call.ends_all);
+        if overlap_ns > 0 {
+            context.counters.add_many(PAUSES_NS, overlap_ns);
+        }
         if let Some(Polling { op, start_ns, counter }) = polling {
             let op = if (op, awaited) == (Op::Test, Awaited::File) { FILE_CALL } else { op };
             self.compute_until(start_ns, &before, context)?;
@@ -374,7 +377,7 @@ impl Rank {
                 self.file_requests.start_other(false)
             }
             Op::Icollective(_) => self.file_requests.start_other(true),
-            _ if calls::starts_file_request(call.function) => self.file_requests.start_file(),
+            _ if calls::starts_file_request(call.function) => self.file_requests.start_file(end_ns),
             _ => {}
         }
         self.has_communicated |= !parts.is_empty();

@@ -57,7 +57,7 @@ fn the_calls_of_score_p_8_are_read_rightly_or_reported() {
     let counters = trace.counters();
     for (name, count) in [
         ("not modelled: communicators made by a subgroup", 2),
-        ("not modelled: MPI-IO calls", 1),
+        ("not modelled: MPI-IO operations", 1),
         ("not modelled: persistent collectives and partitioned messages", 1),
         ("defect: matched receives with no record, as before Score-P 9", 1),
         ("not modelled: what other threads did while a helper waited", 2),
@@ -306,6 +306,16 @@ fn a_wait_for_a_file_and_a_message_is_counted_and_is_a_file_call_if_that_is_smal
     assert_eq!(Vec::from_iter(waits), ["wait", "file_io", "wait"]);
     let doubts = counts.iter().filter(|it| it.0.starts_with("waits for")).map(|it| it.1);
     assert_eq!(Vec::from_iter(doubts), [1, 1, 1]);
+}
+
+/// Three waits end 898 us after their writes' posts.
+#[test]
+fn the_time_beside_an_untested_file_request_is_counted() {
+    let dir = TempDir::new().unwrap();
+    let path = dir.path().join("mixed");
+    let Some(_) = python("otf2", "write_archives.py", "mixed", &path) else { return };
+    let counters = read(&path, &ImportOptions::default()).unwrap().counters();
+    assert!(counters[ripplecast_trace::file_waits::PAUSES_NS] >= 2 * 898_000, "{counters:?}");
 }
 
 #[test]

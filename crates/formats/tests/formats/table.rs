@@ -332,7 +332,7 @@ fn mpis_own_names_keep_their_meaning() {
     for ((_, expected), row) in rows.iter().zip(csv.lines().skip(1)) {
         assert_eq!(row, format!("0,0,,{}", expected.replace('A', &a).replace('B', &b)));
     }
-    assert_eq!(trace.counters()["not modelled: MPI-IO calls"], 1);
+    assert_eq!(trace.counters()["not modelled: MPI-IO operations"], 1);
     assert_eq!(table(&csv).unwrap().csv(), csv);
 }
 

@@ -340,6 +340,14 @@ impl Model {
         }
         notes.extend(network_note.into_iter().chain(limits::length_note(&plan)));
         notes.extend(fit_notes(&plan, &changes));
+        let changes_files = rules.iter().any(|rule| matches!(rule.change, Change::SlowIo { .. }));
+        if changes_files && plan.file_pauses_ns == u64::MAX {
+            notes.push(
+                "An earlier release stored this trace without its file requests, so the range allows \
+                for one behind any work. Import or record it again for a narrower range."
+                    .to_owned(),
+            );
+        }
         let changes_any = !rules.is_empty() || changes.node_network(plan.network) != plan.network;
         if (changes_any || changes.costs == Costs::Model) && !plan.unmodelled.is_empty() {
             notes.push(format!(

@@ -76,3 +76,21 @@ fn file_calls_follow_slow_io_alone() {
         }
     }
 }
+
+/// Earlier releases kept no file request, so one may have run behind any work.
+#[test]
+fn a_trace_that_was_stored_without_its_file_requests_may_have_them_anywhere() {
+    let counters = [
+        ("not modelled: MPI-IO calls", u64::MAX),
+        ("not modelled: MPI_File_iwrite_at calls", u64::MAX),
+        ("not modelled: MPI_File_write_at calls", 0),
+        ("not modelled: MPI-IO operations", 0),
+        ("not modelled: MPI_File_iwrite_at requests", 0),
+    ];
+    for (counter, open_ns) in counters {
+        let mut trace = TraceBuilder::new(1);
+        let rank = trace.rank(0).compute(MS).call(Op::Unmodelled(Unmodelled::FileIo), &[], 2 * MS);
+        rank.count(counter);
+        assert_eq!(laid_out(&trace.finish(), None, 1).plan.file_pauses_ns, open_ns, "{counter}");
+    }
+}
