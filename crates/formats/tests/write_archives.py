@@ -374,7 +374,7 @@ def tree(job: Job) -> None:
 
 
 def gpu(job: Job) -> None:
-    """Rank 0's kernel takes 8 ms beside 10 ms of work, and rank 1's 9 ms beside 6, but 59 in step 10."""
+    """Rank 0's kernel takes 8 ms beside 10 of work. Rank 1's takes 9 beside 6, or 59 in step 10."""
     accelerator = {"location_group_type": otf2.LocationGroupType.ACCELERATOR}
     made_by = {"creating_location_group": job.processes[1]}
     node = job.processes[1].system_tree_parent
