@@ -345,6 +345,13 @@ fn a_stall_early_in_a_coupled_job_and_a_slow_small_model_are_named() {
     assert_outcomes("132002930,132004050", |all| all.iter().all(|it| it.1 == Outcome::Right));
 }
 
+/// One of the misses in fresh-programs-are-misread.
+#[test]
+#[should_panic(expected = "a wrong rank is named")]
+fn scatter_is_no_series_of_stalls() {
+    assert_ne!(score(132000958).0, Outcome::WrongRank, "a wrong rank is named");
+}
+
 /// One of two writes is slow in the first, and all three are in the others.
 #[test]
 fn servers_whose_writes_cannot_be_compared_must_still_be_named() {

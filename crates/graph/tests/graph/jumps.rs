@@ -140,7 +140,18 @@ fn a_jump_in_a_ring_takes_no_time_from_later_compute() {
 /// One that is not found makes one length wrong, and one that is taken out of another event makes two.
 #[test]
 fn a_jump_changes_no_length_by_more_than_its_size_and_only_once() {
-    for seed in 139_000_000..139_000_040 {
+    assert_jumps_are_taken_out_once(139_000_000..139_000_040);
+}
+
+/// The open part of estimated-clocks-told-as-fact.
+#[test]
+#[should_panic(expected = "a jump makes lengths wrong")]
+fn nor_does_one_in_the_programs_that_missed() {
+    assert_jumps_are_taken_out_once([138_000_306, 138_000_159, 135_000_045, 135_000_056]);
+}
+
+fn assert_jumps_are_taken_out_once(seeds: impl IntoIterator<Item = u64>) {
+    for seed in seeds {
         let (case, mut rng) = (Case::simulated(seed), fastrand::Rng::with_seed(seed));
         let nodes = case.program.ranks().div_ceil(case.machine.ranks_per_node);
         if nodes < 2 || case.program.ranks() > 40 {
@@ -157,8 +168,15 @@ fn a_jump_changes_no_length_by_more_than_its_size_and_only_once() {
             ns + offset_ns + ns * ppm / 1_000_000 + by_ns * i64::from(node == jumper && ns > at_ns)
         };
         let graph = build_in_memory(&rewritten_by_rank(&truth, misread)).unwrap();
-        assert!(most_wrong_lengths(&graph, &truth, by_ns / 10) <= 2, "seed {seed}");
-        assert_eq!(most_wrong_lengths(&graph, &truth, by_ns + by_ns / 10), 0, "seed {seed}");
+        assert!(
+            most_wrong_lengths(&graph, &truth, by_ns / 10) <= 2,
+            "a jump makes lengths wrong: {seed}"
+        );
+        assert_eq!(
+            most_wrong_lengths(&graph, &truth, by_ns + by_ns / 10),
+            0,
+            "a jump makes lengths wrong: {seed}"
+        );
     }
 }
 
