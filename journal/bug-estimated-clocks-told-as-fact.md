@@ -1,6 +1,6 @@
-# Estimated clocks were told as fact
+# Estimated clocks were told as fact (partly open)
 
-**Found by** the project's own judge, in seeds 801, 52003298 and 52001329, and by a tester (a model). **It is fixed,** but for two parts in which two truths give the same rows. There the reply gives both.
+**Found by** the project's own judge, in seeds 801, 52003298 and 52001329, and by a tester (a model). These parts are fixed, or give both readings where two truths give the same rows.
 
 | It showed as | Cause | Closed by | Test |
 |---|---|---|---|
@@ -17,3 +17,7 @@ Dropping the edges of that last row would turn waits of up to 94 ms into fixed c
 
 **Limits.** A trace in which no call ends before its cause is taken at its word. If its waits step for good, as after a jump, the health report and the answers give both readings. Otherwise a stall there is called a stall.
 A jump that is smaller than the scatter of its events may be taken out of the wrong one, which the health report says. That makes one event so much longer, and another shorter.
+
+**Open.** A tester (a model) found that both readings appear only if some clock was repaired. Among true clocks, a jump of 100 ms that broke no order was told as a plain stall in 4 of 4 jobs.
+The expected failure is `tests/known_issues/explanations/estimated-clocks-told-as-fact.py`.
+Four seeds also have a jump that makes more than two lengths of a rank wrong, or one by more than its size. They were not examined, and are in `jumps::nor_does_one_in_the_programs_that_missed`.
