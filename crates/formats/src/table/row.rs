@@ -326,7 +326,7 @@ impl Parser<'_> {
         }
         for item in items {
             if item.contains(&b':') {
-                parts.push(self.spelt_part(item)?);
+                parts.push(self.spelt_part(op, item)?);
             } else if matches!(op, Op::Wait | Op::Test) {
                 parts.extend(self.request(item)?.map(Part::complete));
             } else if !is_spelt(item) && !item.to_ascii_lowercase().ends_with(b"request_null") {
@@ -391,8 +391,9 @@ impl Parser<'_> {
             _ => (true, true),
         };
         // A spelt receive may leave its peer to a later `matched`, and across two groups the root's
-        // companions are not told it.
-        let may_lack_peer = matches!(kind, PartKind::Recv | PartKind::Collective(_));
+        // companions are not told it. A GPU's work is a send to nobody.
+        let may_lack_peer =
+            matches!(kind, PartKind::Send | PartKind::Recv | PartKind::Collective(_));
         if needs_peer && !(is_spelt && may_lack_peer && peer.is_empty()) {
             let rank = self.number_in(peer, Column::Peer, 0, i128::from(MAX_RANKS) - 1);
             let cure = "give the world rank that took part (for a collective, the root)";
@@ -419,7 +420,7 @@ impl Parser<'_> {
     }
 
     /// A part such as `recv:peer=0:tag=7:comm=0:bytes=8:request=1`.
-    fn spelt_part(&self, item: &[u8]) -> Result<Part, String> {
+    fn spelt_part(&self, op: Op, item: &[u8]) -> Result<Part, String> {
         let bad =
             || wrong(Column::Request, item, "is not a part such as recv:peer=0:tag=7:bytes=8");
         let mut fields = str::from_utf8(item).map_err(|_| bad())?.split(':');
@@ -433,6 +434,9 @@ impl Parser<'_> {
         let [peer, tag, comm, bytes, request] = values;
         let part = self.part(kind, [peer, tag, comm, bytes], true)?;
         let part = Part { request: self.request(request)?, ..part };
+        if kind == PartKind::Send && part.peer == RankId::NONE && op != Op::Other {
+            return Err(wrong(Column::Request, item, "needs a peer=N"));
+        }
         let is_open = part.peer == RankId::NONE && kind == PartKind::Recv;
         if part.request.is_none() && (is_open || kind.ends_request()) {
             return Err(wrong(Column::Request, item, "needs a request=N"));
