@@ -14,8 +14,8 @@ use super::questions::{Summarise, ask};
 use crate::memory::{self, Reservation, User};
 use crate::{Server, lull, upgrade};
 
-/// A large trace's summary takes as much as several runs, so it gives way to users' work.
-const LARGE_EVENTS: u64 = 50_000_000;
+/// A summary reads every event in detail, for half a second of CPU a million, so a larger one gives way to users' work.
+const LARGE_EVENTS: u64 = 1_000_000;
 /// The memory that an open summary takes for each of its stored bytes, which are compressed.
 pub(super) const BYTES_PER_STORED_BYTE: u64 = 32;
 
