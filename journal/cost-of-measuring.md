@@ -5,6 +5,13 @@ On `benches/main_job.py` at 65,536 ranks, `why` about a healthy step rose from 0
 
 **The cause was that pass alone.** Once it had ended, the what-ifs of `ocean` and their first `why` each took under a CPU second at 16,384 ranks. Its `--slow-comm` run has no range, so nothing was done about [ranges' ends](open-costs.md).
 
+## The summary cost a fault its two seconds
+
+A small trace's summary began at once, and now measures flights. Its tasks and tiles filled a slow link beside the next build or run: seeds 75 and 76 of `ripplecast-seeded delays` lost 2.48 and 2.01 s, where 2 are allowed.
+So a summary of a million events or more now waits for an idle cluster, as those of 50 million did.
+That took seed 76 to 0.80 s, and 75 only to 2.27: its builder sent one window at a time, and its run saved the tally and then the manifest, at 0.2 s a round trip.
+With two windows on their way, and both blobs in one write, it loses 1.17 s. Those two were not measured apart.
+
 ## Changes
 
 - **No pass on publishing.** The first question that needs flights measures them, or else the trace's summary does. A large trace's summary waits for a lull.

@@ -36,6 +36,11 @@ fn split(owner: Owner, blobs: Vec<Bytes>) -> (Vec<BlobRef>, Vec<Record>) {
 }
 
 impl BlobRef {
+    /// What saving these bytes will give, so that a blob can be saved together with one that names it.
+    pub fn of(owner: Owner, bytes: Bytes) -> Self {
+        split(owner, vec![bytes]).0[0]
+    }
+
     /// Whether its own record only lists the [`pieces`] that have its bytes.
     pub fn has_pieces(&self) -> bool {
         self.bytes > PIECE_BYTES as u64

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use ripplecast_graph::{BuildError, Stretch, StretchReport, StretchSpec, WindowTiles};
 use ripplecast_net::Permit;
@@ -25,6 +26,8 @@ use crate::Server;
 use crate::memory::{self, Reservation, User};
 
 const PARKED_FOR: Duration = Duration::from_secs(1);
+/// With two windows on their way, a slow link is not idle during each one's round trip.
+const DELIVERIES_AT_ONCE: usize = 2;
 
 /// A task of matching.
 #[derive(Serialize, Deserialize)]
@@ -114,13 +117,11 @@ impl Builder {
     where
         F: Future<Output = Result<(), BuildError>>,
     {
-        let mut made = None;
+        let (mut made, mut deliveries) = (None, FuturesUnordered::new());
         loop {
-            let delivery = made.take().map(&deliver);
-            let delivery =
-                async { if let Some(delivery) = delivery { delivery.await } else { Ok(()) } };
+            deliveries.extend(made.take().map(&deliver));
             let Some(window) = self.stretch.next_window() else {
-                delivery.await?;
+                deliveries.try_collect::<()>().await?;
                 let report = self.stretch.finish();
                 return Ok((self, report));
             };
@@ -138,7 +139,17 @@ impl Builder {
                 tracing::debug!(window, slices_ms, work_ms, "a window is matched");
                 made
             };
-            ((self, made), ()) = tokio::try_join!(advance, delivery)?;
+            let mut advance = std::pin::pin!(advance);
+            (self, made) = loop {
+                tokio::select! {
+                    biased;
+                    Some(delivered) = deliveries.next() => delivered?,
+                    advanced = &mut advance => break advanced?,
+                }
+            };
+            while deliveries.len() >= DELIVERIES_AT_ONCE {
+                deliveries.try_next().await?;
+            }
         }
     }
 }

@@ -11,7 +11,7 @@ use ripplecast_api::{ApiError, Effort, PredictionRange, RunSummary, StepTimes, V
 use ripplecast_sim::{
     Costs, Digest, Leeway, MODEL_VERSION, Model, Outline, Tally, Timetable, Traffic, UnsureWaits,
 };
-use ripplecast_store::Owner;
+use ripplecast_store::{BlobRef, Owner};
 use ripplecast_trace::{Nanos, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -115,21 +115,21 @@ impl Results {
         let rests_on_fit = Model::rests_on_fit(passes[0].plan(), &spec.scenario);
         summary.notes.extend((rests_on_fit && !spec.ends.is_empty()).then(|| RANGE_HOLDS.into()));
         summary.notes.extend(Tally::note(unqueued_sends));
-        let variant_steps = match count {
-            1 => None,
-            _ => Some(server.store.put(owner, steps.into()).await?),
-        };
         let stretches = self.stretches().filter(|own| own.pass == 0).cloned().collect();
         let finished = self.finished;
-        let tally = match owner {
-            Owner::Trace(_) => {
-                let whole = server.compute(move || whole_tally(&finished)).await?;
-                Some(server.store.put(owner, whole).await?)
-            }
-            _ => None,
+        let encode = move || {
+            let steps = (count != 1).then(|| Bytes::from(steps));
+            let is_recording = matches!(owner, Owner::Trace(_));
+            let tally = is_recording.then(|| whole_tally(&finished)).transpose()?;
+            let parts = [steps, tally];
+            let [variant_steps, tally] = parts.clone().map(|part| Some(BlobRef::of(owner, part?)));
+            let manifest =
+                Manifest { outline, stretches, variant_steps, tally, recorded: Vec::new() };
+            let blobs = [record::encode(&manifest)].into_iter().chain(parts.into_iter().flatten());
+            Ok::<_, ApiError>(blobs.collect())
         };
-        let manifest = Manifest { outline, stretches, variant_steps, tally, recorded: Vec::new() };
-        let manifest = server.store.put(owner, record::encode(&manifest)).await?;
+        let blobs = tokio::task::spawn_blocking(encode).await.map_err(ApiError::internal)??;
+        let manifest = server.store.put_many(owner, blobs).await?[0];
         summary.elapsed_ns = Nanos(since.elapsed().as_nanos() as i64);
         Ok(record::encode(&Publication { model_version: MODEL_VERSION, summary, manifest }))
     }
