@@ -1,10 +1,24 @@
-# Some generated programs are misread for causes that have not been traced
+# Some generated programs are misread (open)
 
-**Found by** the judge, in [5,000 programs](../docs/accuracy.md) to which nothing had been adjusted.
+**Found by** the judge, in programs to which nothing had been adjusted.
 
-**How it shows.** `stalls` or `why` denied a planted loss in 14, and led with a wrong rank in 9. `diagnose` denied one in 5 and invented one in 7, and missed or mispriced more.
-Several are of [two models that never meet](bug-models-apart-share-steps.md), or show only once their steps' marks are hidden, so they may be known bugs.
+**The misses of [0.6.0](fresh-programs-of-0.6.0.md).** Its false statements in 132000000..132004999 were run again after the causes were mended. Six were [errors of scoring](judge-errors.md).
+Of the rest, all are now right or undecided, but for these: `stalls` lists a rank's scatter after the planted stalls in 132000958, file calls are mispriced in 132002086 and 132004657, and losses of servers are understated in 132002077 and 132004292.
+Its other seeds with a range that missed, or an understated loss, were not run again.
 
-**Cause.** Only four of them were examined. No fix was tried for the rest.
+**Seeds 140000000..140001499,** at commit `382bc482`, less 140000000:
 
-**The judge's errors.** Six of the marks, among them this bug's expected failure, were [errors of scoring](judge-errors.md). In seed 132000958, `stalls` lists a rank's scatter after the planted stalls, and that mark is right.
+| Question | Mark | Seeds |
+|---|---|---|
+| `diagnose` | A fault in a clean job | 64, 436, 928, which have [their own page](bug-sound-reduce-is-a-fault.md) |
+| `diagnose` | Invented | 211, 1284 |
+| `diagnose` | Missed | 804, 1419 |
+| `diagnose` | Out of range | 179, 804 |
+| `diagnose` | Understated | 77, 308, 794, 804, 824, 877 |
+| `stalls`, `why` | Wrong rank | 138, 362, 530, 666, 690. All have [a clock that jumps](bug-estimated-clocks-told-as-fact.md), which earlier blocks did not |
+| `stalls`, `why` | False healthy | 139 (an early slowdown of one of two models), 1125 (a rank that is 3% slower, which the answer names) |
+| `stalls`, `why` | A claim that the checker rejects | 903 |
+
+That is 13 false statements in 1,500 programs, or 8 without the jumps, where 0.6.0 had 35 in 5,000. So the known kinds are gone, and the rate is no lower. None of these was traced.
+
+**Expected failure.** `judged::scatter_is_no_series_of_stalls` in `crates/blame`.
