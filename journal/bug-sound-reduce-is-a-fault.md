@@ -1,6 +1,6 @@
 # A sound job's non-blocking reduce is called slower on some ranks (open)
 
-**Found by** the judge, in 3 of 250 clean jobs: seeds 140000064, 140000436 and 140000928. Release 0.6.0 had none in 100 others.
+**Found by** the judge, in 3 of 583 clean jobs: seeds 140000064, 140000436 and 140000928. Release 0.6.0 had none in 100 others.
 
 **How it shows.** `diagnose` says that calls in `sum` took up to 40 us a step longer on some ranks than on their peers. Each job has 48 ranks or more, a reduce and non-blocking collectives.
 

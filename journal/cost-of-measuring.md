@@ -51,3 +51,14 @@ Every `why` and `stalls` gave the same JSON before and after, as did those asked
 - `diagnose` and the summary always need the whole pass, and so does a delay in calls. `stalls` on `coupled` needed it too. Whichever comes first pays, once for a recording.
 - The summary begins after two idle seconds. A run breaks it off, but a question does not, and shares the cores with it.
 - A ceiling reads one step's single events, so it grows with the ranks. The loss table's medians might spare that, but it was not shown that they bound every call.
+
+## On a quiet machine
+
+Release builds took turns with 0.6.0, three times each, on a billion events of `ocean` (`benches/main_job.py`). These are seconds.
+
+| | Main job | Its 0.6.0 | A healthy `why` | Its 0.6.0 |
+|---|---|---|---|---|
+| With flights measured at once, seed 7311 | 6.37, 4.57, 5.55 | 3.35, 2.69, 3.04 | 16.7, 17.3, 17.7 | 0.05, 0.04, 0.04 |
+| With a step's ceiling, seed 7312 | 2.67, 2.95, 2.28 | 2.73, 2.73, 2.83 | 0.22, 0.28, 0.21 | 0.05, 0.03, 0.03 |
+
+Whatever needs the whole pass still pays those 17 s, or about 500 ns of CPU an event. As a prediction, that is 70 s for the hour on 300 cores before any bytes are sent, where `diagnose` took 3.7 s with 0.5.0.
