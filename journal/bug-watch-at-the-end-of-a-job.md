@@ -13,3 +13,6 @@
 Waiting for the seal was rejected for the first. A home's trace is sealed only when the job's script ends, and a killed job's never is, so `watch` would not have returned.
 
 Keeping every interrupted trace was rejected for the last, since recording again under the same name would then be refused.
+
+**Open.** With a `watch` running, a tester (a model) interrupted `record` 14 s into a deadlock, and the trace was deleted in 2 of 2 tries. It stayed at 25 s, and in 4 of 4 tries without a watcher.
+The likely cause is that `record` gets the follower's reports of up to 5 s before the end, which do not show a hang yet. There is no expected failure.
