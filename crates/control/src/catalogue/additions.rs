@@ -22,7 +22,13 @@ pub(crate) struct Additions {
     pub expired_tokens: std::collections::BTreeSet<super::TokenHash>,
     /// Whether all voters have started anew since the last run was named.
     pub has_started_cold: bool,
+    #[serde(skip)]
+    pub v7: AdditionsV7,
 }
+
+/// What it has beyond that of release 0.6.0. It is encoded last, and stays empty before [`Rules::V7`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct AdditionsV7 {}
 
 impl Catalogue {
     /// None while some member could not keep them.
@@ -41,10 +47,15 @@ impl Serialize for Catalogue {
         #[serde(transparent)]
         struct Start<'a>(#[serde(with = "Catalogue")] &'a Catalogue);
 
-        let mut parts = serializer.serialize_tuple(1 + usize::from(self.has_additions()))?;
+        let has_v7 = self.rules >= Rules::V7;
+        let count = 1 + usize::from(self.has_additions()) + usize::from(has_v7);
+        let mut parts = serializer.serialize_tuple(count)?;
         parts.serialize_element(&Start(self))?;
         if self.has_additions() {
             parts.serialize_element(&self.additions)?;
+        }
+        if has_v7 {
+            parts.serialize_element(&self.additions.v7)?;
         }
         parts.end()
     }
@@ -52,7 +63,7 @@ impl Serialize for Catalogue {
 
 impl<'de> Deserialize<'de> for Catalogue {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(2, Parts)
+        deserializer.deserialize_tuple(3, Parts)
     }
 }
 
@@ -74,6 +85,10 @@ impl<'de> Visitor<'de> for Parts {
         let Start(mut catalogue) = parts.next_element()?.ok_or_else(|| missing(0))?;
         if catalogue.has_additions() {
             catalogue.additions = parts.next_element()?.ok_or_else(|| missing(1))?;
+        }
+        if catalogue.rules >= Rules::V7 {
+            let v7 = parts.next_element()?.ok_or_else(|| missing(2))?;
+            std::sync::Arc::make_mut(&mut catalogue.additions).v7 = v7;
         }
         Ok(catalogue)
     }

@@ -54,7 +54,7 @@ use ripplecast_store::{Era, Owner, Relabelling};
 use ripplecast_trace::{ServerId, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use additions::Additions;
+pub(crate) use additions::{Additions, AdditionsV7};
 pub use audit::{Audit, Mishaps};
 pub use caller::{Caller, Role};
 pub use command::{Change, Command, Finished, Outcome, Submission};
@@ -356,6 +356,7 @@ enum Rules {
     V4,
     V5,
     V6,
+    V7,
 }
 
 fn no_such_run(id: RunId) -> ApiError {

@@ -30,7 +30,11 @@ impl Catalogue {
 
     /// The latest rules that every member knows, under which new changes are made.
     pub(super) fn agreed_rules(&self) -> Rules {
-        if self.protocol >= 6 { Rules::V6 } else { Rules::V5 }
+        match self.protocol {
+            ..=5 => Rules::V5,
+            6 => Rules::V6,
+            7.. => Rules::V7,
+        }
     }
 
     pub(super) fn check_release(&self, release: Release) -> Result<(), ApiError> {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use super::{Catalogue, Change, Command, Outcome, Rules, v1, v2, v3, v4};
 use crate::{Time, records};
 
-const VERSION: u8 = Rules::V6 as u8;
+const VERSION: u8 = Rules::V7 as u8;
 /// The first whose changes have tags, and whose snapshots have a heading.
 const FIRST_TAGGED: u8 = 4;
 /// Version 1 begins with the number of changes applied, which in a snapshot is never zero.
@@ -67,9 +67,10 @@ impl Catalogue {
                 self.rules = self.rules.max(if *version == 4 { Rules::V4 } else { Rules::V5 });
                 Ok(self.apply_by_present_rules(&change, 0))
             }
-            (change, [VERSION, rest @ ..]) => {
+            (change, [version @ (6 | VERSION), rest @ ..]) => {
                 let (tag, doubt_ms) = records::decode(rest)?;
-                (self.tag, self.rules) = (tag, Rules::V6);
+                self.tag = tag;
+                self.rules = self.rules.max(if *version == 6 { Rules::V6 } else { Rules::V7 });
                 Ok(self.apply_by_present_rules(&change, doubt_ms))
             }
             (_, [version, ..]) => Err(too_new(*version)),
@@ -85,13 +86,13 @@ impl Catalogue {
 
     /// Refuses a backup's catalogue that a member would, or did when this change was first applied.
     pub(super) fn check_all_read(&self, snapshot: &[u8]) -> Result<(), ApiError> {
-        match snapshot {
-            [SNAPSHOT_MARK, VERSION, ..] if self.rules < Rules::V6 => {
-                Err(ApiError::conflict("a server of 0.5.0 cannot read this backup")
-                    .cure("upgrade all servers, and run this command again"))
-            }
-            _ => Ok(()),
-        }
+        let release = match snapshot {
+            [SNAPSHOT_MARK, 6 | VERSION, ..] if self.rules < Rules::V6 => "0.5.0",
+            [SNAPSHOT_MARK, VERSION, ..] if self.rules < Rules::V7 => "0.6.0",
+            _ => return Ok(()),
+        };
+        Err(ApiError::conflict(format!("a server of {release} cannot read this backup"))
+            .cure("upgrade all servers, and run this command again"))
     }
 
     /// The part of a snapshot that is read without the catalogue. Releases before 0.4.0 wrote none.
@@ -102,7 +103,7 @@ impl Catalogue {
 
     pub(crate) fn from_snapshot<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<(Self, T)> {
         let (old, beside): (v3::Catalogue, T) = match bytes {
-            [SNAPSHOT_MARK, 5 | VERSION, rest @ ..] => {
+            [SNAPSHOT_MARK, 5..=VERSION, rest @ ..] => {
                 let (_heading, catalogue, beside): (Vec<u8>, _, _) = records::decode(rest)?;
                 return Ok((catalogue, beside));
             }
