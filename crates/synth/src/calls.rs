@@ -7,18 +7,22 @@ use std::ops::Range;
 use crate::draw::{draw, peaked};
 use crate::machine::{Costs, EAGER_LIMIT_BYTES, Machine, Route};
 use crate::mesh::{Link, Links};
-use crate::phase::{Calls, Entries, Phase, Work};
+use crate::phase::{Calls, Entries, Phase, Uneven, Work};
 
 /// A call takes up to this much more or less than the machine says.
 pub const CALL_NOISE_NS: i64 = 63;
 /// The request of a send that stays open. Those of an exchange count from 0.
 pub const OPEN_REQUEST: u64 = 1_000;
+/// A polling loop's first pause. Each later one is three times as long as the one before.
+const FIRST_PAUSE_NS: i64 = 2_000;
 
 #[derive(Clone, Debug)]
 pub enum Call {
     Irecv { peer: u32, request: u64 },
     Isend { peer: u32, request: u64 },
     Wait { requests: Range<u64> },
+    Test { requests: Range<u64> },
+    Pause,
     Send { peer: u32 },
     Recv { peer: u32 },
     Allreduce,
@@ -91,12 +95,20 @@ impl<const IS_REAL: bool> Timeline<'_, IS_REAL> {
                 let call = Call::Isend { peer: link.peer, request: OPEN_REQUEST };
                 (call, self.call_start_ns(phase, own, 1))
             }
-            Calls::Exchange(links) | Calls::Open(links) => {
+            Calls::Exchange(links) | Calls::Uneven(links, _) | Calls::Open(links) => {
                 let (posts, ready_ns) = self.post(phase, links, own, &mut returned);
                 if posts == 0 {
                     return own.time_ns;
                 }
-                let call = Call::Wait { requests: 0..posts as u64 };
+                let requests = 0..posts as u64;
+                let call = match phase.calls {
+                    Calls::Uneven(_, Uneven { polls: true, .. }) => {
+                        let posted_ns = self.call_start_ns(phase, own, posts);
+                        self.poll(phase, posted_ns..ready_ns, &mut returned);
+                        Call::Test { requests }
+                    }
+                    _ => Call::Wait { requests },
+                };
                 (call, self.return_ns(phase, own, posts, ready_ns))
             }
             Calls::Close(opening) => {
@@ -104,7 +116,7 @@ impl<const IS_REAL: bool> Timeline<'_, IS_REAL> {
                     unreachable!("only what was opened is closed")
                 };
                 let posted_ns = self.entry(opening, rank).time_ns;
-                let sent_ns = self.sent_ns(opening, links.sends(rank)[0], posted_ns);
+                let sent_ns = self.sent_ns(opening, (rank, links.sends(rank)[0]), posted_ns);
                 let call = Call::Wait { requests: OPEN_REQUEST..OPEN_REQUEST + 1 };
                 (call, self.return_ns(phase, own, 0, own.time_ns.max(sent_ns)))
             }
@@ -140,12 +152,23 @@ impl<const IS_REAL: bool> Timeline<'_, IS_REAL> {
             posts += 1;
         }
         for &link in links.sends(own.rank) {
-            ready_ns = ready_ns.max(self.sent_ns(phase, link, now_ns));
+            ready_ns = ready_ns.max(self.sent_ns(phase, (own.rank, link), now_ns));
             now_ns = self.call_start_ns(phase, own, posts + 1);
             returned(Call::Isend { peer: link.peer, request: posts as u64 }, now_ns);
             posts += 1;
         }
         (posts, ready_ns.max(now_ns))
+    }
+
+    /// Fills a wait with failed tests and growing pauses. The last pause ends with the wait.
+    fn poll(self, phase: &Phase, wait_ns: Range<i64>, returned: &mut impl FnMut(Call, i64)) {
+        let (mut now_ns, mut pause_ns) = (wait_ns.start, FIRST_PAUSE_NS);
+        while now_ns + self.costs(phase).call_ns < wait_ns.end {
+            now_ns += self.costs(phase).call_ns;
+            returned(Call::Test { requests: 0..0 }, now_ns);
+            (now_ns, pause_ns) = (wait_ns.end.min(now_ns + pause_ns), 3 * pause_ns);
+            returned(Call::Pause, now_ns);
+        }
     }
 
     #[inline]
@@ -175,8 +198,8 @@ impl<const IS_REAL: bool> Timeline<'_, IS_REAL> {
     #[inline]
     fn arrival_ns(self, phase: &Phase, link: Link, sender_call: usize, posted_ns: i64) -> i64 {
         let send_ns = self.call_start_ns(phase, self.entry(phase, link.peer), sender_call);
-        let route = self.route(phase, link);
-        let left_ns = match phase.bytes <= EAGER_LIMIT_BYTES {
+        let route = self.route(phase, link.peer, link);
+        let left_ns = match phase.bytes_from(link.peer) <= EAGER_LIMIT_BYTES {
             true => send_ns + self.costs(phase).call_ns + route.transfer_ns,
             false => self.rendezvous_ns(phase, route, send_ns, posted_ns),
         };
@@ -185,13 +208,13 @@ impl<const IS_REAL: bool> Timeline<'_, IS_REAL> {
 
     /// When a send that was posted at `posted_ns` is complete.
     #[inline]
-    fn sent_ns(self, phase: &Phase, link: Link, posted_ns: i64) -> i64 {
-        if phase.bytes <= EAGER_LIMIT_BYTES {
+    fn sent_ns(self, phase: &Phase, (sender, link): (u32, Link), posted_ns: i64) -> i64 {
+        if phase.bytes_from(sender) <= EAGER_LIMIT_BYTES {
             return posted_ns;
         }
         let receiver = self.entry(phase, link.peer);
         let receive_ns = self.call_start_ns(phase, receiver, link.peer_place.into());
-        self.rendezvous_ns(phase, self.route(phase, link), posted_ns, receive_ns)
+        self.rendezvous_ns(phase, self.route(phase, sender, link), posted_ns, receive_ns)
     }
 
     /// When the last byte has left: the request meets the receive, and the answer comes back.
@@ -234,9 +257,14 @@ impl<const IS_REAL: bool> Timeline<'_, IS_REAL> {
     }
 
     #[inline]
-    fn route(self, phase: &Phase, link: Link) -> Route {
+    fn route(self, phase: &Phase, sender: u32, link: Link) -> Route {
         let costs = self.costs(phase);
-        if link.is_on_node { costs.on_node } else { costs.off_node }
+        let mut route = if link.is_on_node { costs.on_node } else { costs.off_node };
+        if let Calls::Uneven(..) = phase.calls {
+            let own_ns = route.transfer_ns * phase.bytes_from(sender) as i64 / phase.bytes as i64;
+            route.transfer_ns = own_ns + phase.hold_ns(sender);
+        }
+        route
     }
 
     #[inline]

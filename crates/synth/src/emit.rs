@@ -215,7 +215,7 @@ impl Rank {
             push(Op::Compute, work_region, &[], end_ns);
         });
         let real_ns = real.calls(phase, rank, |call, end_ns| {
-            let op = describe(call, phase, &mut self.parts);
+            let op = describe(call, (phase, rank), &mut self.parts);
             push(op, call_region, &self.parts, end_ns);
         });
         let planned_ns = match phase.entries.get() {
@@ -238,14 +238,14 @@ impl Rank {
 
 /// Replaces `parts` with those of `call`.
 #[inline]
-fn describe(call: Call, phase: &Phase, parts: &mut Vec<Part>) -> Op {
+fn describe(call: Call, (phase, rank): (&Phase, u32), parts: &mut Vec<Part>) -> Op {
     let Phase { tag, bytes, .. } = *phase;
     let message = |kind, peer, request| Part {
         kind,
         peer: RankId(peer),
         tag,
         comm: CommId::WORLD,
-        bytes,
+        bytes: phase.bytes_from(if kind == PartKind::Send { rank } else { peer }),
         request,
     };
     parts.clear();
@@ -258,6 +258,11 @@ fn describe(call: Call, phase: &Phase, parts: &mut Vec<Part>) -> Op {
             parts.extend(requests.map(Part::complete));
             return Op::Wait;
         }
+        Call::Test { requests } => {
+            parts.extend(requests.map(Part::complete));
+            return Op::Test;
+        }
+        Call::Pause => return Op::Compute,
         Call::Allreduce => {
             let Calls::Allreduce(comm) = phase.calls else { unreachable!("it came from there") };
             let part = Part::new(PartKind::Collective(Collective::Allreduce));

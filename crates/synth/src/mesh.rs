@@ -119,6 +119,16 @@ pub fn grid(ranks: Range<u32>) -> Vec<Edge> {
     [east_west(ranks.clone()), north_south(ranks)].concat()
 }
 
+/// For each of six directions, every rank's message to its neighbour in a nearly cubic periodic box.
+pub fn box_shifts(ranks: u32) -> [Vec<Edge>; 6] {
+    let width = (1..).find(|width| width * width * width >= ranks).unwrap_or(1);
+    let strides = [1, width, width * width].map(|stride| (stride % ranks).max(1));
+    std::array::from_fn(|way| {
+        let by = if way % 2 == 0 { strides[way / 2] } else { ranks - strides[way / 2] };
+        (0..ranks).map(|rank| (rank, (rank + by) % ranks)).collect()
+    })
+}
+
 /// A globe of which about 70% is sea, with a rank for each cell of sea, numbered row by row. It
 /// wraps from east to west, and its northern edge is folded onto itself.
 pub fn globe(ranks: u32) -> Vec<Edge> {

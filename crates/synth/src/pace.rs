@@ -131,6 +131,7 @@ fn call_name(op: Op) -> &'static str {
         Op::Recv => "MPI_Recv",
         Op::Send => "MPI_Send",
         Op::Wait => "MPI_Waitall",
+        Op::Test => "MPI_Testall",
         _ => "MPI_Allreduce",
     }
 }

@@ -7,7 +7,7 @@ use ripplecast_trace::CommId;
 
 use crate::draw::{below, draw};
 use crate::mesh::{self, Edge, Irregular, Links};
-use crate::phase::{Calls, Cast};
+use crate::phase::{Calls, Cast, Uneven};
 use crate::schedule::{HALO, Schedule, Talk, Task};
 use crate::{Pattern, Ring, Spec};
 
@@ -31,6 +31,7 @@ impl Program {
             Pattern::Coupled => coupled(spec),
             Pattern::Hotspot => hotspot(spec, false),
             Pattern::HotspotEven => hotspot(spec, true),
+            Pattern::Particles => particles(spec),
             Pattern::Ring(shape) => ring(spec, shape),
         }
     }
@@ -220,6 +221,34 @@ fn hotspot(spec: &Spec, is_even: bool) -> Program {
         }
         let diagnostics = task("diagnostics", 1, 2 * MS, 4);
         plan.add(cast, &[diagnostics, diagnostics.on(HOT)], allreduce(CommId::WORLD));
+    })
+}
+
+fn particles(spec: &Spec) -> Program {
+    const STEPS_PER_SORT: u32 = 10;
+    let (cast, ways) = (one_group(spec), mesh::box_shifts(spec.ranks).map(|it| links(spec, it)));
+    let mut sort_key = 0;
+    Program::of(60, move |plan| {
+        if plan.step() % STEPS_PER_SORT == 0 {
+            sort_key = plan.step_key();
+            plan.add(&cast, &[task("neighbours", 2, 90 * MS, 10)], allreduce(CommId::WORLD));
+        }
+        // Positions go out along each axis in turn, and forces come back the same way.
+        let outward = (0..6).map(|way| (way, way, "integrate", 40 * MS));
+        let back = (0..6).rev().map(|way| (way ^ 1, way, "forces", 280 * MS));
+        for (at, (way, face, region, length_ns)) in outward.chain(back).enumerate() {
+            let (work, polls) = match at % 6 {
+                0 => (task(region, 3, length_ns, 2), at > 0),
+                _ => (task("pack", 1, 60 * US, 60), false),
+            };
+            let uneven = Uneven { sizes_key: draw(sort_key, at as u64), polls };
+            let even = halo(&ways[way], at as i32, 48_000 + 24_000 * (face as u64 / 2));
+            plan.add(
+                &cast,
+                &[work],
+                Talk { calls: Calls::Uneven(ways[way].clone(), uneven), ..even },
+            );
+        }
     })
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ripplecast_trace::CommId;
 
-use crate::draw::{draw, peaked};
+use crate::draw::{below, draw, peaked};
 use crate::machine::Costs;
 use crate::mesh::Links;
 
@@ -51,6 +51,8 @@ pub enum Calls {
     None,
     /// Posts every receive, then every send, and waits for all of them.
     Exchange(Arc<Links>),
+    /// The same, with messages that differ.
+    Uneven(Arc<Links>, Uneven),
     /// Blocking sends, which must be eager, then blocking receives.
     Blocking(Arc<Links>),
     /// An exchange in which each sender has one message and does not wait for it.
@@ -58,6 +60,21 @@ pub enum Calls {
     /// The senders of that earlier phase wait.
     Close(Arc<Phase>),
     Allreduce(CommId),
+}
+
+/// An exchange in which each sender has a size of its own, and the network holds a few messages up.
+#[derive(Clone, Copy, Debug)]
+pub struct Uneven {
+    /// Phases with the same key have the same sizes.
+    pub sizes_key: u64,
+    /// Whether ranks test their requests until all are complete, instead of waiting.
+    pub polls: bool,
+}
+
+impl Uneven {
+    /// One message in so many is held up, for at most so long.
+    const HELD_ONE_IN: u64 = 24;
+    pub const LONGEST_HOLD_NS: i64 = 60_000;
 }
 
 /// One group's compute in a phase. A group with no blocks skips the whole phase.
@@ -115,6 +132,21 @@ impl Phase {
     #[inline]
     fn group_work(&self, rank: u32) -> &Work {
         &self.work[usize::from(self.cast.group[rank as usize]) % GROUPS]
+    }
+
+    /// The size of a rank's messages: all of `bytes`, or in an uneven exchange at least half.
+    #[inline]
+    pub fn bytes_from(&self, sender: u32) -> u64 {
+        let Calls::Uneven(_, Uneven { sizes_key, .. }) = self.calls else { return self.bytes };
+        self.bytes - 24 * below(draw(sizes_key, sender.into()), self.bytes / 48)
+    }
+
+    /// For how long the network holds a rank's messages up.
+    #[inline]
+    pub fn hold_ns(&self, sender: u32) -> i64 {
+        let bits = draw(self.noise(sender), 0);
+        let is_held = bits.is_multiple_of(Uneven::HELD_ONE_IN);
+        if is_held { below(bits, Uneven::LONGEST_HOLD_NS as u64) as i64 } else { 0 }
     }
 
     /// The source of all the rank's noise in this phase.

@@ -11,7 +11,7 @@ use ripplecast_trace::RegionKey;
 use crate::calls::CALL_NOISE_NS;
 use crate::draw::{below, draw, peaked};
 use crate::machine::{Costs, EAGER_LIMIT_BYTES, Machine};
-use crate::phase::{Calls, Cast, GROUPS, Phase, Work};
+use crate::phase::{Calls, Cast, GROUPS, Phase, Uneven, Work};
 use crate::{Perturbation, Spec, Stall};
 
 /// The region of every halo exchange.
@@ -163,6 +163,10 @@ impl Schedule {
             Calls::None => 0,
             Calls::Close(_) => call_ns,
             Calls::Allreduce(_) => self.planned_machine.allreduce_ns(costs, members) + call_ns,
+            Calls::Uneven(links, _) => {
+                let even = Calls::Exchange(links.clone());
+                self.longest_ns(&even, costs, bytes, members) + Uneven::LONGEST_HOLD_NS
+            }
             Calls::Exchange(links) | Calls::Blocking(links) | Calls::Open(links) => {
                 let trips = if bytes <= EAGER_LIMIT_BYTES { 1 } else { 3 };
                 let flight_ns = trips * costs.off_node.latency_ns + costs.off_node.transfer_ns;

@@ -42,6 +42,8 @@ pub enum Pattern {
     Hotspot,
     /// The work of `Hotspot`, spread over all ranks.
     HotspotEven,
+    /// Twelve shifts a step with uneven sizes, polling and late messages, so that no window repeats.
+    Particles,
     Ring(Ring),
 }
 
@@ -60,7 +62,7 @@ impl Pattern {
         [Self::Ocean, Self::Solver, Self::Split, Self::Coupled, Self::Hotspot];
 
     /// Every pattern, under the name that users know it by.
-    pub const NAMES: [(&str, Self); 11] = [
+    pub const NAMES: [(&str, Self); 12] = [
         ("ocean", Self::Ocean),
         ("solver", Self::Solver),
         ("split", Self::Split),
@@ -68,6 +70,7 @@ impl Pattern {
         ("coupled", Self::Coupled),
         ("hotspot", Self::Hotspot),
         ("hotspot-even", Self::HotspotEven),
+        ("particles", Self::Particles),
         ("ring", Self::Ring(Ring { rendezvous: false, both_ways: true })),
         ("ring-rendezvous", Self::Ring(Ring { rendezvous: true, both_ways: true })),
         ("ring-one-way", Self::Ring(Ring { rendezvous: false, both_ways: false })),
