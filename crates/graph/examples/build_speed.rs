@@ -1,10 +1,11 @@
 //! Times the build of a generated trace in memory: `build_speed PATTERN RANKS STEPS THREADS`.
-//! For a trace in a file: `build_speed PATH THREADS`. A short build is repeated, and its best time counts.
+//! For a trace in a file or a spool: `build_speed PATH THREADS`. A short build is repeated, and its best time counts.
 
 use std::error::Error;
 use std::time::Instant;
 
 use cpu_time::ProcessTime;
+use ripplecast_agent::spool::Spool;
 use ripplecast_formats::{ImportOptions, import};
 use ripplecast_graph::{Tuning, build_with_effort};
 use ripplecast_synth::Spec;
@@ -23,7 +24,11 @@ fn main() -> Result<(), Box<dyn Error>> {
         }
         [path, threads] => {
             let trace = MemoryTrace::default();
-            import(path.as_ref(), &ImportOptions::default(), &trace, &|_| {})?;
+            if Spool::is_at(path.as_ref()) {
+                Spool::open(path.as_ref())?.send(Default::default(), &trace, &|_, _| {})?;
+            } else {
+                import(path.as_ref(), &ImportOptions::default(), &trace, &|_| {})?;
+            }
             (path, trace, threads)
         }
         _ => return Err("usage: build_speed (PATTERN RANKS STEPS | PATH) THREADS".into()),
