@@ -3,7 +3,8 @@
 
 Each stage has its CPU time and its bytes for one event, and both together at 40 ns a byte, which is
 what a byte has cost on 300 machines. The stages of the build come from the servers' logs. `--logs`
-sums up those of any cluster that ran with RIPPLECAST_LOG=info,openraft=off,ripplecast_server::build=debug.
+sums up those of any cluster that ran with
+RIPPLECAST_LOG=info,openraft=off,ripplecast_server::build=debug.
 """
 
 from __future__ import annotations
@@ -75,7 +76,7 @@ def stage_cost(totals: Totals, stage: str, logs: list[Path]) -> Cost:
 
 
 def serial_chain(totals: Totals) -> str:
-    """What the leader works out by itself while all others wait, and how often it sets them to work."""
+    """What the leader works out while all others wait, and how often it sets them to work."""
     own = (columns for part, columns in totals.items() if "::" in part)
     alone_s = sum(sum(columns["wall_ms"].values()) for columns in own) / 1e3
     collecting_s = max(totals["cost of collecting surveys:"]["wall_ms"].values(), default=0) / 1e3

@@ -21,6 +21,7 @@ STEP_EVENTS = {
     "coupled": 47,
     "hotspot": 80,
     "hotspot-even": 80,
+    "particles": 63,
 }
 POLL_SECONDS = 0.02
 
