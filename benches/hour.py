@@ -8,14 +8,19 @@ from __future__ import annotations
 
 import argparse
 import json
+import os
 import random
 import subprocess
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from contextlib import contextmanager
+from dataclasses import dataclass, field
 
+from activity import recording
 from cluster import BINARY, Json
+from phases import Work, table
 
 # Each try has its own seed, and its own number for the {}, so that no cache answers it.
 WHAT_IFS = {
@@ -42,6 +47,23 @@ class Hour:
     rank: int
     step: int
     limit_seconds: float
+    shows_phases: bool
+    # Each command's name, start and end.
+    marks: list[tuple[str, float, float]] = field(default_factory=list)
+
+    @contextmanager
+    def phases(self, every_ms: int) -> Iterator[None]:
+        """Prints where the time of the commands in it went, if that is wanted."""
+        if not self.shows_phases:
+            yield
+            return
+        self.marks.clear()
+        try:
+            with recording(os.environ, every_ms) as made:
+                yield
+        finally:
+            for name, start, end in self.marks:
+                print(f"{name}, {Work.of(made, start, end)}\n{table(made, start, end)}", flush=True)
 
     def ask(self, command: str) -> tuple[Json, float]:
         words, start = [self.binary, *command.split(), "--json"], time.monotonic()
@@ -49,6 +71,9 @@ class Hour:
             done = subprocess.run(words, capture_output=True, text=True, timeout=self.limit_seconds)
         except subprocess.TimeoutExpired as error:
             raise Unanswered(f"`{command}` took over {self.limit_seconds} s") from error
+        finally:
+            if not command.startswith(("traces", "wait")):
+                self.marks.append((command, start, time.monotonic()))
         if done.returncode != 0:
             raise Unanswered(f"`{command}` failed: {(done.stdout + done.stderr)[-300:]}")
         return json.loads(done.stdout), time.monotonic() - start
@@ -64,6 +89,10 @@ class Hour:
         return seconds, self.why(run["run"]), run["digest"][:8]
 
     def first_answer(self) -> None:
+        with self.phases(every_ms=250):
+            self.wait_for_first_answer()
+
+    def wait_for_first_answer(self) -> None:
         sealed = None
         while True:
             states = {it["trace"]: it["state"] for it in self.ask("traces")[0]["traces"]}
@@ -75,11 +104,13 @@ class Hour:
             time.sleep(0.3)
         self.ask(f"wait {self.trace}")
         ready = time.monotonic() - sealed
+        self.marks.append(("from the seal", sealed, sealed + ready))
         print(f"from the seal: ready {ready:.1f} + why {self.why(self.trace):.1f}")
 
     def questions(self) -> None:
         for command in ("diagnose", "stalls", *(f"why --step {self.step // k}" for k in (2, 3, 4))):
-            reply, seconds = self.ask(f"{command} {self.trace}")
+            with self.phases(every_ms=50):
+                reply, seconds = self.ask(f"{command} {self.trace}")
             if command == "diagnose":
                 is_right = any(it["ranks"] == [self.rank] for it in reply["findings"])
             elif command == "stalls":
@@ -117,7 +148,8 @@ class Hour:
 
     def what_if(self, name: str, tries: range) -> None:
         for k in tries:
-            run, why, digest = self.pair(f"{WHAT_IFS[name].format(20 + k)} --seed {k}")
+            with self.phases(every_ms=20):
+                run, why, digest = self.pair(f"{WHAT_IFS[name].format(20 + k)} --seed {k}")
             print(f"{name}: run {run:.2f} + why {why:.2f} = {run + why:.2f}, digest {digest}")
 
     def cancel_unfinished(self) -> None:
@@ -138,8 +170,10 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seed", type=int, default=0, help="of the first try")
     parser.add_argument("--limit", type=float, default=60, help="seconds for one command")
+    parser.add_argument("--phases", action="store_true", help="say where the time goes")
     options = parser.parse_args()
-    hour = Hour(options.binary, options.trace, options.rank, options.step, options.limit)
+    stall = options.rank, options.step
+    hour = Hour(options.binary, options.trace, *stall, options.limit, options.phases)
     for part in options.parts:
         try:
             if part in others:

@@ -10,8 +10,11 @@ from __future__ import annotations
 import hashlib
 import json
 import random
+import time
 
+from activity import recording
 from cluster import Cluster, Json, arguments, cluster
+from phases import Work, table
 
 RANKS_PER_NODE = 32
 
@@ -59,6 +62,19 @@ def time_what_if(site: Cluster, flags: str, stall: tuple[int, int], repeats: int
     return sorted(totals)[len(totals) // 2]
 
 
+def show_work(site: Cluster, flags: str, step: int) -> None:
+    """One more try, with the servers recording what they do."""
+    with recording(site.environment, every_ms=5) as made:
+        began = time.monotonic()
+        run = site.call(f"run t {flags} --fresh").reply
+        ran = time.monotonic()
+        site.call(f"why {run['run']} --step {step}")
+        answered = time.monotonic()
+    for name, start, end in (("run", began, ran), ("why", ran, answered)):
+        work = Work.of(made, start, end)
+        print(f"  {name} {work}\n  {work.prediction(run['events'])}\n{table(made, start, end)}")
+
+
 def main() -> None:
     parser = arguments(__doc__)
     parser.add_argument("--pattern", default="ocean")
@@ -66,11 +82,16 @@ def main() -> None:
     parser.add_argument("--servers", type=int, default=8)
     parser.add_argument("--threads", type=int, help="for each server; default: its share")
     parser.add_argument("--run", action="append", help="the flags of a what-if to time instead")
+    parser.add_argument(
+        "--phases",
+        action="store_true",
+        help="with round trips of 2 ms, say where the time goes, and predict 300 machines",
+    )
     options = parser.parse_args()
     draw = random.Random(options.seed)
     rank, step = draw.randrange(options.ranks), draw.randrange(1, options.steps)
 
-    with cluster(options, options.servers, options.threads) as site:
+    with cluster(options, options.servers, options.threads, 1000 * options.phases) as site:
         size = f"--ranks {options.ranks} --steps {options.steps} --seed {options.seed}"
         stall = f"--stall rank={rank},step={step},for=300ms"
         made = site.call(f"generate {options.pattern} --name t {size} {stall}")
@@ -81,6 +102,9 @@ def main() -> None:
         print(f"generate {made.seconds:.1f} s, and the recording's first why {first.seconds:.2f} s")
         each = options.run or what_ifs(options.ranks)
         seconds = sum(time_what_if(site, it, (rank, step), options.repeats) for it in each)
+        for flags in each if options.phases else ():
+            print(flags)
+            show_work(site, flags, step)
         later, stalls = site.call(f"why t --step {step // 2}"), site.call("stalls t")
         expect_origin(stalls.reply["stalls"][0], rank)
         if (later.reply["origin"] or {}).get("rank") == rank:

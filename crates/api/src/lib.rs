@@ -3,6 +3,7 @@
 //! Every call is idempotent, so a client may repeat it on any server until one answers. Times are
 //! integer nanoseconds, in fields that end in `_ns`.
 
+mod activity;
 pub mod backup;
 mod client;
 mod cluster;
@@ -16,6 +17,7 @@ mod traces;
 pub mod upload;
 pub mod watch;
 
+pub use activity::{Activity, ActivityRequest, ActivitySample, CallActivity};
 pub use client::{Client, ClientConfig, request_key, segment};
 pub use cluster::{ClusterStatus, ServerInfo};
 pub use compare::{

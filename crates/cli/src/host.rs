@@ -1,6 +1,7 @@
 //! A server inside this process, behind a blocking interface.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -25,9 +26,16 @@ impl Host {
         raise_file_limit();
         allocator::fit_to(config.memory_bytes);
         let has_peers = !config.is_private;
+        let (io_threads, started) = (config.threads.clamp(2, MAX_IO_THREADS), AtomicUsize::new(0));
+        // The runtime starts its workers first.
+        let name = move || match started.fetch_add(1, Relaxed) < io_threads {
+            true => ripplecast_server::IO_THREAD.into(),
+            false => "blocking".into(),
+        };
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .on_thread_start(move || _ = has_peers.then(ripplecast_server::yield_to_control))
-            .worker_threads(config.threads.clamp(2, MAX_IO_THREADS))
+            .worker_threads(io_threads)
+            .thread_name_fn(name)
             .thread_keep_alive(IDLE_THREAD_LASTS)
             .enable_all()
             .build()

@@ -120,6 +120,12 @@ def cluster() -> None:
     start = call("get", "/v1/server")["start"]
     for verb in ["init", "recover"]:
         call("post", f"/v1/cluster/{verb}", {"start": start}, status=409)
+    call("post", "/v1/server/activity", {"every_ms": 0}, status=400)
+    call("post", "/v1/server/activity", {"every_ms": 10})
+    call("get", "/v1/cluster")
+    first, *_, last = call("delete", "/v1/server/activity")["samples"]
+    assert first["calls"] and last["cpu_ns"] > first["cpu_ns"] >= first["io_cpu_ns"] > 0
+    call("delete", "/v1/server/activity", status=404)
     call("post", "/v1/cluster/adopt", {"servers": []})
     for verb in ["drain", "forget", "forget-lost-packs"]:
         call("post", f"/v1/servers/none/{verb}", status=404)

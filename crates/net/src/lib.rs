@@ -17,6 +17,7 @@ mod pacer;
 mod release;
 mod shapes;
 pub mod tcp;
+mod traffic;
 mod wire;
 
 use std::io;
@@ -32,10 +33,11 @@ pub use buffer::Buffer;
 pub use coalesce::Coalescer;
 pub use fair_queue::{FairQueue, Permit};
 pub use hedge::hedge;
-pub use net::{Gate, Net, NetOptions, Outlet, Traffic};
+pub use net::{Gate, Net, NetOptions, Outlet};
 pub use pacer::Pacer;
 pub use release::{Mismatch, PROTOCOL, Release};
 pub use shapes::Shapes;
+pub use traffic::{CallCounts, Traffic};
 pub use wire::{MAX_FRAME_BYTES, Payload};
 
 /// Each lane has its own connection to a peer, so that one never waits behind another.
@@ -63,6 +65,11 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Whether it may come by address, from a caller that has passed no [`Gate`].
     const IS_INTRODUCTION: bool = false;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
+
+    /// What it is counted as in [`Traffic::calls`], if one type serves several phases of a job.
+    fn phase(&self) -> &'static str {
+        Self::NAME
+    }
 }
 
 /// A one-way message, sent through an [`Outlet`].

@@ -5,6 +5,7 @@
 
 pub mod access;
 mod across;
+mod activity;
 pub mod auth;
 mod backup;
 pub mod build;
@@ -42,7 +43,7 @@ pub use context::Server;
 pub use folder::Folder;
 pub use ripplecast_control::{Ended, MAX_VOTERS};
 pub use ripplecast_store::disk::is_full;
-pub use start::{plain_address, yield_to_control};
+pub use start::{IO_THREAD, plain_address, yield_to_control};
 
 /// Each driver adds its handlers, job runners and background tasks, before any request is served.
 fn register(server: &Arc<Server>) {

@@ -53,6 +53,10 @@ impl Clients {
     }
 }
 
+/// The name to give the threads of the runtime that moves bytes, for the record of activity.
+pub const IO_THREAD: &str = "io";
+pub(crate) const CONTROL_THREAD: &str = "control";
+
 /// What a server gives back when it stops.
 pub(crate) struct Held {
     _lock: Option<File>,
@@ -75,7 +79,7 @@ impl ControlThread {
             if has_sockets { runtime.enable_all() } else { runtime.enable_time() }.build()?;
         let handle = runtime.handle().clone();
         let ((stop, stopping), (done, stopped)) = (oneshot::channel(), oneshot::channel());
-        std::thread::Builder::new().name("control".into()).spawn(move || {
+        std::thread::Builder::new().name(CONTROL_THREAD.into()).spawn(move || {
             runtime.block_on(stopping).ok();
             // Waits for a write in progress, which must not outlast the folder's lock.
             drop(runtime);

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -30,7 +30,8 @@ pub use self::gate::Gate;
 use crate::connection::{BUFFER_BYTES, Connection, Hello, Queue, Welcome};
 use crate::wire::{Kind, Message, Packet, method_of};
 use crate::{
-    Dialer, Frame, Lane, MAX_FRAME_BYTES, NetError, Release, Request, Shapes, Stream, claim,
+    Dialer, Frame, Lane, MAX_FRAME_BYTES, NetError, Release, Request, Shapes, Stream, Traffic,
+    claim,
 };
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -71,13 +72,6 @@ impl Default for NetOptions {
         let (secret, delay, control_runtime) = Default::default();
         Self { release: Release::this(), secret, delay, control_runtime }
     }
-}
-
-/// Totals since the server started, over all lanes and peers.
-#[derive(Debug, Default)]
-pub struct Traffic {
-    pub sent_frames: AtomicU64,
-    pub sent_bytes: AtomicU64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -276,10 +270,16 @@ impl Net {
     ) where
         F: Future<Output = R::Reply> + Send + 'static,
     {
+        let calls = self.0.traffic.calls.clone();
         let erased: CallHandler = Arc::new(move |from, message| {
-            let handle = |(claim, request)| claim::scope(claim, handler(from, request));
-            let reply = message.decode().map(handle);
-            Box::pin(async move { Message::encode(&reply?.await) })
+            let handle = |(claim, request): (_, R)| {
+                (calls.answering(request.phase()), claim::scope(claim, handler(from, request)))
+            };
+            let call = message.decode().map(handle);
+            Box::pin(async move {
+                let (_open, reply) = call?;
+                Message::encode(&reply.await)
+            })
         });
         let method = Method { handler: erased, is_introduction: R::IS_INTRODUCTION, shape };
         let earlier = self.0.calls.write().insert(method_of(R::NAME), method);
@@ -332,6 +332,9 @@ impl Net {
         let message = claimed(request)?;
         let _timer = Timer(R::NAME, target.clone(), tokio::time::Instant::now());
         let connection = self.connection(target, R::LANE, R::NAME)?;
+        let (calls, phase) = (&self.0.traffic.calls, request.phase());
+        let _open = calls.asking(phase);
+        calls.add_bytes(phase, message.size_bytes());
         let kind = if R::CANCELLABLE { Kind::CancellableRequest } else { Kind::Request };
         let Ok(reply) =
             timeout(time_limit, connection.call(kind, method_of(R::NAME), message)).await
@@ -341,7 +344,7 @@ impl Net {
             }
             return Err(NetError::TimedOut);
         };
-        reply?.decode()
+        reply.inspect(|reply| calls.add_bytes(phase, reply.size_bytes()))?.decode()
     }
 
     /// A way to send one-way frames to a server.
@@ -489,7 +492,10 @@ impl Outlet {
     pub fn send<F: Frame>(&self, frame: &F) -> Result<(), NetError> {
         let (method, message) = (method_of(F::NAME), Message::encode(frame)?);
         match &self.connection {
-            Some(to) => to.send(Packet { kind: Kind::Frame, method, call: 0, message }),
+            Some(to) => {
+                self.net.0.traffic.calls.add_bytes(F::NAME, message.size_bytes());
+                to.send(Packet { kind: Kind::Frame, method, call: 0, message })
+            }
             None => self.net.deliver(self.net.id(), method, message),
         }
     }

@@ -174,6 +174,13 @@ impl Request for RunTask {
     const NAME: &'static str = "build.task";
     const CANCELLABLE: bool = true;
     type Reply = Result<Done, BuildError>;
+
+    fn phase(&self) -> &'static str {
+        match self.work {
+            Work::Groups(_) => "build.ranks",
+            Work::Windows(_) => "build.windows",
+        }
+    }
 }
 
 pub(super) async fn run(

@@ -49,6 +49,7 @@ fn routes() -> Routes {
     Routes::with_openapi(description::Description::openapi())
         .merge(cluster::routes())
         .merge(crate::across::routes())
+        .merge(crate::activity::routes())
         .merge(crate::backup::routes())
         .merge(founding::routes())
         .merge(crate::collect::routes())

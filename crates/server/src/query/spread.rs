@@ -59,6 +59,10 @@ impl Request for Perform {
     const LANE: Lane = Lane::Bulk;
     const CANCELLABLE: bool = true;
     type Reply = Result<Payload, ApiError>;
+
+    fn phase(&self) -> &'static str {
+        if self.is_of_table { "query.table" } else { Self::NAME }
+    }
 }
 
 pub(super) fn register(server: &Arc<Server>) {
