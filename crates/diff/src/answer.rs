@@ -8,12 +8,13 @@ use ripplecast_trace::{Nanos, NodeId, RankId, Step};
 use ripplecast_wire::{Diff, DiffCause, DiffFinding, DiffSide, FindingKind};
 
 use crate::change::Change;
+use crate::common_steps::Reading;
 use crate::links::NODE_PARTS;
 use crate::plan::Price;
 use crate::stats::{median, toward_zero};
 use crate::summary::{RankTime, SeriesKey, Steps, TraceSummary};
 use crate::thresholds::{ERRORS, LISTED_PART_SHARE, LISTED_SHARE, MAIN_SHARE};
-use crate::uncovered::Uncovered;
+use crate::uncovered::{self, Uncovered};
 use crate::{NEW, OLD, Plan, SIDES, cut, overlap, scatter, words};
 
 /// A change of the step that is listed has its causes listed down to one part in so many of it.
@@ -48,13 +49,15 @@ fn describe(run: &TraceSummary, source: &Source) -> DiffSide {
 }
 
 impl Plan {
-    /// The two mean steps in the other reading of an ending that may grow with the runs. None if that makes little
-    /// difference.
-    pub(crate) fn other_reading_ns(&self) -> Option<[f64; 2]> {
-        let (growth, taken_ns) = (self.lengths.growth.as_ref()?, self.mean_steps_ns());
-        let other_ns = SIDES.map(|side| taken_ns[side] + growth.otherwise_ns[side]);
-        let [taken, other] = [taken_ns, other_ns].map(|[old_ns, new_ns]| new_ns / old_ns.max(1.));
-        ((taken - other).abs() >= LISTED_SHARE).then_some(other_ns)
+    /// The readings that make a difference, each with the two mean steps if its opposite holds.
+    pub(crate) fn other_readings(&self) -> impl Iterator<Item = (&Reading, [f64; 2])> {
+        let taken_ns = self.mean_steps_ns();
+        self.lengths.readings.iter().filter_map(move |reading| {
+            let other_ns = SIDES.map(|side| taken_ns[side] + reading.otherwise_ns[side]);
+            let [taken, other] =
+                [taken_ns, other_ns].map(|[old_ns, new_ns]| new_ns / old_ns.max(1.));
+            ((taken - other).abs() >= LISTED_SHARE).then_some((reading, other_ns))
+        })
     }
 
     fn mean_steps_ns(&self) -> [f64; 2] {
@@ -65,7 +68,8 @@ impl Plan {
     fn is_over(&self, most_percent: f64) -> Option<bool> {
         let rest = self.lengths.rest.as_ref().filter(|rest| rest.side == NEW && rest.stands_out);
         let lost_ns = rest.map_or(0., |rest| rest.extra_ns / self.runs[NEW].step_count());
-        let readings = [self.mean_steps_ns()].into_iter().chain(self.other_reading_ns());
+        let readings =
+            [self.mean_steps_ns()].into_iter().chain(self.other_readings().map(|other| other.1));
         let each = readings.cartesian_product([0., lost_ns]).map(|([old_ns, new_ns], lost_ns)| {
             100. * (new_ns + lost_ns - old_ns) > most_percent * old_ns
         });
@@ -289,6 +293,12 @@ impl Plan {
         }
         finding.text =
             words::finding(self, change, &finding) + &words::waiting(price.unreplayed_ns);
+        if let Some(calls) = uncovered::reordered_by(change, &self.changes) {
+            let DiffFinding { cause, region, region_path, .. } =
+                self.placed((DiffCause::Iterations, 0.), calls.region(), Vec::new());
+            let text = words::reordered(calls, region.as_deref(), &finding.text);
+            finding = DiffFinding { cause, region, region_path, text, ..finding };
+        }
         Some(finding)
     }
 }

@@ -21,8 +21,10 @@ pub enum Uncovered {
     PolledOverlap,
     /// Other ranks enter a collective last, whose data has a longer way.
     LastEntry,
-    /// Ranks come to their calls in another order, or poll for longer and so sleep longer too.
+    /// Ranks come to their calls in another order.
     Order,
+    /// The same where they poll, so that they may also notice a message a whole pause later.
+    PolledOrder,
 }
 
 impl Uncovered {
@@ -38,7 +40,7 @@ impl Uncovered {
             proven_ns += shown.added_ns as f64 * calls as f64 + shown.spells_ns as f64;
             kinds.push(match shown {
                 Shown { is_polled: true, was_hidden: true, .. } => Self::PolledOverlap,
-                Shown { is_polled: true, .. } => Self::Order,
+                Shown { is_polled: true, .. } => Self::PolledOrder,
                 _ if shown.was_hidden || series.is_reordered => Self::Overlap,
                 _ if !is_of_few(series.ranks.len()) => Self::Calls,
                 Shown { has_later_collective: true, .. } => Self::LastEntry,
@@ -59,7 +61,7 @@ impl Uncovered {
             Self::Calls => false,
             Self::Overlap => is_work && own.step_ns * price.step_ns < 0.,
             Self::LastEntry => is_uneven,
-            Self::Order | Self::PolledOverlap => is_work,
+            Self::Order | Self::PolledOrder | Self::PolledOverlap => is_work,
         }
     }
 }
@@ -81,4 +83,14 @@ pub fn give_to_causes(changes: &[Change], prices: &mut [Price]) {
             prices[at] = Price { passed_on_ns: own.step_ns, ..Price::default() };
         }
     }
+}
+
+/// For a change of polled calls: the calls that wait, such as barriers, that only one run has so many of. However
+/// little those take, they move the ranks against the pauses between their polls.
+pub fn reordered_by<'a>(change: &Change, all: &'a [Change]) -> Option<&'a Change> {
+    (change.uncovered == Some(Uncovered::PolledOrder)).then_some(())?;
+    let waiting = all
+        .iter()
+        .filter(|other| other.label.cause == DiffCause::Iterations && other.unreplayed_ns != 0.);
+    waiting.max_by(|a, b| a.unreplayed_ns.abs().total_cmp(&b.unreplayed_ns.abs()))
 }

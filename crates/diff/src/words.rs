@@ -7,7 +7,6 @@ use ripplecast_wire::{Diff, DiffCause, DiffFinding, FindingKind};
 
 use crate::answer::nanos;
 use crate::change::Change;
-use crate::common_steps::Growth;
 use crate::factors::Factors;
 use crate::plan::Price;
 use crate::summary::{Kind, RankTime, SeriesKey, Steps, TraceSummary};
@@ -214,6 +213,13 @@ pub fn waiting(step_ns: f64) -> String {
     }
 }
 
+/// What precedes the text of polled calls whose order some other `calls` have changed.
+pub fn reordered(calls: &Change, region: Option<&str>, text: &str) -> String {
+    let how = if calls.unreplayed_ns > 0. { "added" } else { "removed" };
+    let place = region.map_or(String::new(), within);
+    format!("calls that wait were {how}{place}, so ranks poll at other moments, and {text}")
+}
+
 /// A finding's text where whole runs are compared, each as one step.
 pub fn of_whole_runs(text: &str) -> String {
     let text = text.replace(" of a step", " of the run").replace(" to a step", " to the run");
@@ -277,22 +283,22 @@ pub fn answer(plan: &Plan, diff: &Diff) -> String {
     [with_both_readings(plan, answer)].into_iter().chain(rest).join(" ")
 }
 
-/// Makes an answer depend on whether the runs' ending grows with them, if that matters.
+/// Makes an answer depend on what the runs leave open, if that matters.
 fn with_both_readings(plan: &Plan, answer: String) -> String {
-    let Some((growth, [old_ns, new_ns])) =
-        plan.lengths.growth.as_ref().zip(plan.other_reading_ns())
-    else {
-        return answer;
+    let premises = plan.other_readings().map(|(reading, _)| &reading.premise).join(", and that ");
+    let mut opposites = plan.other_readings().map(|(reading, [old_ns, new_ns])| {
+        let share = new_ns / old_ns.max(1.) - 1.;
+        let word = if share < 0. { "less" } else { "more" };
+        format!("If {}, a step took {:.1}% {word}.", reading.opposite, 100. * share.abs())
+    });
+    let count = match plan.other_readings().count() {
+        0 => return answer,
+        1 => "two",
+        _ => "several",
     };
-    let share = new_ns / old_ns.max(1.) - 1.;
-    let [premise, otherwise] =
-        if growth.seems_to_grow { ["grows", "does not"] } else { ["does not grow", "does"] };
     format!(
-        "The runs fit two readings. Suppose that the time in {} {premise} with the number of steps. {answer} \
-         If it {otherwise}, a step took {:.1}% {}.",
-        growth.regions,
-        100. * share.abs(),
-        if share < 0. { "less" } else { "more" }
+        "The runs fit {count} readings. Suppose that {premises}. {answer} {}",
+        opposites.join(" ")
     )
 }
 
@@ -328,7 +334,7 @@ pub fn notes(plan: &Plan, diff: &Diff, sources: &[Source; 2]) -> Vec<String> {
             count(new.ranks)
         ));
     }
-    notes.extend(plan.lengths.growth.as_ref().map(Growth::note));
+    notes.extend(plan.lengths.notes.iter().cloned());
     if let Some(rest) = &diff.rest {
         notes.push(format!(
             "The runs are compared over their first {}. Each kind of step, such as the first, or one with \
@@ -388,8 +394,16 @@ pub fn notes(plan: &Plan, diff: &Diff, sources: &[Source; 2]) -> Vec<String> {
 
 /// The readings of calls that changed on only some ranks.
 pub fn on_some_ranks<'a>(all: impl Iterator<Item = (&'a Change, &'a DiffFinding)>) -> Vec<String> {
-    let of_some = all.filter(|(_, it)| it.cause == DiffCause::Transfers && !it.ranks.is_empty());
-    let notes = of_some.map(|(change, _)| match change.slower_ends.is_empty() {
+    let of_some = all.filter(|(change, finding)| {
+        let is_of_calls =
+            change.label.cause == DiffCause::Transfers && finding.cause != DiffCause::Overlap;
+        is_of_calls && (!finding.ranks.is_empty() || finding.cause == DiffCause::Iterations)
+    });
+    let notes = of_some.map(|(change, finding)| match change.slower_ends.is_empty() {
+        _ if finding.cause == DiffCause::Iterations => {
+            "Polled calls changed with no slower flight to account for it, and are laid to the calls that put the \
+             ranks in another order. Any other change that moves a rank against its pauses may have a part in that."
+        }
         true => {
             "Calls changed on only some ranks, and no flight there is proven slower. The ranks may come to them in \
              another order, or notice messages later between polls. Or the library, a node's links or the network \

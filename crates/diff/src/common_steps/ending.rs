@@ -11,7 +11,7 @@ use ripplecast_trace::words::time;
 
 use super::classes::{Class, Classes};
 use super::excess::Excesses;
-use super::{LONGER, SHORTER};
+use super::{LONGER, Reading, SHORTER};
 use crate::factors::factor;
 use crate::stats::median;
 use crate::thresholds::LISTED_PART_SHARE;
@@ -39,14 +39,14 @@ pub struct Ending<'a> {
 
 /// An ending that is longer in the longer run.
 #[derive(Clone, Debug)]
-pub(crate) struct Growth {
-    pub regions: String,
+pub struct Growth {
+    regions: String,
     /// In OLD and in NEW.
     ns: [f64; 2],
     /// Whether its lengths are more like growth. The findings then go by that reading.
-    pub seems_to_grow: bool,
+    seems_to_grow: bool,
     /// What each run's mean step has besides in the other reading.
-    pub otherwise_ns: [f64; 2],
+    otherwise_ns: [f64; 2],
 }
 
 impl<'a> Ending<'a> {
@@ -148,6 +148,16 @@ fn least_ns(classes: &Classes) -> f64 {
 }
 
 impl Growth {
+    pub fn reading(&self) -> Reading {
+        let [premise, opposite] =
+            if self.seems_to_grow { ["grows", "does not"] } else { ["does not grow", "does"] };
+        Reading {
+            premise: format!("the time in {} {premise} with the number of steps", self.regions),
+            opposite: format!("it {opposite}"),
+            otherwise_ns: self.otherwise_ns,
+        }
+    }
+
     pub fn note(&self) -> String {
         let [old, new] = [OLD, NEW].map(|side| time(Nanos(self.ns[side] as i64)));
         let [first, second] = match self.seems_to_grow {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::stats::median;
+use crate::stats::quantile;
 use crate::summary::{Kind, TraceSummary};
 
 /// A region's path, and a kind of time.
@@ -21,11 +21,21 @@ pub struct Excesses<'a>(Vec<BTreeMap<Place<'a>, Excess>>);
 impl<'a> Excesses<'a> {
     /// It leaves out what lies far within `tolerance_ns`.
     pub fn new(run: &'a TraceSummary, tolerance_ns: f64) -> Self {
+        Self::above(run, 0.5, tolerance_ns)
+    }
+
+    /// The same, where an output in about every other step must not pass for the usual one.
+    pub fn above_light_steps(run: &'a TraceSummary, tolerance_ns: f64) -> Self {
+        Self::above(run, 0.125, tolerance_ns)
+    }
+
+    /// The usual step has this share of the others below it.
+    fn above(run: &'a TraceSummary, share: f64, tolerance_ns: f64) -> Self {
         let mut steps = vec![BTreeMap::<Place, Excess>::new(); run.steps_ns.len()];
         for series in &run.series {
             let numbers = run.step_numbers_of_series(series);
-            let usual_ns = match 2 * series.steps.len() > numbers.len() {
-                true => median(series.steps.iter().map(|step| step.ns as f64)),
+            let usual_ns = match series.steps.len() as f64 > (1. - share) * numbers.len() as f64 {
+                true => quantile(series.steps.iter().map(|step| step.ns as f64), share),
                 false => 0.,
             };
             let mut delays_ns = BTreeMap::<usize, f64>::new();
@@ -54,6 +64,11 @@ impl<'a> Excesses<'a> {
 
     pub fn of(&self, step: usize) -> impl Iterator<Item = (Place<'a>, f64)> {
         self.0[step].iter().map(|(&place, excess)| (place, excess.median_ns + excess.delay_ns))
+    }
+
+    /// That of the median rank, and that of the most delayed rank beyond it.
+    pub fn parts(&self, step: usize) -> impl Iterator<Item = (Place<'a>, [f64; 2])> {
+        self.0[step].iter().map(|(&place, excess)| (place, [excess.median_ns, excess.delay_ns]))
     }
 
     pub fn at(&self, step: usize, place: Place<'a>) -> f64 {

@@ -189,10 +189,14 @@ impl Scales<'_> {
     }
 }
 
-/// By rank. There are none unless the median rank makes the same visits in the common steps.
-fn own_visits(both: [&Series; 2], profiles: &[Profile; 2]) -> [BTreeMap<u32, OwnVisits>; 2] {
+/// By rank. There are none unless the median rank makes the same visits in the common steps, or only shifts them.
+fn own_visits(
+    both: [&Series; 2],
+    profiles: &[Profile; 2],
+    is_shifted: bool,
+) -> [BTreeMap<u32, OwnVisits>; 2] {
     let common = profiles[LONGER].visits.iter().take_while(|(at, _)| *at < profiles[SHORTER].steps);
-    if profiles[SHORTER].visits.is_empty() || !common.eq(&profiles[SHORTER].visits) {
+    if profiles[SHORTER].visits.is_empty() || !is_shifted && !common.eq(&profiles[SHORTER].visits) {
         return Default::default();
     }
     let pieces = profiles.each_ref().map(|profile| profile.visits.iter().map(|visit| visit.1));
@@ -206,8 +210,14 @@ fn own_visits(both: [&Series; 2], profiles: &[Profile; 2]) -> [BTreeMap<u32, Own
     each.filter(|(_, (_, longer))| longer.pieces > 0.).unzip().into()
 }
 
+pub fn mean_step_ns(run: &TraceSummary, weights: &[f64]) -> f64 {
+    let weighed_ns = run.steps_ns.iter().zip(weights).map(|(&ns, weight)| ns as f64 * weight);
+    weighed_ns.sum::<f64>() / weights.iter().sum::<f64>()
+}
+
 /// Takes the shorter run and the longer one, and how many of the longer one's steps each step stands for.
-pub fn both(runs: &mut [&mut TraceSummary; 2], weights: [Vec<f64>; 2]) {
+/// The `shifted` regions have the same visits on other steps.
+pub fn both(runs: &mut [&mut TraceSummary; 2], weights: [Vec<f64>; 2], shifted: &[&str]) {
     let mut series = runs.each_mut().map(|run| std::mem::take(&mut run.series));
     let has_same_ranks = runs[SHORTER].ranks.len() == runs[LONGER].ranks.len();
     let scales = [SHORTER, LONGER].map(|at| {
@@ -225,7 +235,7 @@ pub fn both(runs: &mut [&mut TraceSummary; 2], weights: [Vec<f64>; 2]) {
         });
         let own = match &pair {
             [Some(shorter), Some(longer)] if has_same_ranks => {
-                own_visits([shorter, longer], &profiles)
+                own_visits([shorter, longer], &profiles, shifted.contains(&&*shorter.region))
             }
             _ => Default::default(),
         };
@@ -234,8 +244,7 @@ pub fn both(runs: &mut [&mut TraceSummary; 2], weights: [Vec<f64>; 2]) {
         }
     }
     for ((run, series), weights) in runs.iter_mut().zip(series).zip(weights) {
-        let weighed_ns = run.steps_ns.iter().zip(&weights).map(|(&ns, weight)| ns as f64 * weight);
-        let weighed_ns = weighed_ns.sum::<f64>() * run.step_count() / weights.iter().sum::<f64>();
+        let weighed_ns = mean_step_ns(run, &weights) * run.step_count();
         run.aside_ns = run.steps_ns.iter().sum::<i64>() as f64 - weighed_ns;
         run.series = series;
     }

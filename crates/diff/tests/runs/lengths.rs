@@ -47,7 +47,13 @@ impl Program {
     }
 
     fn run(&self, steps: u32, noise: u64, pace: f64) -> Recorded {
+        self.continued(0, steps, noise, pace)
+    }
+
+    /// After so many steps are `done`.
+    fn continued(&self, done: u32, steps: u32, noise: u64, pace: f64) -> Recorded {
         job(steps, noise, |step| {
+            let step = done + step;
             let is_due =
                 |own: &&Output| step >= own.first && (step - own.first).is_multiple_of(own.period);
             let outputs = self.outputs.iter().filter(is_due).map(|output| {
@@ -212,18 +218,62 @@ fn steps_that_wait_for_another_models_output_are_alike() {
     }
 }
 
-/// See journal/bug-diff-slows-a-continued-run.md.
+/// It writes for 200 ms in the steps that `is_due`.
+fn writing(steps: u32, noise: u64, ms: f64, is_due: impl Fn(u32) -> bool) -> Recorded {
+    job(steps, noise, |step| {
+        let output = is_due(step).then_some(Op::Write("io", all(200.)));
+        [Op::Compute("work", all(ms))].into_iter().chain(output).collect()
+    })
+}
+
 #[test]
-#[should_panic = "the same program is over the limit"]
 fn a_continued_run_whose_output_falls_on_other_steps_is_no_slower() {
-    let run = |steps, noise, done: u32| {
-        job(steps, noise, |step| {
-            let output = (done + step).is_multiple_of(25).then_some(Op::Write("io", all(200.)));
-            [Op::Compute("work", all(10.))].into_iter().chain(output).collect()
-        })
-    };
-    let diff = gated([&run(45, 1, 0), &run(200, 2, 45)], [true; 2], Some(3.));
-    assert!(diff.over_limit != Some(true), "the same program is over the limit");
+    for [old, new] in [[60, 200], [200, 60], [60, 60], [70, 70]] {
+        let continued = |ms| writing(new, 2, ms, |step| (old + 8 + step) % 25 == 0);
+        let old = writing(old, 1, 10., |step| step % 25 == 0);
+        let same = gated([&old, &continued(10.)], [true; 2], Some(1.));
+        assert_eq!((same.over_limit, same.findings.len()), (Some(false), 0), "{}", told(&same));
+        let slower = gated([&old, &continued(11.)], [true; 2], Some(3.));
+        assert_eq!((slower.over_limit, slower.findings.len()), (Some(true), 1));
+        assert!((step_ns(&slower, DiffCause::Compute) - 1_000_000).abs() < 50_000);
+    }
+}
+
+/// The old run has one write, or none. One twin then has the new run's period, and the other a longer one.
+#[test]
+fn a_run_that_shows_no_period_gets_both_readings_and_opens_no_gate() {
+    for steps in [45, 20] {
+        let new = writing(200, 2, 10., |step| (steps + step) % 25 == 0);
+        let [same, rarer] = [25, 100].map(|period| {
+            let old = writing(steps, 1, 10., |step| step % period == 25 % period);
+            gated([&old, &new], [true; 2], Some(3.))
+        });
+        assert_eq!((&same.answer, same.over_limit), (&rarer.answer, None));
+        assert!(same.answer.starts_with("The runs fit two readings"), "{}", same.answer);
+        // With no write of its own, the old run cannot say how long one would have taken.
+        assert_eq!(same.findings.len(), usize::from(steps < 25), "{}", told(&same));
+    }
+}
+
+#[test]
+fn no_continuation_of_a_run_fails_a_gate_and_slower_work_keeps_its_price() {
+    let misses = SEEDS.filter_map(|seed| {
+        let rng = &mut Rng::with_seed(seed + 1_000);
+        let mut program = Program { trend: 0., ..Program::draw(rng, 20) };
+        // What comes once is no output of a period.
+        program.outputs.retain(|output| output.period < 1_000);
+        let (mut steps, pace) = ([rng.u32(42..70), rng.u32(70..200)], [1., 1.4][seed as usize % 2]);
+        steps.rotate_left(rng.usize(..2));
+        let old = program.run(steps[0], seed, 1.);
+        let diff = diff([&old, &program.continued(steps[0], steps[1], seed + 1, pace)], [true; 2]);
+        let is_near = |ns: i64| (ns as f64 - 25e6 * (pace - 1.)).abs() < 500_000.;
+        let holds = is_near(diff.mean_step_change_ns.0)
+            && diff.findings.len() == usize::from(pace > 1.)
+            && is_near(step_ns(&diff, DiffCause::Compute));
+        (!holds).then(|| format!("{seed}: {steps:?} {program:?}\n{}", told(&diff)))
+    });
+    let misses = Vec::from_iter(misses);
+    assert!(misses.is_empty(), "{} misses\n{}", misses.len(), misses.join("\n"));
 }
 
 #[test]

@@ -151,9 +151,8 @@ fn calls_with_no_slower_flight_are_not_laid_to_the_network() {
     assert!(says("another order") && !says("Either a node"), "{diff:#?}");
 }
 
-/// See journal/bug-diff-calls-a-barriers-gain-transfers.md.
 #[test]
-#[should_panic = "the barrier is not named"]
 fn polls_that_oversleep_less_behind_a_barrier_are_its_price() {
-    assert!(judged(BARRIER_BEFORE_POLLS).holds(), "the barrier is not named");
+    let score = judged(BARRIER_BEFORE_POLLS);
+    assert!(score.holds() && score.contradictions == 0);
 }
