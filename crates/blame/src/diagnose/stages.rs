@@ -83,9 +83,10 @@ impl<'a> Stages<'a> {
                 && amount.pieces as usize >= steps
         });
         let judged = (1..steps.saturating_sub(1)).map(|at| group.phase_at(at).0);
+        let between = judged.filter(|&it| self.case.judges(it)).count().min(FEWEST) as i64;
         let caused_ns = work.sum_of(&self.account.caused_ns);
         if !recurs
-            || judged.filter(|&it| self.case.judges(it)).count() < FEWEST
+            || between == 0
             || caused_ns / i64::from(plan.ranks()) > 2 * work.sum_of(&self.loads_ns) / steps as i64
         {
             return Ok(false);
@@ -102,6 +103,8 @@ impl<'a> Stages<'a> {
                 place.insert(both)
             }
         };
-        Ok(2 * work.sum_of(&ends.caused_ns) > caused_ns)
+        // Fewer steps between the ends stand for that many, or work that every step waits for would pass too.
+        let ends_ns = work.sum_of(&ends.caused_ns);
+        Ok(between * ends_ns > FEWEST as i64 * (caused_ns - ends_ns))
     }
 }

@@ -60,8 +60,7 @@ fn a_short_pipelines_gain_is_that_of_even_stages() {
         let [found, even] = [stages_ms, &even_ms].map(|it| pipeline(it, steps, meets));
         let first = found.findings[0].ranks.iter().map(|it| it.index()).collect_vec();
         assert_eq!(first, [stages_ms.iter().position_max().unwrap()], "{found:?}");
-        // The exception is four-steps-name-a-sound-stage.
-        assert!(steps == 4 && stages_ms.len() > 3 || named(&found) == first, "{found:?}");
+        assert_eq!(named(&found), first, "{found:?}");
         let (gain_ns, shared_ns) =
             (found.findings[0].gain_ns.0, (found.total_ns - even.total_ns).0);
         let error_ns = (gain_ns - shared_ns).abs();
@@ -69,11 +68,13 @@ fn a_short_pipelines_gain_is_that_of_even_stages() {
     }
 }
 
-/// The expected failure of four-steps-name-a-sound-stage.
 #[test]
-#[should_panic(expected = "a sound stage is named")]
-fn a_pipeline_of_four_steps_has_only_its_slow_stage_named() {
-    assert!(named(&pipeline(&[10, 10, 10, 30], 4, true)) == [3], "a sound stage is named");
+fn a_pipeline_of_three_or_four_steps_has_only_its_slow_stage_named() {
+    for (slow, steps, meets) in iproduct!(0..4, [3, 4], [false, true]) {
+        let mut stages_ms = [10; 4];
+        stages_ms[slow] = 30;
+        assert_eq!(named(&pipeline(&stages_ms, steps, meets)), [slow], "{steps} {meets}");
+    }
 }
 
 #[test]
@@ -141,7 +142,7 @@ fn sharing_work_evenly_allows_for_a_light_ranks_duty() {
 
 #[test]
 fn a_balanced_pipeline_has_no_bottleneck() {
-    for (ranks, steps, meets) in iproduct!([2, 4, 8], [6, 12, 40], [false, true]) {
+    for (ranks, steps, meets) in iproduct!([2, 4, 8], [3, 4, 6, 12, 40], [false, true]) {
         let found = pipeline(&vec![10; ranks], steps, meets);
         assert!(named(&found).is_empty(), "{ranks} {steps} {meets}: {}", found.answer);
     }
@@ -149,10 +150,13 @@ fn a_balanced_pipeline_has_no_bottleneck() {
 
 #[test]
 fn slightly_more_work_that_all_wait_for_in_every_step_is_no_filling() {
-    let trace = Job::run(4, 20, |job| {
-        job.rank(0).region("own").compute(10_300 * US).region("talk");
-        (1..4).for_each(|rank| _ = job.rank(rank).region("work").compute(10 * MS).region("talk"));
-        job.allreduce();
-    });
-    assert_eq!(named(&Built::new(&trace).run.diagnose().unwrap()), [0]);
+    for steps in [3, 4, 20] {
+        let trace = Job::run(4, steps, |job| {
+            job.rank(0).region("own").compute(10_300 * US).region("talk");
+            (1..4)
+                .for_each(|rank| _ = job.rank(rank).region("work").compute(10 * MS).region("talk"));
+            job.allreduce();
+        });
+        assert_eq!(named(&Built::new(&trace).run.diagnose().unwrap()), [0]);
+    }
 }
