@@ -27,10 +27,6 @@ pub trait Chunks: Send + Sync {
     fn has_cpu_times(&self) -> bool;
     /// Whether the job was killed, or still runs.
     fn is_cut_off(&self) -> bool;
-    /// Whether it then has step groups with the same work and other paces, which may be one ensemble.
-    fn has_two_paces(&self) -> bool {
-        false
-    }
 }
 
 /// Some compute, and its time off the processor by cause.

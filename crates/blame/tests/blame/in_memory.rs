@@ -22,7 +22,7 @@ pub struct InMemory<'a> {
 }
 
 /// The rows of a killed job.
-struct CutOff(Recording);
+pub struct CutOff(pub Recording);
 
 impl Chunks for CutOff {
     fn holding(&self, rank: RankId, event: u64) -> Result<ChunkBody, BlameError> {

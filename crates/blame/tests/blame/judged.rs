@@ -241,7 +241,20 @@ fn slower_flights_are_not_denied() {
 /// In the first, less work hides a transfer. In the second, a leaf of a reduction waits for another.
 #[test]
 fn calls_without_slower_flights_are_no_origin() {
-    assert_outcomes("132004251,132003017", |all| all.iter().all(|it| it.1 == Outcome::Right));
+    assert_outcomes("132004251", |all| all[0].1 == Outcome::Right);
+    // Its two models never meet, and have the same regions and paces 2.3% apart. A slow member has those rows too.
+    let (seed, case) = (132003017, Case::simulated(132003017));
+    let (table, truth) = case.killed(seed).unwrap();
+    for report in reports(seed, &case).into_iter().chain([examine(&InMemory::new(&table), &truth)])
+    {
+        let is_of_members =
+            |text: &String| text.contains("they are slow, or they are another model");
+        assert!(
+            report.outcome <= Outcome::CannotTell && report.false_claims.is_empty(),
+            "{report:?}"
+        );
+        assert!(report.complaints.iter().all(is_of_members), "{report:?}");
+    }
 }
 
 /// All ranks turn 60% slower, which is just where a tier of rhythms begins.

@@ -2,15 +2,14 @@
 
 use std::sync::Arc;
 
-use ripplecast_blame::answer::{CauseKind, Interval, Waits, WaitsQuery};
-use ripplecast_blame::{BlameError, Chunks, Run};
-use ripplecast_trace::{
-    ChunkBody, ChunkSink, MemoryTrace, Op, RankId, Step, TraceHeader, Unmodelled,
-};
+use ripplecast_blame::Run;
+use ripplecast_blame::answer::{CauseKind, DoubtKind, Interval, Waits, WaitsQuery};
+use ripplecast_trace::{ChunkSink, MemoryTrace, Op, RankId, Step, TraceHeader, Unmodelled};
 
 use crate::absences::Recording;
 use crate::books::scatter_ns;
 use crate::diagnosed::diagnosis;
+use crate::in_memory::CutOff;
 use crate::job::Job;
 use crate::statements::lockstep;
 use crate::support::{Built, MS, US, assert_near};
@@ -324,24 +323,37 @@ fn waiting_for_another_models_ordinary_work_is_no_loss() {
     assert!(diagnosis(&built).answer.contains("No fault"));
 }
 
-/// A cut trace whose label has both readings of its members' paces.
-struct TwoPaces(Recording);
-
-impl Chunks for TwoPaces {
-    fn holding(&self, rank: RankId, event: u64) -> Result<ChunkBody, BlameError> {
-        self.0.holding(rank, event)
-    }
-
-    fn has_cpu_times(&self) -> bool {
-        false
-    }
-
-    fn is_cut_off(&self) -> bool {
-        true
-    }
-
-    fn has_two_paces(&self) -> bool {
-        true
+/// Members of two ranks, which are killed after 600 ms. The last takes `percent` longer for a step: in one twin it
+/// is slow, and in the other it is a model with more work in fewer steps.
+#[test]
+fn a_cut_member_that_is_slightly_slower_gets_both_readings() {
+    for (members, percent) in itertools::iproduct!([2, 3, 5], [0, 3, 4, 8]) {
+        let twin = |work_percent: i64, pace_percent: i64| {
+            let trace = Job::with_servers([0, 2 * members], 60, |job| {
+                for member in 0..members {
+                    let step = job.step;
+                    let is_last = i64::from(member + 1 == members);
+                    let ns = (100 + is_last * work_percent) * (100 + is_last * pace_percent) * US;
+                    if i64::from(step + 1) * ns > 600 * MS {
+                        continue;
+                    }
+                    let ranks = [2 * member, 2 * member + 1];
+                    for rank in ranks {
+                        let ns = ns + scatter_ns([7, rank, step], 50 * US);
+                        job.rank(rank).step(step).region("work").compute(ns).region("talk");
+                    }
+                    job.allreduce_of(1 + u64::from(member), &ranks);
+                }
+            });
+            let run = Run::alone(Built::new(&trace).local.replayer);
+            run.of_trace(Arc::new(CutOff(Recording(trace)))).diagnose().unwrap()
+        };
+        let (slow, other_model) = (twin(0, percent), twin(percent, 0));
+        assert_eq!(slow, other_model);
+        assert_eq!(slow.answer.contains("No fault"), percent == 0, "{members} {percent}: {slow:?}");
+        let last = [2 * members - 2, 2 * members - 1];
+        let doubt = slow.doubt.map(|doubt| (doubt.kind, doubt.ranks));
+        assert_eq!(doubt, (percent > 0).then(|| (DoubtKind::Member, vec![last])));
     }
 }
 
@@ -364,7 +376,7 @@ fn members_that_may_be_slow_are_not_called_healthy() {
         }
     });
     let run = Run::alone(Built::new(&trace).local.replayer);
-    let run = run.of_trace(Arc::new(TwoPaces(Recording(trace))));
+    let run = run.of_trace(Arc::new(CutOff(Recording(trace))));
     let slow = [2, 4].map(|rank| run.of_group(run.summary.plan.rank_group[rank].into()));
     let answers = slow.map(|run| run.why(Step(10), None).unwrap().answer);
     for answer in answers.into_iter().chain([run.diagnose().unwrap().answer]) {
@@ -390,7 +402,7 @@ fn nor_is_a_member_that_has_the_pace_of_another_model() {
         }
     });
     let run = Run::alone(Built::new(&trace).local.replayer);
-    let answer = run.of_trace(Arc::new(TwoPaces(Recording(trace)))).diagnose().unwrap().answer;
+    let answer = run.of_trace(Arc::new(CutOff(Recording(trace)))).diagnose().unwrap().answer;
     assert!(answer.contains("they are slow, or they are another model"), "{answer}");
     assert!(!answer.contains("No fault"), "{answer}");
 }

@@ -20,7 +20,6 @@ mod visits;
 
 pub(crate) use components::of_groups as group_components;
 pub(crate) use groups::{Pace, PaceMeter, StepLists, describe_groups, groups, groups_by_pace};
-pub use models::TWO_PACES;
 pub(crate) use models::{models, two_readings};
 pub(crate) use rule::{Clues, Labeller, Rule, Seeker};
 pub(crate) use running::{computed_at_ns, so_far};

@@ -12,9 +12,6 @@ use super::components;
 use crate::Survey;
 use crate::survey::{Contact, Traffic};
 
-/// A cut trace's label has these words if some members may be slow, or another model.
-pub const TWO_PACES: &str = "only the job's end shows which";
-
 /// After so many steps, a difference of one comes of where ranks put their marks.
 const SETTLED_STEPS: u32 = 8;
 /// Paces are the same if they differ by no more than one part in so many.
@@ -62,7 +59,7 @@ pub(crate) fn two_readings(survey: &Survey) -> Option<String> {
     let fast = describe(fastest, &|it| !it.is_slower_than(fastest) && slowest.is_slower_than(it));
     Some(format!(
         "A step takes about {slow} and {fast}, in the same regions, and they have met in no step. Either \
-         the first are slow, or they are another model with fewer steps: {TWO_PACES}"
+         the first are slow, or they are another model with fewer steps: only the job's end shows which"
     ))
 }
 

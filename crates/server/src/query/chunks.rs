@@ -19,12 +19,6 @@ impl Chunks for Opened {
             || build::summary(&self.trace).is_some_and(|summary| summary.partial.is_some())
     }
 
-    fn has_two_paces(&self) -> bool {
-        build::summary(&self.trace).is_some_and(|summary| {
-            summary.partial.as_ref().is_some_and(|it| it.contains(ripplecast_graph::TWO_PACES))
-        })
-    }
-
     fn holding(&self, rank: RankId, event: u64) -> Result<ChunkBody, BlameError> {
         let read = async { seek(&self.server.open_trace(&self.trace).await?, rank, event).await };
         Ok(stopping::wait(&self.runtime, read).map_err(source_failure)?.1)
