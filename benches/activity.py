@@ -123,7 +123,7 @@ class Connection:
         reply = self.http.getresponse()
         answer: Json = json.load(reply)
         if reply.status != 200:
-            raise SystemExit(f"{self.url}{path} failed: {answer}")
+            raise ConnectionError(f"{self.url}{path} failed: {answer}")
         return answer
 
 
@@ -156,8 +156,9 @@ def recording(environment: Mapping[str, str], every_ms: int) -> Iterator[Recordi
         peer.http.close()
         try:
             reply = peer.call("DELETE", PATH)
-        except OSError:
-            return None  # It has died meanwhile.
+        except OSError as error:
+            print(f"no record of {server['address']}: {error}")
+            return None
         is_alone = machines[server["machine"]] == 1 and "127.0.0." not in server["address"]
         slices = slices_of(reply["samples"], began, is_alone)
         return Record(server["address"], server["cores"], reply["probe_ns"], slices)

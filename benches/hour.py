@@ -15,7 +15,7 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass, field
 
 from activity import recording
@@ -148,7 +148,7 @@ class Hour:
 
     def what_if(self, name: str, tries: range) -> None:
         for k in tries:
-            with self.phases(every_ms=20):
+            with self.phases(every_ms=20) if k == tries[-1] else nullcontext():
                 run, why, digest = self.pair(f"{WHAT_IFS[name].format(20 + k)} --seed {k}")
             print(f"{name}: run {run:.2f} + why {why:.2f} = {run + why:.2f}, digest {digest}")
 
@@ -170,7 +170,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seed", type=int, default=0, help="of the first try")
     parser.add_argument("--limit", type=float, default=60, help="seconds for one command")
-    parser.add_argument("--phases", action="store_true", help="say where the time goes")
+    parser.add_argument("--phases", action="store_true", help="say where each last try's time goes")
     options = parser.parse_args()
     stall = options.rank, options.step
     hour = Hour(options.binary, options.trace, *stall, options.limit, options.phases)

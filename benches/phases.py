@@ -14,6 +14,8 @@ from activity import Record, Recording
 
 # Shorter phases are left out, as a share of their command.
 LEAST_SHARE = 0.04
+# These calls serve phases, and are none themselves.
+ASIDES = ("store.", "job.", "hot.")
 # The hour, and the machines that its times are predicted for.
 HOUR_EVENTS, MACHINES, BYTE_SECONDS = 40e9, 300, 40e-9
 HEADER = (
@@ -174,7 +176,8 @@ def table(made: Recording, start: float, end: float) -> str:
     long_enough = [
         it
         for it in phases(made, start, end)
-        if it.done_by(1) - it.start >= max(LEAST_SHARE * (end - start), 2 * made.period)
+        if not it.name.startswith(ASIDES)
+        and it.done_by(1) - it.start >= max(LEAST_SHARE * (end - start), 2 * made.period)
     ]
     by_call: Counter[str] = Counter()
     for record in made.records:
