@@ -10,27 +10,26 @@ use parking_lot::Mutex;
 use ripplecast_common::ApiError;
 use ripplecast_net::memory::Dice;
 use ripplecast_net::{Coalescer, Lane, Net, NetError, Pacer};
+use ripplecast_schedule::Ration;
 use ripplecast_store::disk::Disk;
 use ripplecast_trace::ServerId;
 use tokio::sync::{Notify, Semaphore, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::clock::{self, Clock, Time};
 use crate::discovery::{self, Known, Lead};
 use crate::identity::{ClusterId, FolderOrigin, Identity};
 use crate::leader::{self, Suspect};
-use crate::node::{LEADER_TIMEOUT, Node, PROMPT};
+use crate::node::{Node, PROMPT};
 use crate::raft::{self, Log};
 use crate::replica::Replica;
 use crate::startup::Obstacle;
 use crate::transfer::{self};
-use crate::{Catalogue, Command, Fence, Kernel, Outcome, Profile, follow, life};
+use crate::{Catalogue, Command, Fence, Kernel, Outcome, Profile, follow, life, reads};
 
 /// Longer than a server without a majority takes to say so again.
 const ANSWER_HOLDS: Duration = Duration::from_secs(10);
 const NEWCOMERS_AT_ONCE: usize = 8;
-const UNPACED_MEMBERS: usize = 16;
-const PACE_PER_MEMBER: Duration = Duration::from_micros(250);
 
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
@@ -114,10 +113,11 @@ impl Control {
             suspected: Notify::new(),
             line: Default::default(),
             confirmations: Coalescer::default(),
+            rounds: Mutex::new(Ration::new(reads::BURST)),
             newcomers: Semaphore::new(NEWCOMERS_AT_ONCE),
             touch: Default::default(),
-            reads: Coalescer::default(),
-            next_read: Mutex::new(Instant::now()),
+            reads: Default::default(),
+            reaching: Default::default(),
             confirmed: Mutex::default(),
             greeted: Mutex::default(),
             joins: Pacer::default(),
@@ -141,6 +141,7 @@ impl Control {
         discovery::register(&node);
         leader::register(&node);
         follow::register(&node);
+        reads::register(&node);
         life::start(&node);
         let control = Self(node);
         control.0.net.spawn_vital(Lane::Control, control.clone().report_silences());
@@ -308,29 +309,11 @@ impl Control {
         self.0.replica.catalogue.subscribe()
     }
 
-    /// As [`Self::read`], for what every server does all the time. The leader gets at most
-    /// four thousand of these a second from a large cluster.
-    pub async fn read_paced(&self) -> Result<Arc<Catalogue>, ApiError> {
-        let read = async {
-            let due = *self.0.next_read.lock();
-            if due > Instant::now() {
-                sleep_until(due).await;
-            }
-            let paced = self.catalogue().members.len().saturating_sub(UNPACED_MEMBERS);
-            *self.0.next_read.lock() = Instant::now() + PACE_PER_MEMBER * paced as u32;
-            self.0.ask_leader(None).await.map(drop)
-        };
-        timeout(LEADER_TIMEOUT, self.0.reads.run(read))
-            .await
-            .map_err(|_| self.0.no_majority())??;
-        Ok(self.catalogue())
-    }
-
     /// Resolves once this server finds that it cannot reach a majority. It first looks after 3 s.
     pub async fn cut_off(&self) -> ApiError {
         loop {
             sleep(Duration::from_secs(3)).await;
-            if let Err(error) = self.read_paced().await {
+            if let Err(error) = self.read().await {
                 return error;
             }
         }

@@ -209,7 +209,7 @@ impl Node {
         let control = Control(self.clone());
         let may_have =
             self.own_card().folder_origin != FolderOrigin::Empty && !control.needs_recovery();
-        let read = control.read_paced();
+        let read = control.read();
         may_have && matches!(timeout(MAJORITY_WAIT, read).await, Ok(Ok(_)))
     }
 

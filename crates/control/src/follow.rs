@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ripplecast_net::memory::Dice;
-use ripplecast_net::{Lane, Request};
+use ripplecast_net::{Lane, Request, hedge};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -30,6 +30,8 @@ const MEMBERS_PER_RELAY: usize = 32;
 const OWN_RELAYS: usize = 2;
 /// In a burst, fewer and larger replies cost a relay less.
 const PAUSE: Duration = Duration::from_millis(10);
+/// A change that has not come round after this long is asked for elsewhere, and so on.
+const SOURCE_PATIENCE: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
 struct Follow {
@@ -42,6 +44,13 @@ struct Follow {
 struct News {
     delta: Delta,
     lead: Option<Lead>,
+}
+
+impl Follow {
+    fn of(node: &Node) -> Self {
+        let term = node.leader.borrow().as_ref().map(|lead| lead.term);
+        Self { cluster: node.cluster(), have: node.replica.version(), term }
+    }
 }
 
 impl Request for Follow {
@@ -71,14 +80,14 @@ pub(crate) async fn run(node: &Arc<Node>) {
     let (mut turn, mut failures) = (node.dice.roll() as usize / 2, 0);
     loop {
         let pick = |catalogue: &Arc<Catalogue>| {
-            let relays = if failures < OWN_RELAYS { relays(catalogue, me) } else { Vec::new() };
+            let is_relayed = failures < OWN_RELAYS && !leads_jobs(catalogue, me);
+            let relays = if is_relayed { own_relays(catalogue, me) } else { Vec::new() };
             let is_relayed = !relays.is_empty();
             let sources = if is_relayed { relays } else { voters(node, catalogue) };
             Some((*sources.get(turn % sources.len().max(1))?, is_relayed))
         };
         let (source, is_relayed) = until(node.replica.catalogue.subscribe(), pick).await;
-        let term = node.leader.borrow().as_ref().map(|lead| lead.term);
-        let request = Follow { cluster: node.cluster(), have: node.replica.version(), term };
+        let request = Follow::of(node);
         let news = node.net.call(source, &request, TIMEOUT).await;
         node.unanswered.lock().follow = news.is_err();
         if let Ok(Some(News { delta, lead })) = news {
@@ -105,17 +114,52 @@ pub(crate) async fn run(node: &Arc<Node>) {
     }
 }
 
-/// The relays that a server follows. None if it follows the voters.
-fn relays(catalogue: &Catalogue, me: ServerId) -> Vec<ServerId> {
-    let members = catalogue.members.len();
-    if members <= MAX_MEMBERS_WITHOUT_RELAYS || catalogue.voters.contains(&me) {
+/// Returns once the local copy has a version that is committed. The leader is the last to be asked for it.
+pub(crate) async fn reach(node: &Arc<Node>, version: u64) {
+    let ask = |source| async move {
+        let request = Follow::of(node);
+        if let Ok(Some(News { delta, .. })) = node.net.call(source, &request, TIMEOUT).await
+            && node.cluster() == request.cluster
+        {
+            node.catch_up(source, request.have, delta).await;
+        }
+    };
+    let ask_around = async {
+        loop {
+            sleep(SOURCE_PATIENCE).await;
+            let (_turn, catalogue) = (node.reaching.lock().await, node.replica.get());
+            let (mut sources, mut voters) =
+                (own_relays(&catalogue, node.contact.id), voters(node, &catalogue));
+            let first = node.dice.roll() as usize % voters.len().max(1);
+            voters.rotate_left(first);
+            sources.extend(voters);
+            sources.extend(node.leader.borrow().as_ref().map(|lead| lead.contact.id));
+            hedge(sources, ask, |_| sleep(SOURCE_PATIENCE), |_, ()| None::<()>).await;
+        }
+    };
+    let reached = until(node.replica.catalogue.subscribe(), |it| (it.version >= version).then_some(()));
+    tokio::select! { biased; () = reached => {}, () = ask_around => {} }
+}
+
+pub(crate) fn has_relays(catalogue: &Catalogue) -> bool {
+    catalogue.members.len() > MAX_MEMBERS_WITHOUT_RELAYS
+}
+
+fn leads_jobs(catalogue: &Catalogue, me: ServerId) -> bool {
+    has_relays(catalogue) && catalogue.seniors(JOB_LEADERS).contains(&me)
+}
+
+/// A server's relays. None for a voter or a relay.
+pub(crate) fn own_relays(catalogue: &Catalogue, me: ServerId) -> Vec<ServerId> {
+    if !has_relays(catalogue) || catalogue.voters.contains(&me) {
         return Vec::new();
     }
-    let mut relays = catalogue.seniors(JOB_LEADERS + members.div_ceil(MEMBERS_PER_RELAY));
+    let count = catalogue.members.len().div_ceil(MEMBERS_PER_RELAY);
+    let mut relays = catalogue.seniors(JOB_LEADERS + count);
+    relays.drain(..JOB_LEADERS.min(relays.len()));
     if relays.contains(&me) {
         return Vec::new();
     }
-    relays.drain(..JOB_LEADERS.min(relays.len()));
     // By rendezvous, so that few servers change relays when members come and go.
     relays.sort_by_cached_key(|relay| Dice::new(me.0 ^ relay.0.rotate_left(32)).roll());
     relays.truncate(OWN_RELAYS);
@@ -127,7 +171,7 @@ fn voters(node: &Node, catalogue: &Catalogue) -> Vec<ServerId> {
     let mut voters = Vec::from_iter(catalogue.voters.iter().copied());
     voters.retain(|&id| id != node.contact.id);
     let leader = node.leader.borrow().as_ref().map(|lead| lead.contact.id);
-    let is_large = catalogue.members.len() > MAX_MEMBERS_WITHOUT_RELAYS;
+    let is_large = has_relays(catalogue);
     // The last leader counts as up for a while after the election.
     let avoided = if is_large { [leader, *node.ousted.lock()] } else { [None; 2] };
     let is_good = |&id: &ServerId| catalogue.is_alive(id) && !avoided.contains(&Some(id));

@@ -21,6 +21,7 @@ mod life;
 mod losses;
 mod node;
 mod raft;
+mod reads;
 mod records;
 mod replica;
 mod scrub;

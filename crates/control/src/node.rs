@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use ripplecast_common::ApiError;
 use ripplecast_net::memory::Dice;
 use ripplecast_net::{Coalescer, Net, NetError, Pacer, Request};
-use ripplecast_schedule::Backoff;
+use ripplecast_schedule::{Backoff, Ration};
 use ripplecast_store::disk::{Disk, offload};
 use ripplecast_trace::ServerId;
 use tokio::sync::{Notify, Semaphore, watch};
@@ -70,12 +70,14 @@ pub(crate) struct Node {
     pub suspected: Notify,
     pub line: crate::leader::Line,
     pub confirmations: Coalescer<bool>,
+    /// Of those.
+    pub rounds: Mutex<Ration>,
     /// One permit for each server without a catalogue whose call the leader is working on.
     pub newcomers: Semaphore,
     pub touch: crate::touch::Touch,
-    pub reads: Coalescer<Result<(), ApiError>>,
-    /// When the next of those may begin.
-    pub next_read: Mutex<Instant>,
+    pub reads: crate::reads::Reads,
+    /// Held while other servers are asked for a version that the leader has named.
+    pub reaching: tokio::sync::Mutex<()>,
     /// The local copy has all that was committed before this.
     pub confirmed: Mutex<Option<Instant>>,
     /// The addresses whose answers to a repeated greeting are awaited, by those who hold a clone.
@@ -185,18 +187,26 @@ impl Node {
                     let has_it = |copy: &Arc<Catalogue>| (copy.version >= version).then_some(());
                     timeout(OVERDUE, until(self.replica.catalogue.subscribe(), has_it)).await.ok();
                 }
+                if let Some((_, (_, Delta::Version(version)))) = answer {
+                    crate::follow::reach(self, version).await;
+                }
                 if let Some((leader, (outcome, delta))) = answer
                     && self.cluster() == ask.cluster
                     && self.catch_up(leader, ask.have, delta).await
                 {
-                    let mut confirmed = self.confirmed.lock();
-                    *confirmed = confirmed.max(catches_up.then_some(asked));
-                    *self.touch.answered.lock() = Some(Instant::now());
+                    self.note_answer(catches_up.then_some(asked));
                     return outcome;
                 }
             }
         };
         timeout(LEADER_TIMEOUT, tries).await.unwrap_or_else(|_| Err(self.no_majority()))
+    }
+
+    /// The leader has answered. The local copy may now have all that was committed before some time.
+    pub fn note_answer(&self, is_current_as_of: Option<Instant>) {
+        let mut confirmed = self.confirmed.lock();
+        *confirmed = confirmed.max(is_current_as_of);
+        *self.touch.answered.lock() = Some(Instant::now());
     }
 
     async fn call_leader(&self, leader: ServerId, ask: &Ask) -> Option<Result<Answer, NetError>> {
@@ -212,7 +222,7 @@ impl Node {
         };
         match reply {
             Ok(Some(_)) if !is_late => *self.touch.queued.lock() = None,
-            Ok(Some(Err(NetError::Overloaded) | Ok((_, Delta::Large(_))))) => {
+            Ok(Some(Err(NetError::Overloaded) | Ok((_, Delta::Large(_) | Delta::Version(_))))) => {
                 *self.touch.queued.lock() = Some(Instant::now());
             }
             _ => {}

@@ -34,6 +34,8 @@ pub(crate) enum Delta {
     Whole(Arc<Catalogue>),
     /// The whole, at this version, has to be [fetched](crate::transfer), unless the copy gets there otherwise.
     Large(u64),
+    /// The changes up to this version are to be [had from others](crate::follow::reach) than the leader.
+    Version(u64),
 }
 
 #[derive(Default)]
@@ -110,7 +112,7 @@ impl Replica {
         let mut recent = self.recent.lock();
         let (after, changes) = match delta {
             Delta::Changes { after, changes } => (after, changes),
-            Delta::Large(_) => return,
+            Delta::Large(_) | Delta::Version(_) => return,
             Delta::Whole(whole) => {
                 if whole.version > self.version() {
                     *recent = Recent::default();

@@ -4,7 +4,6 @@
 //! callers that give up and come back add nothing to what a slow leader has yet to answer.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -15,9 +14,8 @@ use ripplecast_net::Lane;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::control::until;
 use crate::node::{LEADER_TIMEOUT, PROMPT};
-use crate::{Catalogue, Command, Control, Outcome, raft};
+use crate::{Command, Control, Outcome, raft};
 
 /// It outlasts a round trip between voters, which the lease bounds.
 const HEARING_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -29,11 +27,6 @@ const CLUSTER_CHANGES_AT_ONCE: usize = 1024;
 const CATCHING_UP_AT_ONCE: usize = 2;
 
 pub(crate) struct Touch {
-    reads_begun: AtomicU64,
-    /// The number of the latest read that a caller waits for.
-    read_wanted: watch::Sender<u64>,
-    /// That of the latest which has ended, with its outcome.
-    last_read: watch::Sender<(u64, Result<(), ApiError>)>,
     hearing_wanted: Notify,
     /// Marked each time that the voters have not been heard.
     unheard: watch::Sender<()>,
@@ -59,21 +52,9 @@ impl Touch {
 
 impl Default for Touch {
     fn default() -> Self {
-        let (reads_begun, read_wanted, hearing_wanted, unheard) = Default::default();
-        let (last_read, turns) =
-            (watch::Sender::new((0, Ok(()))), Semaphore::new(CHANGES_AT_ONCE).into());
-        let (answered, advanced, queued) = Default::default();
-        Self {
-            reads_begun,
-            read_wanted,
-            last_read,
-            hearing_wanted,
-            unheard,
-            turns,
-            answered,
-            advanced,
-            queued,
-        }
+        let (hearing_wanted, unheard, answered, advanced, queued) = Default::default();
+        let turns = Semaphore::new(CHANGES_AT_ONCE).into();
+        Self { hearing_wanted, unheard, turns, answered, advanced, queued }
     }
 }
 
@@ -91,28 +72,8 @@ impl Drop for Turn<'_> {
 
 impl Control {
     pub(crate) fn keep_in_touch(&self) {
-        self.0.net.spawn_vital(Lane::Control, self.clone().read_when_wanted());
+        self.0.net.spawn_vital(Lane::Control, crate::reads::read_when_wanted(self.0.clone()));
         self.0.net.spawn_vital(Lane::Control, self.clone().listen_when_wanted());
-    }
-
-    /// A copy with everything that was committed before this call.
-    pub async fn read(&self) -> Result<Arc<Catalogue>, ApiError> {
-        let Touch { reads_begun, read_wanted, last_read, .. } = &self.0.touch;
-        let next = reads_begun.load(SeqCst) + 1;
-        read_wanted.send_if_modified(|wanted| std::mem::replace(wanted, next.max(*wanted)) < next);
-        let ended =
-            until(last_read.subscribe(), |(number, it)| (*number >= next).then(|| it.clone()));
-        timeout(LEADER_TIMEOUT, ended).await.map_err(|_| self.0.no_majority())??;
-        Ok(self.catalogue())
-    }
-
-    async fn read_when_wanted(self) {
-        let Touch { reads_begun, read_wanted, last_read, .. } = &self.0.touch;
-        for number in 1.. {
-            until(read_wanted.subscribe(), |&wanted| (wanted >= number).then_some(())).await;
-            reads_begun.store(number, SeqCst);
-            last_read.send_replace((number, self.0.ask_leader(None).await.map(drop))).1.ok();
-        }
     }
 
     /// Commits a client's change once this server has few others under way.
@@ -203,6 +164,6 @@ impl Control {
             }
         }
         // Voters that refuse the connection may be restarting, or have been replaced.
-        timeout_at(deadline, self.read_paced()).await.is_ok_and(|read| read.is_ok())
+        timeout_at(deadline, self.read()).await.is_ok_and(|read| read.is_ok())
     }
 }

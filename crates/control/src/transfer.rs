@@ -147,9 +147,13 @@ impl Node {
     /// Takes what `source` has sent for a copy at version `had`. Says false if that was not all, and
     /// it must be asked again.
     pub async fn catch_up(self: &Arc<Self>, source: ServerId, had: u64, delta: Delta) -> bool {
-        let Delta::Large(version) = delta else {
-            self.replica.absorb(delta);
-            return true;
+        let version = match delta {
+            Delta::Large(version) => version,
+            Delta::Version(version) => return self.replica.version() >= version,
+            delta => {
+                self.replica.absorb(delta);
+                return true;
+            }
         };
         if self.replica.version() < version {
             let turn = self.fetching.clone().lock_owned().await;

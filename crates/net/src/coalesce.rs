@@ -21,11 +21,17 @@ impl<T> Default for Coalescer<T> {
 impl<T: Clone> Coalescer<T> {
     /// The outcome of `work`, or of another caller's.
     pub async fn run(&self, work: impl Future<Output = T>) -> T {
+        self.run_after(std::future::ready(()), work).await
+    }
+
+    /// The same, where work waits for its `turn` first. Those who call meanwhile share it.
+    pub async fn run_after(&self, turn: impl Future, work: impl Future<Output = T>) -> T {
         let begun_before = self.begun.load(SeqCst);
         let mut latest = self.latest.lock().await;
         if let Some((_, outcome)) = latest.as_ref().filter(|it| it.0 > begun_before) {
             return outcome.clone();
         }
+        turn.await;
         let number = self.begun.fetch_add(1, SeqCst) + 1;
         latest.insert((number, work.await)).1.clone()
     }

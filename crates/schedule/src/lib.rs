@@ -9,11 +9,13 @@ mod fair;
 mod health;
 mod queue;
 mod relay;
+mod ration;
 mod scheduler;
 mod workers;
 
 pub use backoff::Backoff;
 pub use budget::Budget;
+pub use ration::Ration;
 pub use fair::{Capacity, Claim, Cost, Line, Place, Shares};
 pub use health::{Health, Limits, Link, PING_TICK, Ping};
 pub use queue::{Sizes, Window};

@@ -11,6 +11,7 @@ mod voters;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
 use ripplecast_common::ApiError;
@@ -18,7 +19,7 @@ use ripplecast_net::memory::Dice;
 use ripplecast_net::{Lane, NetError, Request};
 use ripplecast_store::Owner;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::detector::{Suspect, Unanswered};
 pub(crate) use self::line::Line;
@@ -30,13 +31,17 @@ use crate::identity::ClusterId;
 use crate::node::{LEADER_TIMEOUT, Node};
 use crate::raft::{Proposal, Raft};
 use crate::replica::Delta;
-use crate::{Command, Outcome};
+use crate::{Command, Outcome, reads};
 
 /// A call waits twice. In a longer line, the leader would work only for callers that have given up.
 const LONGEST_WAIT: Duration = LEADER_TIMEOUT.checked_div(3).unwrap();
 /// By then a change has reached those who [follow](crate::follow).
 const NEWS_SPREADS: Duration = Duration::from_millis(500);
 const MANY_CHANGES: u64 = 32;
+/// Where there are relays, the reply to a proposal brings the changes before it only if they are this small.
+const FEW_CHANGE_BYTES: usize = 4 << 10;
+/// A round calls every voter, so where there are relays, reads wait for the next.
+const ROUND_PERIOD: Duration = Duration::from_millis(20);
 
 /// A proposal, or with no command a read.
 #[derive(Serialize, Deserialize)]
@@ -84,6 +89,7 @@ pub(crate) fn register(node: &Arc<Node>) {
             if timeout(LONGEST_WAIT, node.line.wait()).await.is_err() {
                 return Some(Err(NetError::Overloaded));
             }
+            let is_proposal = ask.command.is_some();
             let outcome = match ask.command {
                 Some(command) => match room::check(&node, &recent, &command).await {
                     Ok(()) => commit(&node, &raft, ask.id, command).await?,
@@ -94,17 +100,29 @@ pub(crate) fn register(node: &Arc<Node>) {
             let version = node.replica.version();
             // Many calls get this far at once.
             node.line.wait().await;
+            let is_following = ask.card.is_none() && (1..=version).contains(&ask.have);
             // Its asker has been following all this while. Sending it all again would make the line longer still.
             let is_old_news = arrived.elapsed() > NEWS_SPREADS
-                && node.replica.version() > first_version + MANY_CHANGES
-                && ask.card.is_none()
-                && (1..=version).contains(&ask.have);
-            let delta =
-                if is_old_news { Delta::Large(version) } else { node.replica.since(ask.have) };
+                && node.replica.version() > first_version + MANY_CHANGES;
+            let delta = if is_following && reads::are_relayed(&node.replica.get()) {
+                let few = is_proposal.then(|| few_changes(&node, ask.have)).flatten();
+                few.unwrap_or(Delta::Version(version))
+            } else if is_following && is_old_news {
+                Delta::Large(version)
+            } else {
+                node.replica.since(ask.have)
+            };
             Some(Ok((outcome, delta)))
         }
     });
     detector::register(node);
+}
+
+/// On a quiet cluster a proposer lacks only its own change, and need not wait for that to come round.
+fn few_changes(node: &Node, after: u64) -> Option<Delta> {
+    let changes = node.replica.changes_since(after)?;
+    let earlier_bytes: usize = changes.iter().rev().skip(1).map(|it| it.len()).sum();
+    (earlier_bytes <= FEW_CHANGE_BYTES).then_some(Delta::Changes { after, changes })
 }
 
 impl Node {
@@ -149,7 +167,13 @@ async fn write(
 /// Whether a majority still follows this server. If so, its catalogue is up to date.
 async fn confirm(node: &Node, raft: &Raft) -> bool {
     let round = async { raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_ok() };
-    node.confirmations.run(round).await
+    let turn = async {
+        if reads::are_relayed(&node.replica.get()) {
+            let pause = node.rounds.lock().take(Instant::now().into_std(), ROUND_PERIOD);
+            OptionFuture::from((!pause.is_zero()).then(|| sleep(pause))).await;
+        }
+    };
+    node.confirmations.run_after(turn, round).await
 }
 
 pub(crate) async fn lead_when_elected(node: &Arc<Node>) {
@@ -175,7 +199,7 @@ pub(crate) async fn lead_when_elected(node: &Arc<Node>) {
             let lead = Lead { term, contact: node.contact.clone() };
             node.hear_of_leader(lead.clone());
             while !confirm(node, &raft).await {
-                tokio::time::sleep(Duration::from_millis(20)).await;
+                sleep(Duration::from_millis(20)).await;
             }
             let stalled = &detector::Stalled::default();
             let detector = detector::run(node, &raft, &lead, stalled);

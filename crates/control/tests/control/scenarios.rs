@@ -8,6 +8,7 @@ mod load;
 mod names;
 mod old_disks;
 mod reach;
+mod relays;
 mod returns;
 mod seats;
 

@@ -94,7 +94,7 @@ async fn list_page(
     Path((owner, page)): Path<(String, u32)>,
 ) -> Result<Bytes, Failure> {
     by.may_administer()?;
-    let (owner, catalogue) = (parse_owner(&owner)?, server.control.read_paced().await?);
+    let (owner, catalogue) = (parse_owner(&owner)?, server.control.read().await?);
     server.store.reach(catalogue.members_version).await;
     let expected = needs::expected(&server, &catalogue, owner, page).await?;
     Ok(encode(&server.store.list_page(owner, page, &expected).await?))
@@ -136,7 +136,7 @@ async fn read_small_owners(
         return Err(ApiError::invalid("that is more than one transfer may read").into());
     }
     let owners = names.iter().map(|name| parse_owner(name)).collect::<Result<Vec<_>, _>>()?;
-    let (server, catalogue) = (&server, &server.control.read_paced().await?);
+    let (server, catalogue) = (&server, &server.control.read().await?);
     server.store.reach(catalogue.members_version).await;
     // The listing of its page says why one is left out.
     let expect = |owner| async move {

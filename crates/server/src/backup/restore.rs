@@ -68,7 +68,7 @@ async fn take_step(
 /// Records bypass the rules of an upload, so they are taken only while there can be none.
 async fn check_begun(server: &Server, by: &Caller, backup: &str) -> Result<(), ApiError> {
     by.may_administer()?;
-    let catalogue = server.control.read_paced().await?;
+    let catalogue = server.control.read().await?;
     if state(&catalogue, parse_hash(backup)?)? != RestoreState::Begun {
         return Err(ApiError::conflict("the restore of this backup is not under way"));
     }

@@ -177,7 +177,7 @@ async fn upload_chunks(
     let mut confirmed = None;
     if by.token.is_some() {
         confirmed
-            .insert(server.control.read_paced().await?)
+            .insert(server.control.read().await?)
             .check_token(&by, server.control.time().earliest)?;
     }
     let Batch { chunks, declarations } = Batch::decode(bytes.freeze())?;
@@ -262,7 +262,7 @@ async fn read_chunk(
     let mut trace = find(&server, &by, id).await?;
     if trace.state == TraceState::Uploading {
         // It may have been sealed, and only the seal says which bytes a key has then.
-        trace = server.control.read_paced().await?.trace(trace.id)?.clone();
+        trace = server.control.read().await?.trace(trace.id)?.clone();
     }
     let read = stored_chunk(&server, &trace, RankId(rank), number, hash);
     let found = server.store.unless_cut_off(Owner::Trace(trace.id.0), [RankId(rank)], read).await?;
@@ -310,7 +310,7 @@ async fn seal_trace(
     Json(request): Json<SealRequest>,
 ) -> Answer<SealReply> {
     // Its build may have just failed, or another server have just marked it as partial.
-    server.control.read_paced().await?;
+    server.control.read().await?;
     let trace = uploadable(&server, &by, id).await?;
     if request.cut && !trace.header.partial && trace.state == TraceState::Uploading {
         let cause = format!("the trace {:?} is not marked as partial", trace.name);

@@ -26,7 +26,7 @@ pub(super) async fn save(
 ) -> Result<(), ApiError> {
     let store = &server.store;
     let catalogue = match confirmed {
-        None if trace.state == TraceState::Uploading => Some(server.control.read_paced().await?),
+        None if trace.state == TraceState::Uploading => Some(server.control.read().await?),
         confirmed => confirmed,
     };
     let trace = match &catalogue {
@@ -49,7 +49,7 @@ pub(super) async fn save(
         }
         keepers => keepers,
     };
-    let catalogue = server.control.read_paced().await?;
+    let catalogue = server.control.read().await?;
     let trace = catalogue.trace(trace.id)?;
     if trace.state != TraceState::Uploading {
         return Ok(store.upload_again(&server.open_trace(trace).await?, upload, admission).await?);

@@ -30,10 +30,10 @@ pub(super) async fn check(control: Control, token: TokenHash) -> Result<(), ApiE
     let works = || control.catalogue().caller(token, control.time().earliest).map(drop);
     // One that is not known may have been made a moment ago.
     if !control.lags_less_than(WORD_LASTS) || works().is_err() {
-        control.read_paced().await?;
+        control.read().await?;
         // That word is old too if this server stood still while it came.
         if !control.lags_less_than(WORD_LASTS) {
-            control.read_paced().await?;
+            control.read().await?;
         }
     }
     works()

@@ -85,7 +85,7 @@ async fn forward_to_any(server: &Server, head: Parts, body: Bytes) -> Result<Res
 
 /// By the leader's catalogue, so that two servers never pass a call to and fro.
 async fn choose(server: &Server) -> Result<ServerId, ApiError> {
-    let catalogue = server.control.read_paced().await?;
+    let catalogue = server.control.read().await?;
     let fit = catalogue
         .members
         .keys()

@@ -81,7 +81,7 @@ async fn watch(
     Query(Wait { wait_ms }): Query<Wait>,
 ) -> Result<Response, Failure> {
     caller.may_read()?;
-    let catalogue = server.control.read_paced().await?;
+    let catalogue = server.control.read().await?;
     let trace = catalogue.find_trace(&caller, &name)?;
     trace.check_has_events()?;
     if let Some(snapshot) = &trace.snapshot {
