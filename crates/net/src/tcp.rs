@@ -8,11 +8,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use ripplecast_sockets::Listener;
+use rustc_hash::FxHashMap;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
+use tokio_rustls::client::TlsStream;
+use tokio_rustls::rustls::client::Resumption;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, NamedGroup, RootCertStore, ServerConfig, crypto};
@@ -27,10 +31,14 @@ const FIRST_LANE_BYTE: u8 = 0xF0;
 const OPENING_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a peer's machine may stay silent before its connections count as broken.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Rustls keeps eight for a name, but none in a cache that is only so large.
+const SESSIONS_PER_PEER: usize = 32;
 
 #[derive(Clone)]
 pub struct Tls {
-    connector: TlsConnector,
+    client: Arc<ClientConfig>,
+    /// By address. Rustls keeps session tickets by name, which all peers share.
+    connectors: Arc<Mutex<FxHashMap<String, TlsConnector>>>,
     acceptor: TlsAcceptor,
 }
 
@@ -52,13 +60,30 @@ impl Tls {
                 .with_root_certificates(roots)
                 .with_no_client_auth();
             let chain = CertificateDer::pem_slice_iter(certificate).collect::<Result<_, _>>()?;
-            let server = ServerConfig::builder_with_provider(Arc::new(provider))
+            let mut server = ServerConfig::builder_with_provider(Arc::new(provider))
                 .with_safe_default_protocol_versions()?
                 .with_no_client_auth()
                 .with_single_cert(chain, PrivateKeyDer::from_pem_slice(key)?)?;
-            Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+            // By itself a server remembers 256 sessions, which a large cluster's peers and agents exceed.
+            server.ticketer = crypto::ring::Ticketer::new()?;
+            let (client, connectors) = (Arc::new(client), Arc::default());
+            Ok(Self { client, connectors, acceptor: Arc::new(server).into() })
         };
         build().map_err(io::Error::other)
+    }
+
+    async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        address: &str,
+        socket: S,
+    ) -> io::Result<TlsStream<S>> {
+        let new = || {
+            let mut config = ClientConfig::clone(&self.client);
+            config.resumption = Resumption::in_memory_sessions(SESSIONS_PER_PEER);
+            Arc::new(config).into()
+        };
+        let connector = self.connectors.lock().entry(address.into()).or_insert_with(new).clone();
+        connector.connect(ServerName::try_from(PEER_NAME).map_err(io::Error::other)?, socket).await
     }
 }
 
@@ -101,7 +126,7 @@ impl Dialer for Tcp {
         let (address, tls) = (address.to_owned(), self.tls.clone());
         Box::pin(async move {
             let mut socket = match tls {
-                Some(_) => TcpStream::connect(address).await?,
+                Some(_) => TcpStream::connect(&address).await?,
                 None => connect_in_the_clear(&address).await?,
             };
             tune(&socket)?;
@@ -109,8 +134,7 @@ impl Dialer for Tcp {
             SockRef::from(&socket).set_tcp_user_timeout(Some(SILENCE_TIMEOUT))?;
             socket.write_u8(FIRST_LANE_BYTE + lane as u8).await?;
             let Some(tls) = tls else { return Ok(Box::new(socket) as Stream) };
-            let name = ServerName::try_from(PEER_NAME).map_err(io::Error::other)?;
-            Ok(Box::new(tls.connector.connect(name, socket).await?))
+            Ok(Box::new(tls.connect(&address, socket).await?))
         })
     }
 }
@@ -213,5 +237,25 @@ impl Door {
             return Ok(());
         };
         self.net.serve(stream, lane).await
+    }
+}
+
+#[tokio::test]
+async fn a_session_is_resumed_with_each_of_many_peers() {
+    use tokio_rustls::rustls::HandshakeKind;
+    let pair = rcgen::generate_simple_self_signed([PEER_NAME.to_owned()]).unwrap();
+    let (certificate, key) = (pair.cert.pem(), pair.signing_key.serialize_pem());
+    let new = |_| Tls::new(certificate.as_bytes(), certificate.as_bytes(), key.as_bytes()).unwrap();
+    let (caller, peers) = (new(0), Vec::from_iter((0..20).map(new)));
+    for expected in [HandshakeKind::Full, HandshakeKind::Resumed] {
+        for (number, peer) in peers.iter().enumerate() {
+            let ((near, far), address) = (tokio::io::duplex(1 << 16), number.to_string());
+            let (mut near, mut far) =
+                tokio::try_join!(caller.connect(&address, near), peer.acceptor.accept(far))
+                    .unwrap();
+            // The tickets come before the first byte.
+            tokio::try_join!(far.write_u8(0), near.read_u8()).unwrap();
+            assert_eq!(near.get_ref().1.handshake_kind(), Some(expected));
+        }
     }
 }
