@@ -137,7 +137,8 @@ pub(crate) async fn reach(node: &Arc<Node>, version: u64) {
             hedge(sources, ask, |_| sleep(SOURCE_PATIENCE), |_, ()| None::<()>).await;
         }
     };
-    let reached = until(node.replica.catalogue.subscribe(), |it| (it.version >= version).then_some(()));
+    let reached =
+        until(node.replica.catalogue.subscribe(), |it| (it.version >= version).then_some(()));
     tokio::select! { biased; () = reached => {}, () = ask_around => {} }
 }
 

@@ -38,6 +38,14 @@ impl Control {
                 Ok(control.catalogue().last_lapse(lapse, server))
             })
         });
+        let control = self.clone();
+        store.confirm_epoch_with(move || {
+            let control = control.clone();
+            Box::pin(async move {
+                let read = control.read().await;
+                read.map(|it| it.members_version).map_err(|it| StoreError::Unavailable(it.cause))
+            })
+        });
         store.hold_against(crate::losses::LatestSeals(self.watch()));
         self.0.net.spawn_vital(Lane::Bulk, self.clone().follow_deletions(store.clone()));
         self.0.net.spawn_vital(Lane::Fast, self.clone().follow_members(store.clone()));

@@ -5,11 +5,15 @@
 //! fsynced whatever was acknowledged, it then hears of all of it. Doubt does not matter if that
 //! machine is not [thin](crate::lapse). A member that is down counts until it is covered. One that
 //! has been given another machine's name counts as a machine of its own until the next complete count.
+//!
+//! Where a trace is on copysets, it asks only the members that may have had the groups. A few servers
+//! may all be behind together, so the catalogue then confirms that their membership is the latest.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use ripplecast_net::{Lane, Request};
 use ripplecast_trace::{ChunkHash, RankId, ServerId};
@@ -27,6 +31,10 @@ use crate::{Owner, Store, StoreError};
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
 /// A list of up to so many records goes by the fast lane.
 const SMALL_LIST: u64 = 2048;
+
+pub(crate) type EpochCheck = dyn Fn() -> BoxFuture<'static, Result<u64, StoreError>> + Send + Sync;
+/// Each group's sources among the servers that answer, and whether those are sure to have all uploads.
+type Reachable = (BTreeMap<u32, Sources>, Result<(), StoreError>);
 
 /// Asks which of an owner's groups a server has records of.
 #[derive(Clone, Serialize, Deserialize)]
@@ -284,9 +292,17 @@ impl Store {
         Err(away.map_or_else(unreadable, |&server| StoreError::Away(server)))
     }
 
-    /// Succeeds if enough servers answer to tell all that was acknowledged of `owner`.
-    pub async fn check_reachable(&self, owner: Owner) -> Result<(), StoreError> {
-        self.inventory(owner, Vec::new()).await.map(drop)
+    /// Says, once, how to get an epoch that is at least the latest from before the call.
+    pub fn confirm_epoch_with(
+        &self,
+        check: impl Fn() -> BoxFuture<'static, Result<u64, StoreError>> + Send + Sync + 'static,
+    ) {
+        self.0.epoch_check.get_or_init(|| Box::new(check));
+    }
+
+    /// Succeeds if enough servers answer to tell all that was acknowledged of a trace.
+    pub async fn check_reachable(&self, owner: Owner, ranks: u32) -> Result<(), StoreError> {
+        self.inventory(owner, (0..ranks.div_ceil(GROUP_RANKS)).collect()).await.map(drop)
     }
 
     /// The sources of each of the groups `numbers`.
@@ -295,18 +311,41 @@ impl Store {
         owner: Owner,
         numbers: Vec<u32>,
     ) -> Result<BTreeMap<u32, Sources>, StoreError> {
-        let (sources, proof) = self.reachable_sources(owner, numbers).await?;
+        let layout = self.layout();
+        let (sources, proof) = match self.0.epoch_check.get().filter(|_| layout.copysets(owner) > 0)
+        {
+            None => self.reachable_sources(owner, numbers).await?,
+            Some(latest_epoch) => {
+                let servers = layout.possible_havers(owner, &numbers);
+                let is_latest = async {
+                    (latest_epoch().await? <= layout.epoch).then_some(()).ok_or_else(changing)
+                };
+                let asked = self.sources_among(&layout, servers, owner, numbers);
+                tokio::try_join!(biased; asked, is_latest)?.0
+            }
+        };
         proof.map(|()| sources)
     }
 
-    /// Those that answer, and whether they are sure to have all uploads.
+    /// It asks every member.
     pub(crate) async fn reachable_sources(
         &self,
         owner: Owner,
         numbers: Vec<u32>,
-    ) -> Result<(BTreeMap<u32, Sources>, Result<(), StoreError>), StoreError> {
+    ) -> Result<Reachable, StoreError> {
         let layout = self.layout();
-        let mut attendance = Attendance::expecting(&layout, owner, layout.with(|_| true));
+        self.sources_among(&layout, layout.with(|_| true), owner, numbers).await
+    }
+
+    async fn sources_among(
+        &self,
+        layout: &Layout,
+        mut servers: Vec<ServerId>,
+        owner: Owner,
+        numbers: Vec<u32>,
+    ) -> Result<Reachable, StoreError> {
+        let mut attendance = Attendance::expecting(layout, owner, servers.clone());
+        servers.retain(|&server| layout.is_live(server));
         let mut havers = BTreeMap::<u32, Vec<ServerId>>::new();
         let mut hear = |attendance: &mut Attendance, server, reply| {
             let Ok(Held { epoch, trust, groups }) = reply else { return Ok(()) };
@@ -315,7 +354,7 @@ impl Store {
             (epoch == layout.epoch).then_some(()).ok_or_else(changing)
         };
         let (request, deadline) = (&Holdings(owner), Instant::now() + ASK_TIMEOUT);
-        for (server, reply) in self.ask_all(layout.live(), request, ASK_TIMEOUT).await {
+        for (server, reply) in self.ask_all(servers, request, ASK_TIMEOUT).await {
             hear(&mut attendance, server, reply)?;
         }
         // Those that answer no ping may only be busy, so they get their time if they are needed.
@@ -324,7 +363,7 @@ impl Store {
         let mut late = FuturesUnordered::from_iter(
             attendance.silent.iter().copied().filter(|&it| layout.is_live(it)).map(ask),
         );
-        while self.check_attendance(&layout, &attendance).is_err()
+        while self.check_attendance(layout, &attendance).is_err()
             && let Some((server, reply)) = late.next().await
         {
             hear(&mut attendance, server, reply)?;
@@ -332,7 +371,7 @@ impl Store {
         if layout.epoch == 0 {
             return Err(changing());
         }
-        let proof = self.check_attendance(&layout, &attendance);
+        let proof = self.check_attendance(layout, &attendance);
         let silent = attendance.silent;
         let sources = numbers.into_iter().map(|number| {
             let holders = layout.sorted_holders(Group { owner, number });

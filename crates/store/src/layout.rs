@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::record::{Group, mix};
-use crate::{Era, Owner};
+use crate::{Block, Copyset, Era, Owner};
 
 /// How many machines hold each record, if there are that many.
 pub const COPIES: usize = 3;
@@ -84,6 +84,8 @@ pub struct Membership {
     pub epoch: u64,
     pub members: Vec<Member>,
     pub eras: Arc<[Era]>,
+    /// The ids of the traces after this one say how large their [blocks](Block) are.
+    pub blocks_after: Option<u64>,
     /// When a member last left the list.
     pub last_removal: Moment,
     /// Machines whose servers left, though they may have taken or lost copies that are not made good yet.
@@ -114,6 +116,7 @@ pub(crate) struct Layout {
     /// The members that are up, in order: id, hashed id and machine.
     candidates: Vec<Candidate>,
     eras: Arc<[Era]>,
+    blocks_after: Option<u64>,
     /// When this server heard of each member that is [`Standing::Down`].
     down_since: BTreeMap<ServerId, Instant>,
     /// How many copies a group ought to have. It stays 3 while a third machine is listed, and does not drain.
@@ -128,6 +131,7 @@ impl Layout {
         let mut layout = Self {
             epoch,
             eras: eras.clone(),
+            blocks_after: membership.blocks_after,
             last_removal,
             has_unmarked_repeats,
             ..Self::default()
@@ -157,7 +161,8 @@ impl Layout {
         layout.candidates.sort_unstable();
         let up = membership.members.iter().filter(|member| member.standing == Standing::Up);
         let up = BTreeMap::from_iter(up.map(|member| (member.id, &member.machine)));
-        let placement = postcard::to_stdvec(&(up, eras)).expect("members serialise");
+        let mut placement = postcard::to_stdvec(&(up, eras)).expect("members serialise");
+        placement.extend(membership.blocks_after.iter().flat_map(|last| last.to_le_bytes()));
         layout.placement = u128::from_le_bytes(ChunkHash::of(&placement).0) as u64;
         let staying = layout.machines(layout.with(|standing| standing != Standing::Draining));
         layout.wanted_copies = staying.min(COPIES);
@@ -183,7 +188,7 @@ impl Layout {
             let found = candidates.binary_search_by_key(&server, |candidate| candidate.0);
             found.ok().map(|index| candidates[index])
         };
-        if let Some((set, stand_ins)) = self.era(group.owner).and_then(|era| era.place(group)) {
+        if let Some((set, stand_ins)) = self.place(group) {
             for member in set.into_iter().filter_map(candidate) {
                 fill(&mut holders, seed, [member]);
             }
@@ -219,6 +224,22 @@ impl Layout {
             .map(|holder| holder.0)
             .chain(changed.into_iter().filter(goes_before))
             .collect()
+    }
+
+    /// The members that may have something of these groups: their witnesses, and any that has started
+    /// or changed since the owner was made, since that may have brought packs along.
+    pub fn possible_havers(&self, owner: Owner, numbers: &[u32]) -> Vec<ServerId> {
+        let mut servers = BTreeSet::from_iter(self.changes.keys().copied());
+        servers.retain(|&server| self.has_changed(server, owner));
+        let is_steady = servers.is_empty();
+        for &number in numbers {
+            if 2 * servers.len() > self.members.len() {
+                return self.with(|_| true);
+            }
+            let group = Group { owner, number };
+            servers.extend(if is_steady { self.holders(group) } else { self.witnesses(group) });
+        }
+        servers.into_iter().collect()
     }
 
     /// The members that have held `group` throughout, and have missed none of its uploads.
@@ -292,7 +313,15 @@ impl Layout {
         Era::of(owner, &self.eras).map(|index| &self.eras[index])
     }
 
-    /// How many copysets an owner's groups go round. Zero if they are scattered.
+    fn place(&self, group: Group) -> Option<(Copyset, impl Iterator<Item = ServerId>)> {
+        self.era(group.owner)?.place(group, self.block(group.owner))
+    }
+
+    pub fn block(&self, owner: Owner) -> Block {
+        Block::of(owner, self.blocks_after)
+    }
+
+    /// How many copysets an owner's blocks go round. Zero if they are scattered.
     pub fn copysets(&self, owner: Owner) -> usize {
         self.era(owner).map_or(0, |era| era.sets.len())
     }
@@ -300,7 +329,7 @@ impl Layout {
     /// All members, those first that are likeliest to have held `group` under other memberships.
     pub fn ranking(&self, group: Group) -> Vec<ServerId> {
         let (seed, mut all) = (group.seed(), self.with(|_| true));
-        let place = self.era(group.owner).and_then(|era| era.place(group));
+        let place = self.place(group);
         let (set, stand_ins): (Vec<_>, Vec<_>) =
             place.map(|(set, stand_ins)| (set.into(), stand_ins.collect())).unwrap_or_default();
         all.sort_by_cached_key(|id| {
@@ -421,6 +450,24 @@ mod tests {
             old.iter().for_each(|id| load[id.0 as usize] += 1);
         }
         assert!(load.iter().all(|groups| (520..710).contains(groups)), "{load:?}");
+    }
+
+    #[test]
+    fn a_running_job_has_a_small_crew_and_a_huge_one_fills_all_servers_evenly() {
+        let layout = Layout { blocks_after: Some(1), ..layout(0..60) };
+        let firsts = |ranks: u32| {
+            let owner = Owner::Trace(Block::for_running_job(ranks, 20).next_number(2));
+            let mut firsts = BTreeMap::<ServerId, u32>::new();
+            for number in 0..ranks / 16 {
+                *firsts.entry(layout.holders(Group { owner, number })[0]).or_default() += 1;
+            }
+            let havers = layout.possible_havers(owner, &Vec::from_iter(0..ranks / 16));
+            assert_eq!(havers, Vec::from_iter(firsts.keys().copied()));
+            firsts
+        };
+        assert_eq!([128, 512, 1280].map(|ranks| firsts(ranks).len()), [3, 12, 30]);
+        let huge = firsts(65_536);
+        assert!(huge.len() == 60 && huge.values().all(|it| (64..=72).contains(it)), "{huge:?}");
     }
 
     #[test]

@@ -90,7 +90,7 @@ pub use adoption::SharedPast;
 pub use arrived::Arrived;
 pub use ballots::Arrival;
 pub use cache::{Cache, CacheKey};
-pub use copysets::{Copyset, Era};
+pub use copysets::{Block, Copyset, Era};
 pub use error::StoreError;
 pub use health::Health;
 pub use inventory::FoundChunk;

@@ -1,6 +1,6 @@
 //! One server's store: what its parts share, and how it starts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
@@ -91,6 +91,7 @@ pub(crate) struct Shared {
     pub is_adopted: AtomicBool,
     pub sealed: OnceLock<Box<dyn Seals>>,
     pub token_check: OnceLock<Arc<crate::warrant::Check>>,
+    pub epoch_check: OnceLock<Box<crate::inventory::EpochCheck>>,
     pub census: tokio::sync::Mutex<Census>,
     /// Bytes of uploads from clients.
     pub uploads: FairQueue,
@@ -158,6 +159,7 @@ impl Store {
             is_adopted: false.into(),
             sealed: OnceLock::new(),
             token_check: OnceLock::new(),
+            epoch_check: OnceLock::new(),
             census: Default::default(),
             uploads: crate::write::fair_budget(settings.admitted_bytes),
             saves: FairQueue::new(settings.threads as u64 * crate::write::SAVING_BYTES),
@@ -309,7 +311,19 @@ impl Store {
         self.layout().holders(Group { owner, number: rank.0 / GROUP_RANKS })
     }
 
-    /// Groups whose numbers differ by a multiple of this have the same holders. Zero if none need to.
+    /// The servers that should hold any of a trace's chunks, in the order of its ranks.
+    pub fn crew(&self, owner: Owner, ranks: u32) -> Vec<ServerId> {
+        let (layout, mut seen) = (self.layout(), BTreeSet::new());
+        let groups = (0..ranks.div_ceil(GROUP_RANKS)).map(|number| Group { owner, number });
+        groups.flat_map(|group| layout.holders(group)).filter(|&it| seen.insert(it)).collect()
+    }
+
+    /// So many neighbouring ranks have the same copyset.
+    pub fn block_ranks(&self, owner: Owner) -> u32 {
+        GROUP_RANKS * self.layout().block(owner).groups()
+    }
+
+    /// Blocks whose numbers differ by a multiple of this have the same holders. Zero if none need to.
     pub fn copysets(&self, owner: Owner) -> u32 {
         self.layout().copysets(owner) as u32
     }

@@ -28,7 +28,6 @@ use crate::spool::{Extent, Flag, RankFile, slurm};
 /// How long an agent whose rank has ended goes on trying.
 const END_PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(12)];
-const BATCH_BYTES: u64 = 2 << 20;
 /// From so many bytes on, an agent uploads by itself.
 const OWN_CALL_BYTES: u64 = 128 << 10;
 
@@ -89,7 +88,8 @@ impl Upload {
         let (header, folder) = (file.header.clone(), file.path.parent()?.to_owned());
         let destination = Destination { access, name, header, provenance, folder };
         let (tail, cursor) = (destination.tail(), Cursor::start(rank));
-        let (extent, full_bytes) = (file.extent.clone(), BATCH_BYTES.min(file.limit_bytes / 16));
+        let (extent, full_bytes) =
+            (file.extent.clone(), UploadLimits::AGENT.batch_bytes.min(file.limit_bytes / 16));
         let follower = Follower {
             destination: destination.clone(),
             extent,
@@ -145,8 +145,7 @@ impl Destination {
     fn connect(&self) -> io::Result<Uploader> {
         let client = self.access.client();
         let uploader_for = |name: &str| {
-            let limits = UploadLimits { batch_bytes: BATCH_BYTES, lanes: 1 };
-            let uploader = Uploader::with_limits(client.clone(), name, limits);
+            let uploader = Uploader::of_agent(client.clone(), name);
             uploader.with_steps(settings::steps()).with_provenance(self.provenance.clone())
         };
         Ok(match &self.name {

@@ -16,7 +16,7 @@ use crate::spool::{Flag, Frame, Frames, SpoolError, path_of};
 
 /// A failure loses the progress of at most so many bytes.
 const COMMIT_BYTES: u64 = 8 << 20;
-/// How often the upload is begun anew. That renews its servers, and shows a restore on those of 0.5.0.
+/// How often an upload is begun anew, if only that shows a restore on servers of 0.5.0.
 const RECONNECT_EVERY: Duration = Duration::from_secs(30);
 
 /// How much of a rank's file a trace has acknowledged.
@@ -72,7 +72,9 @@ impl Tail {
     /// Sends what these ranks' files hold now. Also after a failure, `cursors` show how far it got.
     pub fn send(&mut self, cursors: &mut [Cursor]) -> Result<(), SpoolError> {
         // One that has failed takes no more, so it is only put back after a success.
-        let recent = self.uploader.take().filter(|(_, begun)| begun.elapsed() < RECONNECT_EVERY);
+        let recent = self.uploader.take().filter(|(uploader, begun)| {
+            !uploader.may_miss_restore() || begun.elapsed() < RECONNECT_EVERY
+        });
         let (uploader, begun) = match recent {
             Some(recent) => recent,
             None => (self.connect()?, Instant::now()),

@@ -6,7 +6,6 @@
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Duration;
 
 use ripplecast_api::upload::Uploader;
 use ripplecast_trace::{RankId, TraceHeader};
@@ -14,8 +13,6 @@ use ripplecast_trace::{RankId, TraceHeader};
 use super::Tail;
 use crate::spool::{Spool, ranks_in, remove_remains};
 
-/// Before each request for the seal, for other hosts' last uploads.
-const SEAL_PAUSES_MS: [u64; 4] = [0, 50, 150, 400];
 /// So many files of other agents go before the folder is listed again.
 const SWEEP_RANKS: usize = 1024;
 
@@ -48,11 +45,7 @@ pub fn remove_when_sealed(
 ) -> Result<(), Box<dyn std::error::Error>> {
     let remove =
         |ranks: Vec<RankId>| Spool::of_ended(folder, header, ranks)?.remove_saved(uploader);
-    let is_sealed = SEAL_PAUSES_MS.into_iter().any(|pause_ms| {
-        std::thread::sleep(Duration::from_millis(pause_ms));
-        uploader.finish_part() == Ok(true)
-    });
-    if !is_sealed || !remove(declared)? {
+    if !uploader.is_soon_sealed() || !remove(declared)? {
         return Ok(());
     }
     let mut next = RankId(0);

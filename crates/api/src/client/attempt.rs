@@ -33,6 +33,10 @@ const SLOWEST_PROBE: Duration = Duration::from_secs(20);
 const QUIET_BEFORE_BACKUP: Duration = Duration::from_millis(550);
 const FITNESS_TIMEOUT: Duration = Duration::from_millis(400);
 const BACKUP_BURST: u32 = 8;
+/// Where probes are rationed, so many in a row ask whether a server is fit, and then one for ten calls.
+const FITNESS_BURST: u32 = 2;
+/// There the pause between those that ask whether it lives doubles, up to this.
+const LONGEST_QUIET: Duration = Duration::from_secs(12);
 /// Ends the thread of an abandoned call, and a call whose own connection alone has died.
 const SOCKET_TIMEOUT: Duration = Duration::from_secs(300);
 const PIECE_BYTES: usize = 64 << 10;
@@ -46,6 +50,8 @@ pub(super) struct Call {
     pub body: Bytes,
     /// Every server gives the same bytes for it.
     pub is_download: bool,
+    /// When a cluster is slow, all of its agents' calls are late, and their probes would make it slower.
+    pub rations_probes: bool,
 }
 
 pub(super) enum Failure {
@@ -93,6 +99,7 @@ pub(super) struct Transport {
     /// The catalogue's, in the latest reply. By it the cluster knows a try that was abandoned.
     version: Arc<AtomicU64>,
     backups: Arc<Mutex<Budget>>,
+    fitness_probes: Arc<Mutex<Budget>>,
     /// How long the last probe that was answered beside a large body took.
     loaded_round_trip: Arc<Mutex<Duration>>,
 }
@@ -146,6 +153,7 @@ impl Transport {
             addressee: Arc::new(Addressee::new(servers)),
             version: Arc::default(),
             backups,
+            fitness_probes: Arc::new(Mutex::new(Budget::new(FITNESS_BURST))),
             loaded_round_trip: Arc::default(),
         })
     }
@@ -160,6 +168,7 @@ impl Transport {
         take: &mut dyn FnMut(&[u8]) -> io::Result<()>,
     ) -> Result<(), Failure> {
         self.backups.lock().handle_request();
+        self.fitness_probes.lock().handle_request();
         match self.send(server, backup.as_deref_mut(), call, taken, take) {
             // The refusal has brought this client up to date.
             Err(Failure::Error(error)) if error == ApiError::overtaken() => match backup {
@@ -187,7 +196,7 @@ impl Transport {
         let after = |quiet| Some(Instant::now() + quiet);
         let mut ask_alive = after(QUIET_BEFORE_PROBE);
         let mut ask_fit = backup.as_ref().and(after(QUIET_BEFORE_BACKUP));
-        let mut is_probed = false;
+        let (mut is_probed, mut quiet) = (false, QUIET_BEFORE_PROBE);
         loop {
             let leader = race.leader().unwrap_or(FIRST);
             backup.iter_mut().for_each(|backup| backup.has_won = leader != FIRST);
@@ -204,7 +213,10 @@ impl Transport {
             }
             let may_back_up = race.leader().is_none_or(|it| it == FIRST && call.is_download)
                 && !race.is_contested();
-            if ask_fit.take_if(|due| *due <= Instant::now()).is_some() && may_back_up {
+            if ask_fit.take_if(|due| *due <= Instant::now()).is_some()
+                && may_back_up
+                && (!call.rations_probes || self.fitness_probes.lock().poll_backup())
+            {
                 let second = backup.as_mut().expect("fitness is asked only with a backup");
                 second.must_be_fit |= race.leader().is_some();
                 self.probe_fitness(server, second, &sender)?;
@@ -251,7 +263,10 @@ impl Transport {
                         let reason = "it has stopped responding".into();
                         return Err(Failure::Silent { reason, nobody_there: false });
                     }
-                    ask_alive = after(QUIET_BEFORE_PROBE);
+                    if call.rations_probes {
+                        quiet = LONGEST_QUIET.min(2 * quiet);
+                    }
+                    ask_alive = after(quiet);
                 }
                 Ok(_) | Err(_) => {}
             }

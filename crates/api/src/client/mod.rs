@@ -83,6 +83,8 @@ pub struct Client {
     ended: Arc<OnceLock<ApiError>>,
     /// Its first servers hold the chunks that it uploads.
     pub(crate) is_for_holders: bool,
+    /// Thousands of others have the same list, and call at the same moments.
+    pub(crate) is_one_of_many: bool,
     patience: Duration,
 }
 
@@ -101,6 +103,7 @@ impl Client {
             silent: Arc::default(),
             ended: Arc::default(),
             is_for_holders: false,
+            is_one_of_many: false,
             patience: config.patience,
         })
     }
@@ -139,6 +142,15 @@ impl Client {
     #[must_use]
     pub fn with_patience(&self, patience: Duration) -> Self {
         Self { patience, ..self.clone() }
+    }
+
+    pub(crate) fn one_of_many(self) -> Self {
+        Self { is_one_of_many: true, ..self }
+    }
+
+    /// The place in its list of the server that answered last.
+    pub(crate) fn last_answered(&self) -> usize {
+        self.answered.load(Ordering::Relaxed)
     }
 
     /// `query` is a flat struct, a list of pairs, or `&()`.
@@ -189,6 +201,7 @@ impl Client {
             content_type: JSON,
             body: Bytes::new(),
             is_download: true,
+            rations_probes: false,
         };
         let mut written = Prefix::default();
         loop {
@@ -214,15 +227,17 @@ impl Client {
         body: Bytes,
         read: fn(Vec<u8>) -> Result<R, Failure>,
     ) -> Result<R, ApiError> {
-        let call = Call { method, path, content_type, body, is_download: false };
+        let rations_probes = self.is_one_of_many;
+        let call = Call { method, path, content_type, body, is_download: false, rations_probes };
         // Two servers must not both found or recover a cluster.
         let may_overlap = (call.method == Method::GET || !call.path.starts_with("/v1/cluster"))
             && !(self.is_for_holders && call.body.len() as u64 > crate::BULK_BYTES);
         let is_change = call.method != Method::GET && call.path != "/v1/runs";
-        // Everyone has the same list, so a client's questions begin anywhere in it.
+        // Everyone has the same list, so questions, watchers and agents begin anywhere in it.
         let is_question = call.method == Method::GET
             && call.path.strip_prefix("/v1/runs/").is_some_and(|rest| rest.contains('/'));
-        let start = if is_question { getrandom::u32().unwrap_or(0) as usize } else { 0 };
+        let is_anywhere = is_question || call.path.ends_with("/watch") || self.is_one_of_many;
+        let start = if is_anywhere { getrandom::u32().unwrap_or(0) as usize } else { 0 };
         self.retry(start, |server, mut backup| {
             backup.iter_mut().for_each(|backup| backup.must_be_fit = is_change);
             let (backup, mut reply) = (backup.filter(|_| may_overlap), Vec::new());

@@ -40,6 +40,12 @@ impl BatchWriter {
         self.body.put_slice(&declaration.hash.0);
     }
 
+    pub fn append(&mut self, other: Self) {
+        self.body.put_slice(&other.body[if self.items == 0 { 0 } else { MAGIC.len() }..]);
+        self.items += other.items;
+        self.chunk_bytes += other.chunk_bytes;
+    }
+
     fn begin_item(&mut self, tag: u8, rank: RankId) {
         if self.items == 0 {
             self.body.put_slice(MAGIC);

@@ -1,6 +1,7 @@
 //! Uploading a trace: its requests and replies, its wire format, and a client.
 
 mod batch;
+mod hosts;
 mod uploader;
 
 use ripplecast_trace::{StepChoice, TraceHeader};
@@ -8,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use self::batch::{Batch, BatchWriter, MAX_BATCH_BYTES, MAX_BATCH_ITEMS};
+pub use self::hosts::Hosts;
 pub use self::uploader::{UploadLimits, Uploader};
 use crate::{Labels, Timestamp, TraceId};
 
@@ -32,6 +34,9 @@ pub struct UploadRequest {
     /// When the job began.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub recorded_at: Option<Timestamp>,
+    /// The job uploads as it runs. If this request makes the trace, its chunks go to few servers.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub running: bool,
 }
 
 /// Deletes an unfinished or refused trace, if this key made it and no other client has joined it.

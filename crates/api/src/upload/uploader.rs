@@ -17,7 +17,7 @@ use super::{
     Acknowledgement, BatchWriter, DiscardRequest, MAX_BATCH_ITEMS, SealReply, SealRequest,
     UploadInfo, UploadRequest,
 };
-use crate::{ApiError, Client, Deleted, Provenance, TraceId, request_key};
+use crate::{ApiError, Client, Deleted, ErrorKind, Provenance, TraceId, request_key};
 
 /// A cluster that is only busy is waited for this many times as long as one that is silent.
 const BUSY_ROUNDS: usize = 10;
@@ -25,6 +25,12 @@ const BUSY_ROUNDS: usize = 10;
 const SEAL_PATIENCE: Duration = Duration::from_secs(5);
 /// Batches for many copysets are small, so a lane's bytes may be in this many of them.
 const BATCHES_PER_LANE: usize = 8;
+/// An agent sends up to so many bytes in one call, whichever copysets they are for.
+const ONE_CALL_BYTES: u64 = 256 << 10;
+/// Holders that could not be found or did not answer are looked up again after this long.
+const LOOKUP_PERIOD: Duration = Duration::from_secs(30);
+/// Before each request for the seal at a job's end, for other hosts' last uploads.
+const SEAL_PAUSES_MS: [u64; 4] = [0, 50, 150, 400];
 
 /// An uploader holds about `batch_bytes` for each lane, and with copysets twice that.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +39,10 @@ pub struct UploadLimits {
     pub batch_bytes: u64,
     /// How many full batches may be in flight.
     pub lanes: usize,
+}
+
+impl UploadLimits {
+    pub const AGENT: Self = Self { batch_bytes: 2 << 20, lanes: 1 };
 }
 
 impl Default for UploadLimits {
@@ -48,13 +58,28 @@ struct State {
     open_bytes: u64,
     /// A client for each batch that may yet be put in flight. Each lane prefers another server.
     idle: Vec<Client>,
-    /// A client that prefers a copyset's members, once they have been looked up.
-    holders: BTreeMap<u32, Client>,
+    /// By copyset, once they have been looked up.
+    holders: BTreeMap<u32, Holders>,
     in_flight: usize,
     in_flight_bytes: u64,
     acknowledged_bytes: u64,
     has_changed_cluster: bool,
+    has_met_unnamed_cluster: bool,
     error: Option<ApiError>,
+}
+
+#[derive(Clone)]
+struct Holders {
+    /// It tries them first.
+    client: Client,
+    count: usize,
+    looked_up: Instant,
+}
+
+impl Holders {
+    fn are_stale(&self) -> bool {
+        self.client.last_answered() >= self.count && self.looked_up.elapsed() > LOOKUP_PERIOD
+    }
 }
 
 struct Begun {
@@ -72,6 +97,7 @@ pub struct Uploader {
     limits: UploadLimits,
     steps: Option<StepChoice>,
     forget_steps: bool,
+    is_running: bool,
     provenance: Provenance,
     key: Option<String>,
     begun: OnceLock<Begun>,
@@ -96,11 +122,25 @@ impl Uploader {
             limits,
             steps: None,
             forget_steps: false,
+            is_running: false,
             provenance: Provenance::default(),
             key: None,
             begun,
             shared,
         }
+    }
+
+    /// For one host of a job that uploads as it runs. Thousands do so at once, so it begins anywhere in
+    /// the client's list, makes few calls, and seldom probes a server that is late.
+    pub fn of_agent(client: Client, name: &str) -> Self {
+        Self::with_limits(client.one_of_many(), name, UploadLimits::AGENT).running()
+    }
+
+    /// Has `begin` say that the job uploads as it runs.
+    #[must_use]
+    pub fn running(mut self) -> Self {
+        self.is_running = true;
+        self
     }
 
     /// Has `begin` say what the trace's steps are.
@@ -149,6 +189,11 @@ impl Uploader {
         self.shared.0.lock().has_changed_cluster
     }
 
+    /// Whether a server of 0.5.0 has saved a batch, so that only a new upload would show a restore.
+    pub fn may_miss_restore(&self) -> bool {
+        self.shared.0.lock().has_met_unnamed_cluster
+    }
+
     /// The size of the chunks that are saved so far.
     pub fn acknowledged_bytes(&self) -> u64 {
         self.shared.0.lock().acknowledged_bytes
@@ -161,12 +206,35 @@ impl Uploader {
 
     /// Returns once all that was given before this call is acknowledged.
     pub fn flush(&self) -> Result<(), ApiError> {
+        self.send_open()?;
         let mut state = self.shared.0.lock();
+        self.shared.1.wait_while(&mut state, |state| state.in_flight > 0 && state.error.is_none());
+        state.error.clone().map_or(Ok(()), Err)
+    }
+
+    /// Sends all that was given, and does not wait for its acknowledgement.
+    pub(super) fn send_open(&self) -> Result<(), ApiError> {
+        let mut state = self.shared.0.lock();
+        let items: usize = state.open.values().map(|(_, batch)| batch.items()).sum();
+        let is_little = state.open_bytes <= ONE_CALL_BYTES && items <= MAX_BATCH_ITEMS;
+        let largest = state.open.iter().max_by_key(|(_, (_, batch))| batch.chunk_bytes());
+        if let Some((&set, _)) = largest.filter(|_| is_little && self.client.is_one_of_many) {
+            let (rank, mut all) = state.open.remove(&set).expect("it was just found");
+            std::mem::take(&mut state.open).into_values().for_each(|(_, other)| all.append(other));
+            state.open.insert(set, (rank, all));
+        }
         for set in Vec::from_iter(state.open.keys().copied()) {
             self.send_while(&mut state, |state| state.open.contains_key(&set).then_some(set))?;
         }
-        self.shared.1.wait_while(&mut state, |state| state.in_flight > 0 && state.error.is_none());
         state.error.clone().map_or(Ok(()), Err)
+    }
+
+    /// Ends a host's part, and says whether the trace is sealed within a moment, as the others end theirs.
+    pub fn is_soon_sealed(&self) -> bool {
+        SEAL_PAUSES_MS.into_iter().any(|pause_ms| {
+            std::thread::sleep(Duration::from_millis(pause_ms));
+            self.finish_part() == Ok(true)
+        })
     }
 
     /// Ends one client's part of a trace, and says whether that sealed it.
@@ -214,8 +282,15 @@ impl Uploader {
             key: self.key.clone(),
             labels: self.provenance.labels.clone(),
             recorded_at: self.provenance.recorded_at,
+            running: self.is_running,
         };
-        let info: UploadInfo = self.client.post("/v1/uploads", &request)?;
+        let info: UploadInfo = match self.client.post("/v1/uploads", &request) {
+            // Servers of 0.6.0 and earlier refuse the field.
+            Err(error) if request.running && error.kind == ErrorKind::Invalid => {
+                self.client.post("/v1/uploads", &UploadRequest { running: false, ..request })?
+            }
+            reply => reply?,
+        };
         // Through a tunnel or a proxy, the addresses that the cluster knows mean nothing here.
         let given = self.client.servers();
         let is_here = |there: &String| *there == ripplecast_sockets::loopback_id();
@@ -299,18 +374,21 @@ impl Uploader {
             let (id, begun_on, shared) = (info.id, info.cluster.clone(), self.shared.clone());
             let contact = (*copysets > 0).then(|| self.contact.clone());
             let work = move || {
-                let known = || shared.0.lock().holders.get(&set).cloned();
+                let known =
+                    || shared.0.lock().holders.get(&set).filter(|it| !it.are_stale()).cloned();
                 let holders = known().or_else(|| {
                     let contact = contact.as_ref()?.lock();
                     let found = known().or_else(|| holders_of(&contact, id, rank, &lane))?;
-                    Some(shared.0.lock().holders.entry(set).or_insert(found).clone())
+                    shared.0.lock().holders.insert(set, found.clone());
+                    Some(found)
                 });
                 let chunk_bytes = batch.chunk_bytes();
-                let outcome = send(holders.as_ref().unwrap_or(&lane), id, batch);
+                let outcome = send(holders.as_ref().map_or(&lane, |it| &it.client), id, batch);
                 let mut state = shared.0.lock();
                 match outcome {
                     Ok(cluster) => {
                         state.acknowledged_bytes += chunk_bytes;
+                        state.has_met_unnamed_cluster |= cluster.is_none();
                         state.has_changed_cluster |=
                             cluster.zip(begun_on).is_some_and(|(now, then)| now != then);
                     }
@@ -333,13 +411,14 @@ impl Uploader {
 
 /// A client that tries a rank's holders before the lane's servers. Any server takes any batch, so
 /// it does not matter if they cannot be looked up.
-fn holders_of(contact: &Client, id: TraceId, rank: RankId, lane: &Client) -> Option<Client> {
+fn holders_of(contact: &Client, id: TraceId, rank: RankId, lane: &Client) -> Option<Holders> {
     let path = format!("/v1/uploads/{id}/holders/{}", rank.0);
     let mut urls: Vec<String> = contact.get(&path, &()).unwrap_or_default();
+    let count = urls.len();
     urls.extend(Vec::from_iter(lane.servers().iter().filter(|url| !urls.contains(url)).cloned()));
     let mut client = lane.at(urls).ok()?;
     client.is_for_holders = true;
-    Some(client)
+    Some(Holders { client, count, looked_up: Instant::now() })
 }
 
 /// Gives the cluster that has saved it. Servers of 0.5.0 name none.

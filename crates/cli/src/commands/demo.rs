@@ -90,7 +90,15 @@ impl Demo {
         );
         transcript.ask(
             ("trace", "An ocean model, with a stall planted in it.", &command),
-            || upload::generate(&session.client, TRACE, &spec, None, Default::default()),
+            || {
+                upload::generate(
+                    &session.client,
+                    TRACE,
+                    &spec,
+                    Default::default(),
+                    Default::default(),
+                )
+            },
             report::trace,
         )?;
         transcript.ask(

@@ -1,18 +1,22 @@
-//! The clock by which `generate --pace` uploads.
+//! The clock by which `generate --pace` uploads, and the end of a job whose hosts it plays.
 
 use std::sync::OnceLock;
 use std::time::{Duration, Instant, SystemTime};
 
-use ripplecast_api::upload::Uploader;
-use ripplecast_api::{Client, ErrorKind};
+use ripplecast_api::upload::{Hosts, Uploader};
+use ripplecast_api::{Client, ErrorKind, TraceState};
 use ripplecast_synth::JobClock;
-use ripplecast_trace::{Nanos, RankId, RankReport, SinkError};
+use ripplecast_trace::{Nanos, RankId, RankReport, SinkError, TraceHeader};
 
 use crate::output::note;
+
+const SEAL_POLL: Duration = Duration::from_millis(100);
 
 pub struct RealTime<'a> {
     client: &'a Client,
     uploader: &'a Uploader,
+    /// If there are any, the chunks go through these.
+    hosts: Option<&'a Hosts>,
     began: OnceLock<Instant>,
     epoch: OnceLock<Nanos>,
     /// How far the job had come when this process took it up.
@@ -20,9 +24,9 @@ pub struct RealTime<'a> {
 }
 
 impl<'a> RealTime<'a> {
-    pub fn new(client: &'a Client, uploader: &'a Uploader) -> Self {
+    pub fn new(client: &'a Client, uploader: &'a Uploader, hosts: Option<&'a Hosts>) -> Self {
         let (began, epoch, head_start) = Default::default();
-        Self { client, uploader, began, epoch, head_start }
+        Self { client, uploader, hosts, began, epoch, head_start }
     }
 }
 
@@ -62,6 +66,25 @@ impl JobClock for RealTime<'_> {
     }
 
     fn send(&self) -> Result<(), SinkError> {
-        self.uploader.flush().map_err(|error| SinkError(error.to_string()))
+        let sent = match self.hosts {
+            Some(hosts) if self.began.get().is_some() => hosts.save(),
+            Some(hosts) => hosts.flush(),
+            None => self.uploader.flush(),
+        };
+        sent.map_err(|error| SinkError(error.to_string()))
     }
+}
+
+/// Ends all hosts of a whole job at once, and says how long its trace then stayed open. It asks for no seal itself.
+pub fn end(client: &Client, name: &str, hosts: &Hosts, header: &TraceHeader) -> anyhow::Result<()> {
+    let (ended, has_failed) = (Instant::now(), OnceLock::new());
+    std::thread::scope(|scope| {
+        scope.spawn(|| hosts.end(header).map_err(|error| has_failed.set(error)));
+        while client.trace(name)?.state == TraceState::Uploading {
+            has_failed.get().map_or(Ok(()), |error| Err(anyhow::anyhow!("{error}")))?;
+            std::thread::sleep(SEAL_POLL);
+        }
+        note(format!("Sealed {:.2} s after its ranks had ended", ended.elapsed().as_secs_f64()));
+        Ok(())
+    })
 }

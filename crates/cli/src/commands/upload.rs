@@ -6,18 +6,18 @@ use anyhow::{Context, bail};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueEnum};
 use ripplecast_agent::spool::{SendOptions, Spool};
-use ripplecast_api::upload::Uploader;
+use ripplecast_api::upload::{Hosts, Uploader};
 use ripplecast_api::{
-    ApiError, Client, ErrorKind, Progress, Provenance, Timestamp, TraceId, TraceInfo, TraceState,
-    check_trace_name,
+    ApiError, Client, ClientConfig, ErrorKind, Progress, Provenance, Timestamp, TraceId, TraceInfo,
+    TraceState, check_trace_name,
 };
 use ripplecast_formats::{Clocks, ImportOptions};
 use ripplecast_sim::{Clause, duration_ns};
 use ripplecast_synth::{Mode, Pace, Pattern, Spec, Stall};
-use ripplecast_trace::{Nanos, RankId, Step, StepChoice, TracePart};
+use ripplecast_trace::{ChunkSink, Nanos, RankId, Step, StepChoice, TracePart};
 
 use super::labels::LabelFlags;
-use super::pace::RealTime;
+use super::pace::{self, RealTime};
 use super::record::import_spool;
 use super::restep::StepFlags;
 use crate::output::progress::Meter;
@@ -184,6 +184,9 @@ pub struct Generate {
     /// The same for only this much of the job's end, such as 300s. The rest is uploaded at once
     #[arg(long, value_name = "TIME", value_parser = |text: &str| duration_ns(text).map(Nanos))]
     pace_last: Option<Nanos>,
+    /// Upload each node's ranks over connections of their own, as the recorder's agents do, to try a cluster under load
+    #[arg(long, conflicts_with = "part")]
+    agents: bool,
     /// Upload one of N shares of the ranks. The last client to finish seals the trace
     #[arg(long, value_name = "I/N")]
     part: Option<TracePart>,
@@ -214,21 +217,40 @@ impl Generate {
         let provenance = self.labels.provenance(self.recorded_at)?;
         let session = Session::open()?;
         let paced = self.pace_last.or(self.pace.then_some(Pace::WHOLE_JOB));
-        show(&session, &generate(&session.client, &self.name, &spec, paced, provenance)?, output)
+        let connect =
+            || ClientConfig::from_env().map_or(Ok(session.client.clone()), |it| Client::new(&it));
+        let hosts = || Hosts::new(&self.name, spec.ranks, spec.ranks_per_node, connect);
+        let hosts = self.agents.then(hosts).transpose()?;
+        let playing = Playing { paced, hosts: hosts.as_ref() };
+        show(&session, &generate(&session.client, &self.name, &spec, playing, provenance)?, output)
     }
 }
 
-/// So much of the job's end as is `paced` is uploaded in real time.
+/// How a generated job is uploaded, if not all at once.
+#[derive(Clone, Copy, Default)]
+pub struct Playing<'a> {
+    /// So much of its end goes in real time.
+    paced: Option<Nanos>,
+    hosts: Option<&'a Hosts>,
+}
+
 pub fn generate(
     client: &Client,
     name: &str,
     spec: &Spec,
-    paced: Option<Nanos>,
+    Playing { paced, hosts }: Playing,
     provenance: Provenance,
 ) -> anyhow::Result<TraceInfo> {
     let uploader = Uploader::new(client.clone(), name).with_provenance(provenance);
-    upload(client, name, spec.part, uploader, |sink, meter| {
-        let clock = &RealTime::new(client, sink);
+    let uploader = if paced.is_some() { uploader.running() } else { uploader };
+    upload(client, name, spec.part, uploader, |uploader, meter| {
+        let (clock, header) = (&RealTime::new(client, uploader, hosts), spec.header());
+        let mut sink: &dyn ChunkSink = uploader;
+        if let Some(hosts) = hosts {
+            hosts.begin(&header)?;
+            uploader.begin(&header)?;
+            sink = hosts;
+        }
         ripplecast_synth::generate_paced(
             spec,
             paced.map(|last| Pace { last, clock }),
@@ -241,7 +263,7 @@ pub fn generate(
                 );
             },
         )?;
-        Ok(())
+        hosts.map_or(Ok(()), |hosts| pace::end(client, name, hosts, &header))
     })
 }
 

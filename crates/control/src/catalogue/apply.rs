@@ -9,6 +9,7 @@ use ripplecast_common::{
 use ripplecast_store::Lapse;
 use ripplecast_trace::{ChunkHash, TraceHeader};
 
+use super::copysets::Placement;
 use super::{
     Caller, Catalogue, Change, Command, Crashes, Deletable, Fence, Finished, Job, JobId,
     MAX_VALUE_BYTES, Needs, Outcome, Run, Submission, Trace,
@@ -113,7 +114,9 @@ impl Catalogue {
     ) -> Result<Outcome, ApiError> {
         match command {
             Command::CreateTrace { by, name, header } => {
-                return self.create_trace(by, name, header, unix_ms).map(Outcome::Trace);
+                return self
+                    .create_trace(by, name, header, Placement::Spread, unix_ms)
+                    .map(Outcome::Trace);
             }
             Command::SealTrace { by, trace, seal, stored_bytes, needs } => {
                 by.may_upload(self.trace(trace)?)?;
@@ -134,7 +137,14 @@ impl Catalogue {
                 self.remove_trace(trace);
             }
             Command::OpenTrace { by, opening } => {
-                return self.open_trace(by, opening, unix_ms).map(Outcome::Trace);
+                return self
+                    .open_trace(by, opening, Placement::Spread, unix_ms)
+                    .map(Outcome::Trace);
+            }
+            Command::OpenRunningTrace { by, opening } => {
+                return self
+                    .open_trace(by, opening, Placement::Running, unix_ms)
+                    .map(Outcome::Trace);
             }
             Command::DiscardTrace { by, trace, maker } => {
                 self.check_discardable(&by, trace, maker)?;
@@ -294,6 +304,7 @@ impl Catalogue {
         by: Caller,
         name: String,
         header: TraceHeader,
+        placement: Placement,
         unix_ms: u64,
     ) -> Result<TraceId, ApiError> {
         ripplecast_common::check_trace_name(&name)?;
@@ -322,7 +333,7 @@ impl Catalogue {
         if self.rules >= super::Rules::V3 {
             self.renew_copysets();
         }
-        let id = self.next_trace_id();
+        let id = self.next_trace_id(placement, header.ranks);
         let trace = Trace {
             id,
             name,

@@ -295,6 +295,11 @@ pub enum Command {
     NoteAudit(super::Audit),
     /// All voters have started anew, perhaps on disks that were rolled back. The next run skips numbers.
     NoteColdStart,
+    /// An `OpenTrace` for a job that uploads as it runs, whose chunks get a small crew. From protocol 7 on.
+    OpenRunningTrace {
+        by: Caller,
+        opening: Opening,
+    },
 }
 
 impl Command {
@@ -330,6 +335,7 @@ impl Command {
         match self {
             Self::CreateTrace { by, .. }
             | Self::OpenTrace { by, .. }
+            | Self::OpenRunningTrace { by, .. }
             | Self::DiscardTrace { by, .. }
             | Self::WithdrawRun { by, .. }
             | Self::SealTrace { by, .. }

@@ -6,7 +6,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ripplecast_store::{COPIES, Copyset, Era, Owner};
+use ripplecast_common::TraceId;
+use ripplecast_store::{Block, COPIES, Copyset, Era, Owner};
 
 use super::{Catalogue, Member, Rules};
 
@@ -19,7 +20,35 @@ const LOOSE_PART: usize = 20;
 /// A server gets no new trace while it has less than this part of the median free disk.
 const FREE_DISK_PART: u64 = 4;
 
+/// How a new trace's groups go round the sets.
+#[derive(Clone, Copy)]
+pub(super) enum Placement {
+    /// As widely as they can, since all its events come at once.
+    Spread,
+    /// In blocks, since its job's hosts upload a little at a time.
+    Running,
+    /// As those of the job that it is a snapshot of.
+    Like(TraceId),
+}
+
 impl Catalogue {
+    /// None where the next trace's id need not say it.
+    pub(super) fn choose_block(&mut self, placement: Placement, ranks: u32) -> Option<Block> {
+        let sets = self.eras.last().map_or(0, |era| era.sets.len());
+        if self.rules < Rules::V7 || sets == 0 {
+            return None;
+        }
+        if self.additions.v7.blocks_after.is_none() {
+            Arc::make_mut(&mut self.additions).v7.blocks_after = Some(self.last_trace.0);
+            self.members_version = self.version;
+        }
+        Some(match placement {
+            Placement::Spread => Block::default(),
+            Placement::Running => Block::for_running_job(ranks, sets),
+            Placement::Like(job) => Block::of(Owner::Trace(job.0), self.additions.v7.blocks_after),
+        })
+    }
+
     pub fn is_large_enough_for_copysets(&self) -> bool {
         self.members.len() >= MIN_SERVERS
     }

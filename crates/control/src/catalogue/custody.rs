@@ -402,6 +402,7 @@ impl Catalogue {
             epoch: self.members_version,
             members: members.collect(),
             eras: self.eras.clone(),
+            blocks_after: self.additions.v7.blocks_after,
             last_removal: self.custody.last_removal,
             lost_machines: self.custody.lost_machines.clone(),
             has_unmarked_repeats: self.agreed_rules() < super::Rules::V6,

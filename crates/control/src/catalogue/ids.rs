@@ -14,6 +14,7 @@ use ripplecast_common::{ApiError, RunId, RunName, TraceId};
 use ripplecast_store::Owner;
 use serde::{Deserialize, Serialize};
 
+use super::copysets::Placement;
 use super::{Catalogue, Trace};
 use crate::ClusterId;
 use crate::raft::History;
@@ -69,9 +70,10 @@ impl Tags {
 }
 
 impl Catalogue {
-    pub(super) fn next_trace_id(&mut self) -> TraceId {
-        let number = Owner::Trace(self.last_trace.0).number() + 1;
-        self.trace_tags.begin(number, self.tag);
+    pub(super) fn next_trace_id(&mut self, placement: Placement, ranks: u32) -> TraceId {
+        let first = Owner::Trace(self.last_trace.0).number() + 1;
+        self.trace_tags.begin(first, self.tag);
+        let number = self.choose_block(placement, ranks).map_or(first, |it| it.next_number(first));
         self.last_trace = TraceId(self.trace_tags.id_of(number));
         self.last_trace
     }

@@ -69,7 +69,8 @@ impl Catalogue {
     /// key's run, or change a later trace of that name.
     pub(super) fn check_is_no_repeat(&self, command: &Command) -> Result<(), ApiError> {
         let name = match command {
-            Command::OpenTrace { opening: Opening { name, header, forgets_steps, .. }, .. } => {
+            Command::OpenTrace { opening, .. } | Command::OpenRunningTrace { opening, .. } => {
+                let Opening { name, header, forgets_steps, .. } = opening;
                 let only_joins = self.trace_named(name).is_some_and(|trace| {
                     (trace.header.partial || !header.partial)
                         && !(*forgets_steps && trace.steps.is_some())
@@ -145,7 +146,8 @@ impl Catalogue {
         let deleted = |id| name(id).map(Event::TraceDeleted);
         match command {
             Command::CreateTrace { name, .. } => [Some(Event::TraceDeleted(name)), None],
-            Command::OpenTrace { opening: Opening { name, forgets_steps, .. }, .. } => {
+            Command::OpenTrace { opening, .. } | Command::OpenRunningTrace { opening, .. } => {
+                let Opening { name, forgets_steps, .. } = opening;
                 let chosen =
                     self.trace_named(name).filter(|it| *forgets_steps && it.steps.is_some());
                 [Some(Event::TraceDeleted(name)), chosen.map(|it| Event::StepsChosen(it.id))]
@@ -234,7 +236,9 @@ impl Catalogue {
         let made = |name| self.trace_named(name).is_none().then_some(Event::TraceMade(name));
         let event = match command {
             Command::CreateTrace { name, .. } => made(name)?,
-            Command::OpenTrace { opening, .. } => made(&opening.name)?,
+            Command::OpenTrace { opening, .. } | Command::OpenRunningTrace { opening, .. } => {
+                made(&opening.name)?
+            }
             Command::DeriveTrace { derivation, .. } => made(&derivation.name)?,
             Command::DiscardTrace { trace, .. } if self.goes_unnoted(*trace) => return None,
             Command::DeleteTrace { trace, .. } | Command::DiscardTrace { trace, .. } => {

@@ -7,6 +7,7 @@ use ripplecast_common::{ApiError, Provenance, RunId, RunState, TraceId, TraceSta
 use ripplecast_trace::{ChunkHash, TraceHeader};
 use serde::{Deserialize, Serialize};
 
+use super::copysets::Placement;
 use super::{Caller, Catalogue};
 
 /// Stands for the client that made a trace.
@@ -35,13 +36,14 @@ impl Catalogue {
         &mut self,
         by: Caller,
         Opening { name, header, maker, forgets_steps }: Opening,
+        placement: Placement,
         unix_ms: u64,
     ) -> Result<TraceId, ApiError> {
         let is_alone = self.trace_named(&name).is_none_or(|trace| trace.maker == maker);
         if self.trace_named(&name).is_none() {
             self.check_quota(&by.user)?;
         }
-        let id = self.create_trace(by, name, header, unix_ms)?;
+        let id = self.create_trace(by, name, header, placement, unix_ms)?;
         let mut trace = self.trace_mut(id);
         trace.maker = maker.filter(|_| is_alone);
         if forgets_steps && trace.state == TraceState::Uploading {

@@ -9,6 +9,7 @@ use ripplecast_common::{ApiError, TraceId, TraceState};
 use serde::{Deserialize, Serialize};
 
 use super::apply::name_is_taken;
+use super::copysets::Placement;
 use super::{Caller, Catalogue, Maker, Rules, Trace};
 
 /// How long a temporary snapshot stays once a newer one answers, so that its name can still be used.
@@ -152,7 +153,13 @@ impl Catalogue {
             None if temporary => self.free_name(&source.name, "@live-", &mut counts.temporary),
             None => self.free_name(&source.name, "@", &mut counts.kept),
         };
-        let id = self.create_trace(by, name, source.header.clone(), unix_ms)?;
+        let id = self.create_trace(
+            by,
+            name,
+            source.header.clone(),
+            Placement::Like(source.id),
+            unix_ms,
+        )?;
         self.trace_mut(source.id).snapshot_counts = counts;
         let mut trace = self.trace_mut(id);
         (trace.chunks_of, trace.steps) = (source.chunks_of, source.steps.clone());

@@ -7,6 +7,7 @@ use ripplecast_common::{ApiError, TraceId, TraceState};
 use ripplecast_trace::{StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
+use super::copysets::Placement;
 use super::{Caller, Catalogue, Needs, Snapshot, Trace};
 
 /// A new trace of the events of a sealed one.
@@ -82,7 +83,7 @@ impl Catalogue {
             return if is_same { Ok(known.id) } else { Err(super::apply::name_is_taken(&name)) };
         }
         self.check_quota(&by.user)?;
-        let id = self.create_trace(by, name, header, unix_ms)?;
+        let id = self.create_trace(by, name, header, Placement::Spread, unix_ms)?;
         let mut trace = self.trace_mut(id);
         (trace.seal, trace.stored_bytes) = (source.seal.clone(), source.stored_bytes);
         (trace.chunks_of, trace.steps) = (source.chunks_of, steps);

@@ -58,6 +58,7 @@ fn grows(command: &Command) -> bool {
         | Command::AsOf { command, .. }
         | Command::Undated { command, .. } => grows(command),
         Command::OpenTrace { .. }
+        | Command::OpenRunningTrace { .. }
         | Command::CreateTrace { .. }
         | Command::DeriveTrace { .. }
         | Command::Submit { .. } => true,

@@ -6,6 +6,7 @@
 mod routes;
 mod save;
 mod seal;
+mod turns;
 mod warrant;
 
 use std::collections::BTreeMap;

@@ -20,7 +20,7 @@ use ripplecast_api::{ApiError, Deleted, ErrorKind, Provenance, TraceId, TraceSta
 use ripplecast_control::{Command, Deletable, Maker, Opening, Trace};
 use ripplecast_net::{Buffer, claim};
 use ripplecast_schedule::Cost;
-use ripplecast_store::{Admission, GROUP_RANKS, Owner, Upload};
+use ripplecast_store::{Admission, Owner, Upload};
 use ripplecast_trace::{ChunkHash, RankId};
 use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
@@ -34,6 +34,8 @@ use crate::http::{Answer, Failure, Routes, reply};
 use crate::memory::{self, Holding, User};
 
 const COLLECTORS: usize = 8;
+/// The first protocol with [`Command::OpenRunningTrace`].
+const CREWS_PROTOCOL: u8 = 7;
 /// A client that sends less than this in so long has stalled, and gives its admission back.
 const BODY_PACE: (usize, Duration) = (64 << 10, Duration::from_secs(30));
 /// What a server's bookkeeping for one item takes, and the least that an item takes in a body.
@@ -59,12 +61,15 @@ async fn create_upload(
     Auth(by): Auth,
     Json(request): Json<UploadRequest>,
 ) -> Answer<UploadInfo> {
-    let UploadRequest { name, header, steps, forget_steps, key, labels, recorded_at } = request;
+    let UploadRequest { name, header, steps, forget_steps, key, labels, recorded_at, running } =
+        request;
     let provenance = Provenance { labels, recorded_at };
     provenance.check()?;
     header.check().map_err(ApiError::invalid)?;
     steps.iter().try_for_each(|steps| steps.check().map_err(ApiError::invalid))?;
-    let catalogue = server.control.read().await?;
+    catch_up(&server, &by).await?;
+    let _turn = super::turns::take(&server, &name).await;
+    let catalogue = server.control.catalogue();
     server.check_has_peer(&catalogue)?;
     catalogue
         .find_trace(&by, &name)
@@ -89,7 +94,10 @@ async fn create_upload(
         Some(trace) => by.may_upload(&trace).map(|()| trace)?,
         None => {
             let opening = Opening { name, header, maker, forgets_steps };
-            let command = Command::OpenTrace { by: by.clone(), opening };
+            let command = match running && catalogue.protocol >= CREWS_PROTOCOL {
+                true => Command::OpenRunningTrace { by: by.clone(), opening },
+                false => Command::OpenTrace { by: by.clone(), opening },
+            };
             let id = server.control.propose(command).await?.trace();
             server.control.catalogue().trace(id)?.clone()
         }
@@ -120,7 +128,7 @@ async fn create_upload(
         loopback: server.access.tls.is_none().then(ripplecast_sockets::loopback_id),
         collectors: chosen.iter().map(|member| server.url_of(&member.address)).collect(),
         copysets: server.store.copysets(Owner::Trace(trace.id.0)),
-        group_ranks: GROUP_RANKS,
+        group_ranks: server.store.block_ranks(Owner::Trace(trace.id.0)),
     }))
 }
 
@@ -310,7 +318,7 @@ async fn seal_trace(
     Json(request): Json<SealRequest>,
 ) -> Answer<SealReply> {
     // Its build may have just failed, or another server have just marked it as partial.
-    server.control.read().await?;
+    catch_up(&server, &by).await?;
     let trace = uploadable(&server, &by, id).await?;
     if request.cut && !trace.header.partial && trace.state == TraceState::Uploading {
         let cause = format!("the trace {:?} is not marked as partial", trace.name);
@@ -338,6 +346,14 @@ async fn discard_trace(
         Err(error) if error.kind != ErrorKind::NotFound => Err(error.into()),
         _ => Ok(crate::http::deleted(&server, id.to_string()).await),
     }
+}
+
+/// Brings the local catalogue up to the start of the call, unless [`Auth`] has, to check a token.
+async fn catch_up(server: &Server, by: &Caller) -> Result<(), ApiError> {
+    if by.token.is_none() {
+        server.control.read().await?;
+    }
+    Ok(())
 }
 
 fn refuse_snapshot(trace: &Trace) -> Result<(), ApiError> {

@@ -43,7 +43,7 @@ pub(crate) async fn seal(
         let owner = Owner::Trace(trace.id.0);
         if cut && !trace.closed {
             // A closed trace takes no uploads, so it stays open if the seal would have to wait.
-            server.store.check_reachable(owner).await?;
+            server.store.check_reachable(owner, trace.header.ranks).await?;
             server.control.propose(Command::CloseTrace { by: by.clone(), trace: trace.id }).await?;
         }
         let (store, ranks) = (&server.store, trace.header.ranks);
@@ -61,16 +61,21 @@ pub(crate) async fn seal(
                 return Ok(SealReply { waiting: Some(reason), ..SealReply::default() });
             }
         };
+        let needs = needs_beyond(server, &seal, built_bytes(server, trace).await.unwrap_or(0));
         let command = Command::SealTrace {
             by,
             trace: trace.id,
             seal: postcard::to_stdvec(&seal).expect("a seal serialises").into(),
             stored_bytes: seal.bytes,
-            needs: needs_beyond(server, &seal, built_bytes(server, trace).await.unwrap_or(0)),
+            needs,
         };
-        server.control.propose(command).await?;
-        // Another server's seal may have come first.
-        kept = server.control.catalogue().trace(trace.id).ok().and_then(|trace| trace.sealed());
+        // Another call's seal may come first.
+        let committed = || server.control.catalogue().trace(trace.id).ok()?.sealed();
+        let _turn = super::turns::take(server, &trace.name).await;
+        if committed().is_none() {
+            server.control.propose(command).await?;
+        }
+        kept = committed();
     }
     let (chunks, unfinished_ranks) = kept.map(|seal| (seal.chunks, seal.missing_ranks)).unzip();
     Ok(SealReply { sealed: true, waiting: None, chunks, unfinished_ranks })

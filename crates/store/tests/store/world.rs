@@ -149,6 +149,8 @@ impl World {
             noted.insert((note.lapse, note.server), *epoch);
             Box::pin(std::future::ready(Ok(Moment { epoch: *epoch, last_trace: u64::MAX })))
         });
+        let lapses = self.lapses.clone();
+        store.confirm_epoch_with(move || Box::pin(std::future::ready(Ok(lapses.lock().0))));
         net.open();
         (slot.running, slot.changed) = (Some((net, store)), None);
         if slot.standing == Standing::Down {
@@ -258,6 +260,7 @@ impl World {
             epoch,
             members: slots.iter_mut().map(member).collect(),
             eras: self.eras.lock().clone(),
+            blocks_after: None,
             last_removal: *self.last_removal.lock().get_or_insert(now),
             lost_machines: self.lost_machines.lock().clone(),
             has_unmarked_repeats: *self.has_unmarked_repeats.lock(),

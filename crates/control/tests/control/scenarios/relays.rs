@@ -28,7 +28,8 @@ fn the_leader_sends_a_change_only_a_few_times_however_many_servers_read() {
         };
         let write = async {
             for number in 0..CHANGES {
-                let (server, source) = (world.get(world.any()).unwrap(), "x".repeat(CHANGE_BYTES as _));
+                let (server, source) =
+                    (world.get(world.any()).unwrap(), "x".repeat(CHANGE_BYTES as _));
                 let header = TraceHeader { ranks: 1, source, ..TraceHeader::default() };
                 let name = format!("t{number}");
                 let command = Command::CreateTrace { by: Caller::admin(), name, header };
