@@ -12,12 +12,21 @@
 | A sound trace was refused (132002763) | A broadcast that a late member passed on was taken for the root's slow message | Fixed: it is no wait for the root if a member that found the data there came just before its end | `judged::a_late_inner_rank_of_a_broadcast_is_no_wrong_clock` |
 | A jump that breaks no order was a stall | The rows are the same | Both readings, in `why`, `stalls` and `diagnose` | `clock_doubt` in `crates/blame` builds both twins |
 | A reduce's inner rank is tied to the wrong member (52001329) | A later entry under a clock that is less ahead gives the same rows | Both readings, in `waits`. `why` says that the hop goes by the times | `combined::a_wait_that_estimated_clocks_tie_...` |
+| A stall of a whole node beside its jump, in 16 of 3,500 programs | The jump was spread over all events between two sampled times, or only the part that causality demands was taken out | Fixed: [one event, and its whole excess](clock-jumps.md#one-event-and-all-of-the-jump) | `judged::a_jump_leaves_no_stall_behind` |
+| Among true clocks, a jump that broke no order was a plain stall | Such stalls were sought only after a repair | Both readings, in imports that are built as a whole | `clock_doubt`, with and without an offset |
 
-Dropping the edges of that last row would turn waits of up to 94 ms into fixed costs, and members that run in step offer many false bounds for the clocks, so neither was built.
+Dropping the edges of the reduce would turn waits of up to 94 ms into fixed costs, and members that run in step offer many false bounds for the clocks, so neither was built.
 
-**Limits.** A trace in which no call ends before its cause is taken at its word. If its waits step for good, as after a jump, the health report and the answers give both readings. Otherwise a stall there is called a stall.
-A jump that is smaller than the scatter of its events may be taken out of the wrong one, which the health report says. That makes one event so much longer, and another shorter.
+**Limits.** A jump that is smaller than the scatter of its events may be taken out of the wrong one, which the health report says. That makes one event so much longer, and another shorter.
+A stall of a whole node in the very event that held a jump goes with the jump, as far as no other node waited for it.
 
-**Open.** A tester (a model) found that both readings appear only if some clock was repaired. Among true clocks, a jump of 100 ms that broke no order was told as a plain stall in 4 of 4 jobs.
-The expected failure is `tests/known_issues/explanations/estimated-clocks-told-as-fact.py`.
-Four seeds also have a jump that makes more than two lengths of a rank wrong, or one by more than its size. They were not examined, and are in `jumps::nor_does_one_in_the_programs_that_missed`.
+**Open.** Among true clocks, the stalls that may be jumps come from the first survey's sample of about 65,000 events. So a jump that breaks no order is still told as a plain stall
+
+- in an import that is built forward (from 20 s and about a million events), which samples only its beginning;
+- in another large import, if it is not far longer than the time between two sampled calls of a rank;
+- after a rank's last sampled call, if the job's last exchange is a collective of all ranks.
+
+A jump within a rank's last wait is told as a slow call. The recorder's clock cannot be set, so no recording has any of this.
+
+**Not tried.** Each rank's survey could keep its few longest events, which give a node's silences at any size. Whether a later call refutes a jump is known only to the windows, or to a replay.
+

@@ -4,11 +4,11 @@ use ripplecast_trace::{MemoryTrace, TraceBuilder};
 
 use crate::support::{Built, MS, assert_near};
 
-/// Ranks 0 to 2 each send a message a step to the slower rank 3, whose clock is 2 s behind theirs. In step 20, one
+/// Ranks 0 to 2 each send a message a step to the slower rank 3, whose clock is `behind_ns` behind theirs. In step 20, one
 /// rank's work takes `stall_ns` longer, and its clock gains `jump_ns`.
-fn gather(hit: u32, stall_ns: i64, jump_ns: i64) -> MemoryTrace {
+fn gather(hit: u32, stall_ns: i64, jump_ns: i64, behind_ns: i64) -> MemoryTrace {
     let mut job = TraceBuilder::new(4).ranks_per_node(1);
-    (0..4).for_each(|rank| _ = job.rank(rank).compute(if rank < 3 { 2_001 * MS } else { MS }));
+    (0..4).for_each(|rank| _ = job.rank(rank).compute(MS + behind_ns * i64::from(rank < 3)));
     for step in 0..40 {
         let longer_ns = |rank| (stall_ns + jump_ns) * i64::from((rank, step) == (hit, 20));
         let ahead_ns = |rank| jump_ns * i64::from(rank == hit && step >= 20);
@@ -16,7 +16,7 @@ fn gather(hit: u32, stall_ns: i64, jump_ns: i64) -> MemoryTrace {
         for rank in 0..3 {
             let sent_ns = job.rank(rank).step(step).compute(10 * MS + longer_ns(rank)).now_ns();
             job.rank(rank).send(3, sent_ns + 500);
-            let arrived_ns = sent_ns + 2_000 - 2_000 * MS - ahead_ns(rank) + ahead_ns(3);
+            let arrived_ns = sent_ns + 2_000 - behind_ns - ahead_ns(rank) + ahead_ns(3);
             let end_ns = arrived_ns.max(job.rank(3).now_ns() + 500);
             job.rank(3).recv(rank, end_ns);
         }
@@ -26,10 +26,11 @@ fn gather(hit: u32, stall_ns: i64, jump_ns: i64) -> MemoryTrace {
 
 #[test]
 fn a_stall_gets_both_readings_unless_another_node_waited_for_it() {
-    for (hit, stall_ms, jump_ms, is_in_doubt) in
-        [(3, 400, 0, true), (3, 0, 400, true), (1, 400, 0, false)]
+    let twins = [(3, 400, 0, true), (3, 0, 400, true), (1, 400, 0, false)];
+    for ((hit, stall_ms, jump_ms, is_in_doubt), behind_ms) in
+        itertools::iproduct!(twins, [2_000, 0])
     {
-        let built = Built::new(&gather(hit, stall_ms * MS, jump_ms * MS));
+        let built = Built::new(&gather(hit, stall_ms * MS, jump_ms * MS, behind_ms * MS));
         let (why, diagnosis) = (built.why(20), built.run.diagnose().unwrap());
         let origin = why.origin.as_ref().unwrap();
         assert_eq!(origin.rank.0, hit);

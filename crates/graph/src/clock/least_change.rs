@@ -17,8 +17,9 @@ const BUDGET: (u64, u64) = (1024, 1 << 30);
 /// A clock, and what it showed.
 pub(super) type Moment = (u32, i64);
 
-/// On the job's clock, the second moment came at most so long before the first.
-pub(super) type Order = ([Moment; 2], i64);
+/// On the job's clock, the second moment of each pair came at most so long before the first, or else as shortly
+/// before as the first pair can be. By the readings, that is the closer pair.
+pub(super) type Order = ([[Moment; 2]; 2], i64);
 
 /// The least that a clock must have gained, between two of its readings.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +27,8 @@ pub(super) struct Change {
     pub clock: u32,
     pub by_ns: i64,
     pub within: [i64; 2],
+    /// Whether ties show that it gained just that.
+    pub is_measured: bool,
 }
 
 struct Problem {
@@ -72,12 +75,23 @@ pub(super) fn find(
             return Vec::new();
         }
     }
-    let asked = orders.iter().map(|&(ends, early_ns)| {
-        (ends.map(|end| problem.point(end)), (ends[1].1 - ends[0].1).saturating_add(early_ns))
-    });
-    later.extend(asked);
     for &(ends, room_ns) in &later {
         tension.add(ends, room_ns, FIRM);
+        if tension.work > budget {
+            return Vec::new();
+        }
+    }
+    for &(pairs, early_ns) in orders {
+        let [closer, other] = pairs.map(|ends| {
+            (ends.map(|end| problem.point(end)), (ends[1].1 - ends[0].1).saturating_add(early_ns))
+        });
+        // On a slow network, not all messages can be that quick.
+        let lacking_ns = tension.approach(closer.0, closer.1);
+        let more_ns = lacking_ns + lacking_ns.min(early_ns / 2);
+        for (ends, room_ns) in [closer, other] {
+            later.push((ends, room_ns.saturating_add(more_ns)));
+            tension.add(ends, room_ns.saturating_add(more_ns), FIRM);
+        }
         if tension.work > budget {
             return Vec::new();
         }
@@ -92,7 +106,7 @@ impl Problem {
         let members = evidence.meetings.iter().copied().flatten();
         let stays =
             members.map(|member| [(member.rank, member.posted_ns), (member.rank, member.end_ns)]);
-        let ends = messages.clone().chain(stays).chain(orders.iter().map(|order| order.0));
+        let ends = messages.clone().chain(stays).chain(orders.iter().flat_map(|order| order.0));
         let mut moments = Vec::from_iter(ends.flatten());
         moments.sort_unstable();
         moments.dedup();
@@ -194,6 +208,7 @@ impl Problem {
                         clock: self.moments[first].0,
                         by_ns: sign * pieces_ns.iter().sum::<i64>(),
                         within: [places.start, places.end].map(|at| self.moments[first + at].1),
+                        is_measured: false,
                     });
                 }
             }

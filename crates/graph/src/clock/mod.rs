@@ -11,6 +11,7 @@ mod joint;
 mod jumps;
 mod least_change;
 mod least_squares;
+mod listing;
 mod nodes;
 mod possible;
 mod repair;
@@ -21,9 +22,10 @@ mod ties;
 use ripplecast_trace::{ClockSample, Nanos};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::doubt::{breaks_causality, is_in_doubt, needs_repair};
+pub(crate) use self::doubt::{breaks_causality, is_in_doubt, needs_repair, possible_jumps};
 pub(crate) use self::evidence::Evidence;
 pub(crate) use self::jumps::Jump;
+pub(crate) use self::listing::Listed;
 pub(crate) use self::repair::Repair;
 
 const MAX_SAMPLES: usize = 64;

@@ -11,7 +11,7 @@ use super::dial::Dial;
 use super::least_change::Change;
 use super::nodes::Joined;
 use super::ties::{LEAST_STEP_NS, Ties};
-use super::{Clock, Evidence};
+use super::{Clock, Evidence, Listed};
 use crate::survey::Sample;
 
 /// So many of a clock's longest spans are looked at.
@@ -22,13 +22,14 @@ type Play = (i64, bool, i64);
 
 /// A rank of each such node, and the time that it lost. `clocks` are by rank, and empty if none was moved.
 pub(super) fn jumps(
-    samples: &[Sample],
+    (samples, listed): (&[Sample], &[Listed]),
     (hosts, spans): (&[Option<String>], &[[i64; 2]]),
     clocks: &[Clock],
 ) -> Vec<(RankId, Nanos)> {
     let evidence = Evidence::for_repair(samples);
     let clock_of = Joined::clocks(&evidence, hosts);
-    let (joined, dials) = (Joined::of(&evidence, &clock_of), Dial::all(samples, &clock_of, spans));
+    let (joined, dials) =
+        (Joined::of(&evidence, &clock_of), Dial::all((samples, listed), &clock_of, spans));
     let evidence = joined.evidence();
     let on_job = |clock: u32, ns: i64| {
         clocks.get(dials[clock as usize].first_rank() as usize).map_or(ns, |own| own.converted(ns))

@@ -7,7 +7,7 @@ use super::jumps::{self, Jump};
 use super::least_change::LEAST_JUMP_NS;
 use super::nodes::Joined;
 use super::ties::{LEAST_STEP_NS, Ties};
-use super::{Clock, Evidence, closer, joint, nodes, possible, slack};
+use super::{Clock, Evidence, Listed, closer, joint, listing, nodes, possible, slack};
 use crate::driver::Looks;
 use crate::health::Findings;
 use crate::read::Reading;
@@ -89,26 +89,32 @@ impl Repair {
     ) -> Result<Option<Self>, BuildError> {
         let sampled = (SAMPLED_EVENTS.0 * survey.ranks.len() as u64).max(SAMPLED_EVENTS.1);
         let sample_below = sample_below(sampled, survey.events().max(survey.messages()));
-        let spec = SurveySpec { sample_below, samples_untimed: true, ..spec.clone() };
-        let samples = workers.look(&spec).await?.samples;
         let spans = Vec::from_iter(survey.ranks.iter().map(|rank| [rank.start_ns, rank.end_ns]));
+        let listed_spans =
+            spans.iter().filter(|_| sample_below == u64::MAX).map(|&span| vec![span]).collect();
+        let spec = SurveySpec { sample_below, samples_untimed: true, listed_spans, ..spec.clone() };
+        let Survey { samples, listed, .. } = workers.look(&spec).await?;
         let (hosts, own_spans) = (survey.hosts(), spans.clone());
-        let first = move || (Self::of((&samples, sample_below), &hosts, own_spans), samples);
+        let first =
+            move || (Self::of((&samples, sample_below), listed, &hosts, own_spans), samples);
         let (mut found, mut samples) = workers.work_out(first).await;
         if sample_below < u64::MAX
-            && let Some((sampled_spans, parts)) = found.as_ref().and_then(|first| {
-                closer::spans(&first.suspects, &first.on_top_of(Vec::new()), survey)
-            })
+            && let Some(first) = &found
+            && let closer = closer::spans(&first.suspects, &first.on_top_of(Vec::new()), survey)
+            && (closer.is_some() || !first.jumps.is_empty())
         {
-            let sample_below = sample_below.saturating_mul(parts);
-            samples.extend(
-                workers.look(&SurveySpec { sample_below, sampled_spans, ..spec }).await?.samples,
-            );
+            let (sampled_spans, parts) = closer.unwrap_or((Vec::new(), 0));
+            let (sample_below, listed_spans) =
+                (sample_below.saturating_mul(parts), listing::spans(&first.suspects, survey));
+            let spec = SurveySpec { sample_below, sampled_spans, listed_spans, ..spec };
+            let Survey { samples: more, listed, .. } = workers.look(&spec).await?;
+            samples.extend(more);
             samples.sort_unstable();
             samples.dedup();
             let hosts = survey.hosts();
-            let again =
-                workers.work_out(move || Self::of((&samples, sample_below), &hosts, spans)).await;
+            let again = workers
+                .work_out(move || Self::of((&samples, u64::MAX), listed, &hosts, spans))
+                .await;
             found =
                 found.map(|first| Self { violations: first.violations, ..again.unwrap_or(first) });
         }
@@ -118,6 +124,7 @@ impl Repair {
 
     fn of(
         (samples, sample_below): (&[Sample], u64),
+        mut listed: Vec<Listed>,
         hosts: &[Option<String>],
         spans: Vec<[i64; 2]>,
     ) -> Option<Self> {
@@ -126,10 +133,15 @@ impl Repair {
         let may_be_right = seen > 0 && !evidence.has_proof;
         drop(evidence);
         let scaled = u128::from(seen) * u128::from(u64::MAX) / u128::from(sample_below);
-        let mut steady = samples.to_vec();
+        listed.sort_unstable();
+        listed.dedup();
+        let (mut steady, mut steady_listed) = (samples.to_vec(), listed.clone());
         // Moving whole clocks to excuse one bad timestamp would only spread the error.
-        let jumps =
-            if seen == 1 { Vec::new() } else { jumps::take_out(&mut steady, hosts, &spans) };
+        let jumps = if seen == 1 {
+            Vec::new()
+        } else {
+            jumps::take_out((&mut steady, &mut steady_listed), hosts, &spans)
+        };
         let mut suspects = Vec::from_iter(jumps.iter().map(|jump| (jump.rank, jump.range)));
         let with_jumps = (!jumps.is_empty()).then(|| (Fit::of(&steady, hosts, true), jumps));
         let (Fit { estimates, slack_ns, most_broken_ns, .. }, jumps) = match with_jumps {
@@ -146,7 +158,8 @@ impl Repair {
         let bends = |rank: &u32| estimates.get(*rank as usize).is_some_and(joint::bends);
         suspects
             .extend((0..spans.len() as u32).filter(bends).map(|rank| (rank, spans[rank as usize])));
-        let steady = if jumps.is_empty() { samples } else { &steady };
+        let steady =
+            if jumps.is_empty() { (samples, &*listed) } else { (&*steady, &*steady_listed) };
         let mut steady_spans = spans.clone();
         jumps.iter().for_each(|jump| steady_spans[jump.rank as usize][1] -= jump.by_ns);
         let possible_jumps = possible::jumps(steady, (hosts, &steady_spans), &estimates);

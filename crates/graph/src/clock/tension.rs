@@ -102,6 +102,19 @@ impl Tension {
         Bound(bound)
     }
 
+    /// Moves towards such a bound as far as costs nothing, and gives by how much it would still be broken.
+    pub fn approach(&mut self, [from, to]: [u32; 2], room_ns: i64) -> i64 {
+        let lacking_ns = |offsets_ns: &[i64]| {
+            offsets_ns[from as usize]
+                .saturating_sub(offsets_ns[to as usize])
+                .saturating_sub(room_ns)
+        };
+        if let wanted_ns @ 1.. = lacking_ns(&self.offsets_ns) {
+            self.make_room([to, from], wanted_ns);
+        }
+        lacking_ns(&self.offsets_ns).max(0)
+    }
+
     /// By how much it is broken, if its whole price is paid. Only such bounds can give way at the least cost.
     pub fn given_way_ns(&self, Bound(arc): Bound) -> Option<i64> {
         (self.arcs[arc as usize].spare == 0).then(|| -self.left_ns(arc))

@@ -76,10 +76,10 @@ impl Step {
 
     /// Holds its readings together, on both sides of it, so that only a jump can explain it.
     pub fn orders(&self) -> impl Iterator<Item = Order> {
-        (0..2).flat_map(move |at| {
-            let [first, second] = [0, 1].map(|side| (self.clocks[side], self.within[side][at]));
-            let ways = [[second, first], [first, second]].into_iter();
-            ways.take(1 + usize::from(self.is_of_meetings)).map(|ends| (ends, self.ns.abs() / 4))
+        [[1, 0], [0, 1]].into_iter().take(1 + usize::from(self.is_of_meetings)).map(|sides| {
+            let readings = if self.gain_ns(sides[0]) > 0 { [0, 1] } else { [1, 0] };
+            let moments = |at: usize| sides.map(|side| (self.clocks[side], self.within[side][at]));
+            (readings.map(moments), self.ns.abs() / 4)
         })
     }
 }
@@ -223,7 +223,7 @@ impl Ties {
         let others = like.map(|(step, side)| step.within[side]).chain([change.within]);
         let within =
             others.fold(step.within[side], |own, other| overlap(own, other).unwrap_or(own));
-        Change { by_ns, within, ..change }
+        Change { by_ns, within, is_measured: true, ..change }
     }
 }
 

@@ -51,6 +51,8 @@ pub struct SurveySpec {
     pub(crate) samples_untimed: bool,
     /// By rank, the only times at which it is sampled. Empty for all times.
     pub(crate) sampled_spans: Vec<Vec<[i64; 2]>>,
+    /// By rank, the times at which all its events are listed.
+    pub(crate) listed_spans: Vec<Vec<[i64; 2]>>,
     /// One call in this many leaves a mark.
     pub(crate) mark_calls: u64,
     pub(crate) max_meetings: u64,
@@ -199,6 +201,8 @@ pub struct Survey {
     /// Start times of evenly spaced calls.
     pub(crate) marks: Vec<i64>,
     pub(crate) samples: Vec<Sample>,
+    /// In no order.
+    pub(crate) listed: Vec<crate::clock::Listed>,
     /// The halves that the spec's `sampling` wants.
     pub(crate) fit_samples: Vec<Sample>,
     /// Those of collective file calls, unless they are among `samples`. They only bound clocks.
@@ -334,6 +338,7 @@ impl Survey {
         self.counts.merge(other.counts);
         self.marks.extend(other.marks);
         self.samples.extend(other.samples);
+        self.listed.extend(other.listed);
         self.fit_samples.extend(other.fit_samples);
         self.file_samples.extend(other.file_samples);
         self.collectives.extend(other.collectives);

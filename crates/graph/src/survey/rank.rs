@@ -100,6 +100,8 @@ pub(super) struct Surveyor<'a> {
     /// By communicator, in a forward survey.
     meetings: FxHashMap<u64, u32>,
     is_sampled: bool,
+    /// Those of earlier chunks, if any are listed.
+    read_events: u64,
 }
 
 impl<'a> Surveyor<'a> {
@@ -129,6 +131,7 @@ impl<'a> Surveyor<'a> {
             contacts: Contacts::default(),
             links: LinkFinder::default(),
             meetings: FxHashMap::default(),
+            read_events: 0,
             is_sampled: spec.forward.as_ref().is_none_or(|own| own.sampled_ns.is_some()),
             rank,
         }
@@ -225,6 +228,11 @@ impl<'a> Surveyor<'a> {
 
     pub fn read_chunk(&mut self, body: &mut ChunkBody) {
         self.blocks.read_chunk(body);
+        if let Some(spans) = self.spec.listed_spans.get(self.rank.rank as usize) {
+            let place = (self.rank.rank, self.read_events);
+            self.found.listed.extend(clock::Listed::all_in(body, place, spans));
+            self.read_events += body.len() as u64;
+        }
         self.read_notes(body);
         let since_ns = match self.spec.forward {
             Some(_) if self.rank.calls == 0 => i64::MIN,

@@ -143,10 +143,9 @@ fn a_jump_changes_no_length_by_more_than_its_size_and_only_once() {
     assert_jumps_are_taken_out_once(139_000_000..139_000_040);
 }
 
-/// The open part of estimated-clocks-told-as-fact.
+/// Two have a slow network, on which no flight is short beside the jump.
 #[test]
-#[should_panic(expected = "a jump makes lengths wrong")]
-fn nor_does_one_in_the_programs_that_missed() {
+fn nor_does_one_in_the_programs_that_once_missed() {
     assert_jumps_are_taken_out_once([138_000_306, 138_000_159, 135_000_045, 135_000_056]);
 }
 
