@@ -44,6 +44,6 @@ A call whose frame is not below the outer one's on the thread's own stack is onl
 
 **Measured** with `programs/nested.c` on two ranks, with one stall of 300 ms before a callback's collective. In ten ways under each of MPICH and Open MPI, `why` named the rank and gave back 298 to 306 ms.
 
-**Left.** [Other calls lose their dependency](bug-callback-unlinks-a-wait.md) when a callback communicates within them.
+**Later.** The calls that were marked as not modelled [now get their dependency by the times](bug-callback-unlinks-a-wait.md).
 
 **Tests.** `record::callbacks` in `crates/cli`.

@@ -171,6 +171,10 @@ impl Part {
     /// earlier releases pass over.
     pub const LISTENING: Self = Self { tag: -1, ..Self::new(PartKind::OffCpu(OffCpu::Sleeping)) };
 
+    /// In a wait or test that stands for the part of a call before its callback's calls. The rest of that call names
+    /// what it waited for.
+    pub const BEFORE_CALLBACK: Self = Self { tag: -2, ..Self::LISTENING };
+
     /// A part with no peer, tag, bytes or request, on the world communicator.
     pub const fn new(kind: PartKind) -> Self {
         Self { kind, peer: RankId::NONE, tag: 0, comm: CommId::WORLD, bytes: 0, request: None }

@@ -190,6 +190,10 @@ impl<'a> Pricer<'a> {
         self.price_alone(&mut all, is_hidden, |it| it.all_work.as_ref().unwrap_or(&it.mend))?;
         let is_slight = |it: &Priced| !it.is_listed() && it.candidate.all_work.is_some();
         self.price_alone(&mut all, is_slight, |it| &it.mend)?;
+        // The likeliest replay holds a slow rank back for its listener's messages, and an end does not.
+        if !self.case.plan.listened.is_empty() {
+            self.ends_ns = self.case.gains_at_ends(&all)?;
+        }
         self.add_ranges(&mut all, 0, |it| {
             !it.is_listed() && it.measured_ns() >= it.candidate.least_ns
         })?;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ripplecast_blame::Run;
-use ripplecast_blame::answer::{DoubtKind, OffCpuCause, WaitsQuery};
+use ripplecast_blame::answer::{OffCpuCause, WaitsQuery};
 use ripplecast_trace::{MemoryTrace, Op, Part, RankId, Step, TraceBuilder};
 
 use crate::absences::Recording;
@@ -131,19 +131,24 @@ fn halo(extra_ms: i64) -> MemoryTrace {
 }
 
 #[test]
-fn a_slow_rank_whose_listener_always_hears_first_is_not_denied() {
-    for extra_ms in [0, 10] {
-        let diagnosis = Arc::new(recorded(halo(extra_ms))).diagnose().unwrap();
-        let doubt = diagnosis.doubt.map(|it| (it.kind, it.ranks, it.excess_ns.0 / MS));
-        let expected = (extra_ms > 0).then(|| (DoubtKind::Listening, vec![[1, 1]], 300));
-        assert_eq!(doubt, expected, "{}", diagnosis.answer);
+fn a_slow_rank_whose_listener_always_hears_first_is_named_with_all_of_its_excess() {
+    let even = Arc::new(recorded(halo(0))).diagnose().unwrap();
+    assert!(even.findings.is_empty() && even.doubt.is_none(), "{}", even.answer);
+    for extra_ms in [10, 60] {
+        let findings = Arc::new(recorded(halo(extra_ms))).diagnose().unwrap().findings;
+        let [slow] = &findings[..] else { panic!("{findings:?}") };
+        assert_eq!(slow.ranks, [RankId(1)]);
+        assert_near(slow.evidence[0].excess_ns.0, 30 * extra_ms * MS, 5 * MS);
+        let [least, most] = slow.gain_range_ns.unwrap().map(|ns| ns.0 / MS / extra_ms);
+        assert!(least <= 30 && (30..35).contains(&most), "{slow:?}");
     }
 }
 
-/// The open bug slow-listener-is-underpriced. A main thread that needs the message only after its send gains 300 ms.
+/// A main thread that needs the message only after its send gains 300 ms. One that spun for it gains a third of that.
 #[test]
-#[should_panic(expected = "the range ends at")]
 fn the_range_holds_what_a_slow_rank_with_a_listener_gains() {
-    let [most_ms, ..] = gains_ms(&Built::new(&halo(10)), ("slow-compute", "rank=1,by=-33%"));
-    assert!(most_ms >= 290, "the range ends at {most_ms} ms");
+    for built in Built::variants(&halo(10)) {
+        let [spun_ms, _, worked_ms] = gains_ms(&built, ("slow-compute", "rank=1,by=-33%"));
+        assert!(spun_ms <= 100 && worked_ms >= 290, "{spun_ms} to {worked_ms} ms");
+    }
 }

@@ -40,4 +40,5 @@ mod support;
 mod tables;
 mod together;
 mod unlinked;
+mod usual;
 mod waves;

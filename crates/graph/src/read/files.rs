@@ -4,10 +4,11 @@
 //! slept or waited for the disk was doing its work, so that time stays in the call. Tests that
 //! failed before a request ended show for how long it lasted.
 
-use ripplecast_trace::{OffCpu, Op, Unmodelled};
-use rustc_hash::FxHashSet;
+use ripplecast_trace::{OffCpu, Op, RegionKey, Unmodelled};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::usual::{Lengths, rounded_us};
 use super::{Batch, Kind, is_mpi};
 
 const FILE_CALL: Op = Op::Unmodelled(Unmodelled::FileIo);
@@ -24,8 +25,10 @@ pub(crate) struct FileWait {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct FileCalls {
-    /// The ordinals of the halves that file calls have opened and nothing has closed.
-    open: FxHashSet<u32>,
+    /// The ordinals of the halves that file calls have opened and nothing has closed, with those calls' starts and regions.
+    open: FxHashMap<u32, (i64, RegionKey)>,
+    /// From posts to the ends of their waits, by the regions of both. The wait is the tail.
+    lengths: Lengths<[RegionKey; 2]>,
     /// Whether the last call of the batch before was a file call.
     was_file_call: bool,
     /// The start of the latest failed test, unless other calls of MPI have followed it.
@@ -50,10 +53,13 @@ impl FileCalls {
                 let is_awaited = |ordinal: &u32| {
                     !batch.halves[(ordinal - batch.first_ordinal) as usize].detached
                 };
-                self.open.extend(opened.filter(is_awaited));
+                let post = (start.0, kind.region);
+                self.open.extend(opened.filter(is_awaited).map(|ordinal| (ordinal, post)));
             }
             let closed = closes.split_off(..kind.closes as usize).expect("each close is listed");
-            let files = closed.iter().filter(|ordinal| self.open.remove(ordinal)).count();
+            let mut first_post = (i64::MAX, RegionKey::NONE);
+            let posts = closed.iter().filter_map(|ordinal| self.open.remove(ordinal));
+            let files = posts.inspect(|&post| first_post = first_post.min(post)).count();
             let is_test = kind.op == FILE_CALL
                 && kind.opens + kind.closes == 0
                 && end.0 - start.0 <= TEST_NS
@@ -73,6 +79,10 @@ impl FileCalls {
                     let is_last = self.open.is_empty() && kind.op.is_file_call();
                     let since_test_ns = tested_ns.filter(|_| is_last).map(|ns| start.0 - ns);
                     kind.doubt.file = Some(FileWait { requests: files as u32, since_test_ns });
+                    let (key, lengths_ns) =
+                        ([first_post.1, kind.region], [end.0 - first_post.0, end.0 - start.0]);
+                    kind.doubt.most_us =
+                        self.lengths.bound_ns(key, lengths_ns, true).map(rounded_us);
                     *number = batch.kinds.number(kind);
                 }
                 Op::OffCpu(OffCpu::Sleeping | OffCpu::Io) if self.was_file_call => {

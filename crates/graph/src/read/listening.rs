@@ -1,7 +1,8 @@
 //! Reads the time before a message that the rank's listening thread receives, which is work or waiting.
 //!
 //! Its compute counts as work, and the low end of a range takes it for the receive's wait. A failed test
-//! after that counts as the wait, and the high end takes it for work.
+//! after that counts as the wait, and the high end takes it for work. A main thread that works need not
+//! wait for the message at all, so the high end has no edge for it.
 
 use ripplecast_tile::Listened;
 use ripplecast_trace::Op;
@@ -46,8 +47,8 @@ impl Listening {
             };
             self.total.compute_ns += idle_ns.unwrap_or(0);
             let kind = batch.call(at).kind;
-            batch.kind[at] =
-                batch.kinds.number(Kind { doubt: Doubt { idle_ns, ..kind.doubt }, ..kind });
+            let doubt = Doubt { idle_ns, is_heard: idle_ns.is_some(), ..kind.doubt };
+            batch.kind[at] = batch.kinds.number(Kind { doubt, ..kind });
         }
     }
 }

@@ -18,6 +18,7 @@ mod requests;
 mod resume;
 mod routes;
 mod source;
+mod usual;
 mod vain;
 
 use std::ops::Range;
@@ -42,6 +43,7 @@ pub(crate) use self::routes::{Counter, Role, Route, SPARSE};
 use self::routes::{NAMELESS, VOID};
 pub use self::source::Chunks;
 pub(crate) use self::source::{Reading, Source};
+use self::usual::LoopWork;
 use self::vain::Cancelled;
 pub(crate) use self::vain::Vain;
 use crate::BuildError;
@@ -73,6 +75,7 @@ pub(crate) struct Reader<'a> {
     ahead: Lookahead,
     requests: Requests,
     polling: Polling,
+    loop_work: LoopWork,
     cancelled: Vec<Cancelled>,
     listening: Listening,
     files: FileCalls,
@@ -113,6 +116,7 @@ impl<'a> Reader<'a> {
             ahead,
             requests,
             polling,
+            loop_work: LoopWork::default(),
             cancelled: Vec::new(),
             listening: Listening::default(),
             files: FileCalls::default(),
@@ -204,8 +208,10 @@ impl<'a> Reader<'a> {
         if self.has_listener || self.listening.is_open() {
             self.listening.mark(&mut self.batch);
         }
+        self.loop_work.undecided_since_ns = None;
         if self.has_polls || has_vain || self.polling.is_holding() {
             self.polling.merge(&mut self.batch);
+            self.loop_work.mark(&mut self.batch);
         }
         self.files.mark(&mut self.batch);
         self.devices.mark(&mut self.batch);
@@ -249,6 +255,7 @@ impl<'a> Reader<'a> {
             let listens = parts.contains(&Part::LISTENING);
             self.has_listener |= listens;
             let device = parts.last().and_then(DeviceWork::of);
+            let precedes_callback = parts.contains(&Part::BEFORE_CALLBACK);
             let kind = Kind {
                 op,
                 region,
@@ -260,7 +267,7 @@ impl<'a> Reader<'a> {
                 doubt: if listens {
                     Doubt::of_listening(op)
                 } else {
-                    Doubt { device, ..Doubt::default() }
+                    Doubt { device, precedes_callback, ..Doubt::default() }
                 },
                 vain: Vain::No,
             };

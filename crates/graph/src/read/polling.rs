@@ -13,6 +13,7 @@ use ripplecast_trace::{Op, RegionKey};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
+use super::usual::rounded_us;
 use super::{Batch, Call, Kind, Vain};
 use crate::health::Waits;
 
@@ -40,9 +41,9 @@ pub(super) fn polls(op: Op) -> bool {
 }
 
 impl Kind {
-    /// Whether it opens and closes nothing.
+    /// Whether it opens and closes nothing, not even after a callback.
     pub(super) fn is_empty(&self) -> bool {
-        self.opens + self.closes == 0
+        self.opens + self.closes == 0 && !self.doubt.precedes_callback
     }
 
     pub(super) fn is_poll(&self) -> bool {
@@ -65,6 +66,13 @@ pub(crate) struct Doubt {
     /// It is a pause or a poll that counts as work, in a run that may have been one wait for the test
     /// that ends it. That test has the run's length before its own start, and the others have 0.
     pub idle_ns: Option<i64>,
+    /// The most work that such a loop holds, or the longest that its file requests lasted, if the rank's
+    /// [earlier steps](super::usual) bound that.
+    pub most_us: Option<u32>,
+    /// It receives a listening thread's message, which the main thread may not have needed then.
+    pub is_heard: bool,
+    /// It is the part of a call before a callback's, and may have waited for any half that is open.
+    pub precedes_callback: bool,
     /// It ends the work of a GPU.
     pub device: Option<ripplecast_trace::DeviceWork>,
     /// As in an [`Action`](ripplecast_tile::Action).
@@ -91,15 +99,6 @@ struct Pause {
     naps: bool,
     /// The region of that compute, if the loop has not been in it.
     stray: Option<RegionKey>,
-}
-
-impl Pause {
-    /// All of it, rounded up to five bits so that loops share their kinds.
-    fn rounded_us(&self) -> u32 {
-        let us = ((self.elapsed_ns + self.flush_ns).max(0) as u64).div_ceil(1_000);
-        let unit = 1 << us.checked_ilog2().unwrap_or(0).saturating_sub(4);
-        us.next_multiple_of(unit).try_into().unwrap_or(u32::MAX)
-    }
 }
 
 /// Pieces of one region's compute, each followed by a poll.
@@ -472,7 +471,8 @@ impl Polling {
             || pieces >= FEWEST_PAUSES && 2 * computed_ns >= length_ns;
         let idle_ns = self.mark_idle(first).or(self.held[first].kind.doubt.idle_ns);
         let last_pause = self.pauses.last().filter(|pause| pause.until > first);
-        let last_pause_us = last_pause.map_or(0, Pause::rounded_us);
+        let last_pause_us = last_pause.map_or(0, |it| rounded_us(it.elapsed_ns + it.flush_ns));
+        let is_heard = self.held[first].kind.doubt.is_heard;
         self.long_pauses +=
             self.pauses.drain(..).filter(|it| it.length_ns >= LONG_NS).count() as u64;
         out.extend(self.held.drain(..first));
@@ -480,7 +480,14 @@ impl Polling {
         let events = self.held.drain(..).map(|call| call.kind.events).sum();
         let kind = Kind {
             events,
-            doubt: Doubt { may_be_work, idle_ns, last_pause_us, file: None, device: None },
+            doubt: Doubt {
+                may_be_work,
+                idle_ns,
+                last_pause_us,
+                is_heard,
+                precedes_callback: last.kind.doubt.precedes_callback,
+                ..Doubt::default()
+            },
             ..last.kind
         };
         self.held.push(Call { start_ns, kind, ..last });

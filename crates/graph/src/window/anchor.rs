@@ -229,7 +229,9 @@ impl<'a> Anchor<'a> {
         } else if self.current.doubted > 0 || kind.idle_ns.is_some() {
             self.note_low_end(edges);
         }
-        if has_open_costs && !kind.may_be_work {
+        if kind.is_heard {
+            self.note_unawaited((call, kind), edges);
+        } else if has_open_costs && !kind.may_be_work {
             self.read_anew(End::High, files);
         } else if !self.current.possible.is_empty() || kind.may_be_work {
             self.note_high_end((call, kind), edges);
@@ -282,11 +284,9 @@ impl<'a> Anchor<'a> {
     fn close_otherwise(&mut self, index: usize, first_close: usize) -> Option<bool> {
         let (call, kind) = (&self.track.calls[index], self.track.kind(index));
         if !kind.may_wait(call) {
-            let running_ns = call.end_ns - call.start_ns - self.track.off_cpu_ns(index);
-            if kind.op == Op::Wait && running_ns > BLIND_WAIT_NS {
-                self.draft.tally.blind_waits.add(running_ns);
+            if kind.op == Op::Wait {
+                self.count_if_blind(index);
             }
-            self.draft.rests_on_times |= kind.op == Op::Wait;
             return Some(true);
         }
         self.begin_again(index);
@@ -294,7 +294,21 @@ impl<'a> Anchor<'a> {
         let (window, banned) = (self.window, self.bans.of(self.rank, index));
         let wait = Wait::new(window, self.rank, index, first_close, banned);
         let is_in_time = |half| window.is_in_time(self.rank, half, call.end_ns);
-        (!self.checks || wait.closed().all(is_in_time)).then(|| self.wait(wait))
+        let lacks_edge =
+            (!self.checks || wait.closed().all(is_in_time)).then(|| self.wait(wait))?;
+        let has_no_cause = kind.precedes_callback && self.current.starts_ns.is_empty();
+        Some(lacks_edge || has_no_cause && self.count_if_blind(index))
+    }
+
+    /// Takes a wait that has no edge, and says whether it is too long for that.
+    fn count_if_blind(&mut self, index: usize) -> bool {
+        let call = &self.track.calls[index];
+        let running_ns = call.end_ns - call.start_ns - self.track.off_cpu_ns(index);
+        if running_ns > BLIND_WAIT_NS {
+            self.draft.tally.blind_waits.add(running_ns);
+        }
+        self.draft.rests_on_times = true;
+        running_ns > BLIND_WAIT_NS
     }
 
     /// Adds the edges that [`Wait::add_edges`] and [`Wait::possible_edges`] would, for the usual call: it
@@ -541,8 +555,13 @@ impl<'a> Anchor<'a> {
                 Some(until(Cause { slot: layout.call(rank, index), start_ns, price }, running_ns))
             }
             End::Low => None,
-            End::High => (files.post.filter(|post| start_ns - post.start_ns > LEAST_DOUBT_NS))
-                .map(|post| until(post, reading.latest_arrival_ns())),
+            End::High => {
+                (files.post.filter(|post| start_ns - post.start_ns > LEAST_DOUBT_NS)).map(|post| {
+                    let most_ns =
+                        track.kind(index).most_us.map(|us| post.start_ns + i64::from(us) * 1_000);
+                    until(post, reading.latest_arrival_ns().min(most_ns.unwrap_or(i64::MAX)))
+                })
+            }
         };
         reading.flights.extend(file);
         let edges = reading.flights.iter().map(|flight| flight.edge);
@@ -568,6 +587,16 @@ impl<'a> Anchor<'a> {
         low.set_entry(self.first_entry + index, kept, end_ns - certain_ns);
     }
 
+    /// At the high end a rank works on, whenever its listening thread hears.
+    #[cold]
+    fn note_unawaited(&mut self, (call, kind): (&Call, &Kind), edges: usize) {
+        let (first_edge, entry) = (self.current.first_edge, self.first_entry + self.current.index);
+        let high = &mut self.draft.ends[End::High as usize];
+        high.dropped.extend(first_edge as u32..(first_edge + edges) as u32);
+        high.worked.extend(kind.may_be_work.then_some(entry));
+        high.set_entry(entry, 0, call.end_ns - call.start_ns);
+    }
+
     /// Possible edges take only the slack that the likeliest `edges` leave, unless their causes came later still.
     #[inline]
     fn note_high_end(&mut self, (call, kind): (&Call, &Kind), edges: usize) {
@@ -576,8 +605,10 @@ impl<'a> Anchor<'a> {
         let latest_ns = possible.iter().map(|cause| cause.start_ns).fold(ready_ns, i64::max);
         let (mut residual_ns, mut more_ns) = (end_ns - latest_ns, 0);
         if kind.may_be_work {
-            // The loop's whole length comes before its edges, so those take in the residual.
-            (more_ns, residual_ns) = (residual_ns, end_ns - call.start_ns);
+            // The loop's work comes before its edges, so those take in the residual. They end a loop that is not all work.
+            let most_us = kind.most_us.filter(|_| latest_ns > call.start_ns);
+            let most_ns = most_us.map_or(i64::MAX, |us| i64::from(us) * 1_000);
+            (more_ns, residual_ns) = (residual_ns, most_ns.min(end_ns - call.start_ns));
             self.draft.ends[End::High as usize].worked.push(entry);
             for at in first_edge..after {
                 let (edge, high) = (self.draft.edge(at), &mut self.draft.ends[End::High as usize]);

@@ -33,6 +33,9 @@ pub(super) struct Kind {
     pub may_be_work: bool,
     /// As in its [`Doubt`](crate::read::Doubt).
     pub idle_ns: Option<i64>,
+    pub most_us: Option<u32>,
+    pub is_heard: bool,
+    pub precedes_callback: bool,
     pub file: Option<FileWait>,
     pub device: Option<ripplecast_trace::DeviceWork>,
 }
@@ -49,6 +52,7 @@ impl Kind {
         // of collective MPI-IO in the call that begins it.
         let (usual_ns, waits_after_ns) = match op {
             _ if closes > 0 => (i64::MIN, i64::MIN),
+            _ if doubt.precedes_callback => (FAR_OVER_NS, FAR_OVER_NS),
             Op::Isend | Op::Start | Op::Named(_) => (FAR_OVER_NS, FAR_OVER_NS),
             Op::Wait => (BLIND_WAIT_NS, i64::MAX),
             Op::Unmodelled(_) => (i64::MIN, i64::MAX),
@@ -69,6 +73,9 @@ impl Kind {
             is_mpi,
             may_be_work: doubt.may_be_work && closes > 0,
             idle_ns: doubt.idle_ns,
+            most_us: doubt.most_us,
+            is_heard: doubt.is_heard && closes > 0,
+            precedes_callback: doubt.precedes_callback,
             file: doubt.file,
             device: doubt.device,
         }

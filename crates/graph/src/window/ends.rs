@@ -151,8 +151,8 @@ pub(super) fn failed(error: impl ToString) -> BuildError {
     BuildError::Failed(error.to_string())
 }
 
-/// Makes two of each of the `worked` entries, which are polling loops whose residual is their whole
-/// length. The first poll keeps the post. That length follows as a gap, and the last poll has the edges.
+/// Makes two of each of the `worked` entries, which are polling loops whose residual is their
+/// work. The first poll keeps the post. That work follows as a gap, and the last poll has the edges.
 fn divide_loops(tile: &mut Tile, worked: &[usize]) {
     if worked.is_empty() {
         return;

@@ -154,7 +154,10 @@ impl<'a> Wait<'a> {
         };
         let can_hold = |half: &Half| half.role.sends() || matches!(half.role, Role::Collective(_));
         let closed = self.closes.clone().filter_map(|close| self.track.closed_half(close));
-        let own = closed.chain(started.filter(|&index| can_hold(&halves[index])));
+        // What a call waits for is known only at its end, which comes after its callback's calls.
+        let earlier = 0..if self.kind.precedes_callback { started.end } else { 0 };
+        let open = earlier.filter(|&index| halves[index].closed_by as usize > self.index + 1);
+        let own = closed.chain(started.filter(|&index| can_hold(&halves[index]))).chain(open);
         let found = own.filter_map(|index| match halves[index].role {
             Role::Void | Role::Probe | Role::From | Role::To => None,
             Role::Collective(_) => self.relay(index, lag),

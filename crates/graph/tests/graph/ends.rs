@@ -25,6 +25,19 @@ fn held(library: &str, trace: &TraceBuilder, late: (usize, u64)) -> [Vec<usize>;
     [at_end(&graph, End::Low), graph.clone(), at_end(&graph, End::High)].map(of)
 }
 
+/// Rank 1's wait runs a callback, which sends to rank 2. Only the wait's end names its message.
+#[test]
+fn a_call_waits_before_its_callback_only_for_a_message_that_had_come_by_then() {
+    for (sent_us, is_held) in [(900, vec![1, 2]), (950, vec![1])] {
+        let mut trace = TraceBuilder::new(3).ranks_per_node(3);
+        trace.rank(0).compute(sent_us * US).send(1, (sent_us + 1) * US);
+        trace.rank(1).irecv(0, 0, US).call(Op::Wait, &[Part::BEFORE_CALLBACK], 903 * US);
+        trace.rank(1).send(2, 904 * US).wait(&[0], (sent_us + 5) * US);
+        trace.rank(2).recv(1, 906 * US);
+        assert_eq!(held(MPICH, &trace, (0, 0)), [&is_held; 3].map(Vec::clone));
+    }
+}
+
 /// The root comes last, so the recording does not show who passes its data on.
 fn downwards(kind: Collective, ranks: u32) -> TraceBuilder {
     let mut trace = TraceBuilder::new(ranks).ranks_per_node(ranks);

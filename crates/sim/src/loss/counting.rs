@@ -138,7 +138,16 @@ impl Counts {
         let mean_ns = (histograms[0].sum() / u128::from(ranks)) as i64;
         let [ns, pieces, piece_ns] = histograms.map(|values| values.median(ranks - count));
         let (amount, piece_ns) = (Amount { ns: ns as i64, pieces }, piece_ns as i64);
-        Some(Median { row, ranks, amount, piece_ns, mean_ns, low_ns, runners })
+        Some(Median {
+            row,
+            ranks,
+            amount,
+            piece_ns,
+            mean_ns,
+            low_ns,
+            runners,
+            has_cut_pieces: false,
+        })
     }
 }
 

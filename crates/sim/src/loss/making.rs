@@ -21,7 +21,7 @@ use super::layout::{Band, Homes, Layout, Part, epoch_rows};
 use super::outline::Outline;
 use super::passes::{CellStore, Pass, Reading, Sought, hash};
 use super::peers::{self, PeerGroup};
-use super::references::{Medians, SeriesKey, count_absent_peers, may_be_rare};
+use super::references::{Medians, SeriesKey, count_absent_peers, may_be_rare, note_cut_pieces};
 use super::stats::median;
 use super::table::{LossTable, Shape};
 use super::thresholds::{FEWEST, LEAST_CALLS_SHARE, LEAST_NS, STEP_PARTS, WIDEST_SCATTER};
@@ -280,6 +280,7 @@ impl<E> Maker<'_, E> {
         medians.extend(kept_medians.map(|(&key, series)| (key, series.clone())));
         measure_steps(plan, &mut groups, &medians, recorded);
         count_absent_peers(plan, &groups, &mut medians);
+        note_cut_pieces(plan, &groups, &mut medians);
         let mut kept_over_ns = kept.map(|table| table.most_over_ns.clone()).unwrap_or_default();
         kept_over_ns.retain(|&column, _| is_kept(column));
         if !judged_columns(&groups, &medians, &kept_over_ns).is_empty() {

@@ -30,6 +30,8 @@ pub(super) struct Median {
     pub low_ns: i64,
     /// Of compute, the ranks that were in the region.
     pub runners: Runners,
+    /// Whether listening threads' messages cut some peers' blocks in two, so that more pieces are not more work.
+    pub has_cut_pieces: bool,
 }
 
 impl Median {
@@ -44,7 +46,7 @@ impl Median {
         if kind == TimeKind::Polling {
             return self.piece_ns as f64 * own.pieces as f64;
         }
-        if own.pieces <= peers.pieces || peers.pieces == 0 {
+        if own.pieces <= peers.pieces || peers.pieces == 0 || self.has_cut_pieces {
             return peers.ns as f64;
         }
         if kind.is_call() {
@@ -102,6 +104,19 @@ pub(super) fn count_absent_peers(plan: &GraphPlan, groups: &[PeerGroup], medians
     }
 }
 
+pub(super) fn note_cut_pieces(plan: &GraphPlan, groups: &[PeerGroup], medians: &mut Medians) {
+    let listens = |peers: &PeerGroup| {
+        !plan.listened.is_empty()
+            && peers.ranks.iter().any(|&it| plan.listened_by(it).compute_ns > 0)
+    };
+    let listen = Vec::from_iter(groups.iter().map(listens));
+    for (&(peers, column), series) in medians {
+        if column.kind == TimeKind::Compute && listen[peers as usize] {
+            series.iter_mut().for_each(|median| median.has_cut_pieces = true);
+        }
+    }
+}
+
 /// The median in a row.
 pub(super) fn median_in(series: &[Median], row: u32) -> Option<&Median> {
     // Most regions run in every step.
@@ -119,13 +134,14 @@ pub(super) mod packed_medians {
     use crate::loss::stats::{bucket, value};
 
     pub fn serialize<S: Serializer>(medians: &Medians, to: S) -> Result<S::Ok, S::Error> {
-        let figures: [fn(&Median) -> i64; 10] = [
+        let figures: [fn(&Median) -> i64; 11] = [
             |it| it.row.into(),
             |it| it.ranks.into(),
             |it| it.mean_ns,
             |it| it.runners.first.into(),
             |it| it.runners.end.into(),
             |it| it.runners.stride.into(),
+            |it| it.has_cut_pieces.into(),
             |it| bucket(it.amount.ns).into(),
             |it| bucket(it.amount.pieces as i64).into(),
             |it| bucket(it.piece_ns).into(),
@@ -136,8 +152,8 @@ pub(super) mod packed_medians {
     }
 
     pub fn deserialize<'a, D: Deserializer<'a>, T: From<Medians>>(from: D) -> Result<T, D::Error> {
-        let series = |(key, figures): (SeriesKey, [Packed; 10])| {
-            let [rows, ranks, means_ns, firsts, ends, strides, buckets @ ..] =
+        let series = |(key, figures): (SeriesKey, [Packed; 11])| {
+            let [rows, ranks, means_ns, firsts, ends, strides, cuts, buckets @ ..] =
                 figures.map(|figure| figure.values());
             let median = |at: usize| {
                 let [ns, pieces, piece_ns, low_ns] =
@@ -146,7 +162,16 @@ pub(super) mod packed_medians {
                 let amount = Amount { ns, pieces: pieces as u64 };
                 let [first, end, stride] = [&firsts, &ends, &strides].map(|it| it[at] as u32);
                 let runners = Runners { first, end, stride };
-                Median { row, ranks, amount, piece_ns, mean_ns, low_ns, runners }
+                Median {
+                    row,
+                    ranks,
+                    amount,
+                    piece_ns,
+                    mean_ns,
+                    low_ns,
+                    runners,
+                    has_cut_pieces: cuts[at] != 0,
+                }
             };
             (key, (0..rows.len()).map(median).collect())
         };

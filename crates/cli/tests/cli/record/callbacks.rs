@@ -3,7 +3,7 @@
 use ripplecast_trace::{Collective, Op, PartKind};
 
 use super::{MPIS, PROGRAMS, Recorded, build, compile, launcher, record, script};
-use crate::support::Site;
+use crate::support::{Site, int};
 
 const SUM: Op = Op::Collective(Collective::Allreduce);
 const BARRIER: Op = Op::Collective(Collective::Barrier);
@@ -60,6 +60,21 @@ fn a_wait_stays_whole_and_before_the_callback_that_it_runs() {
                 receiver.parts("turn").filter(|it| it.kind == PartKind::Complete).count(),
                 10
             );
+        }
+    }
+}
+
+#[test]
+fn a_wait_keeps_its_cause_though_a_generalized_requests_callback_communicates_in_it() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if build(&site, mpi, "generalized") {
+            for case in ["waits", "meets", "sums", "polls"] {
+                ranks(&site, mpi, "generalized", case);
+                let run = site.json(&format!("run {case} --trim rank=0,over=1s,to=3ms"));
+                let change_ns = int(&run["against_recording"]["total"]["change_ns"]);
+                assert!(change_ns < -1_000_000_000, "{mpi} {case}: {run}");
+            }
         }
     }
 }
