@@ -31,6 +31,9 @@ pub enum DoubtKind {
     FewSteps,
     /// A rank took longer than its peers, partly before a listening thread had a message. It worked, or it waited.
     Listening,
+    /// One of a few ranks computes longer than the others, though not by far more than they differ. It is slower, or
+    /// it has more work.
+    Rank,
 }
 
 /// Time that may have been lost, and that no finding or origin holds.

@@ -5,6 +5,7 @@
 //! is left. No answer says "no fault" or "healthy" unless it gives `None`.
 
 mod pieces;
+mod unproven;
 mod words;
 
 use std::collections::BTreeSet;
@@ -118,6 +119,12 @@ impl Run {
         doubts.extend(self.slower_members(table, scope));
         if claim == Claim::Healthy {
             doubts.extend(self.slower_majorities(table, scope)?);
+            doubts.extend(self.slowest_of_few(table, scope));
+            doubts.extend(self.above_quickest(
+                table,
+                scope,
+                self.surpluses_of_last_step(table, scope),
+            ));
             doubts.extend(self.slowdowns_meanwhile(table, scope));
             doubts.extend(self.unlisted_slowdowns(table, scope));
         }
@@ -209,8 +216,8 @@ impl Run {
         Ok(scope.phases.iter().enumerate().filter_map(doubt).collect())
     }
 
-    /// A replay makes what follows a listener's message wait for it, so mending such a rank may gain nothing
-    /// there, though the real one worked on. A part of the run gets its share of the whole run's excess.
+    /// A rank without steps is compared piece by piece, and a listener's messages cut its pieces short.
+    /// A part of the run gets its share of the whole run's excess.
     fn slower_listeners(&self, table: &LossTable, scope: &Scope) -> Vec<Doubt> {
         let (plan, total_ns) = (&self.summary.plan, self.summary.outline.total().0.max(1));
         let in_scope =

@@ -27,6 +27,9 @@ pub(super) fn readings(doubt: &Doubt) -> String {
             "The work of {who} took at least {excess} longer than that of the quicker ranks: they are slow, or \
              they have more to do."
         ),
+        (DoubtKind::Rank, _) => format!(
+            "The work of {who} took {excess} longer than that of its few peers: it is slow, or it has more to do."
+        ),
         (DoubtKind::Member, _) => format!(
             "The steps of {who} took {excess} longer than those of other ranks with the same work: they are \
              slow, or they are another model."

@@ -211,7 +211,10 @@ impl Run {
         let grown = paired
             .unwrap_or_else(|| blocks.iter().map(|block| (*block, growth_ns(block))).collect());
         Ok(grown.into_iter().min_by_key(|&(_, ns)| Reverse(ns)).map(|(block, ns)| {
-            let holds_it = ns as f64 >= ONE_EVENT * excess_ns as f64 && block.ns >= excess_ns;
+            // The blocks do not say which of them are pauses between polls.
+            let holds_it = entry.column().kind != TimeKind::Polling
+                && ns as f64 >= ONE_EVENT * excess_ns as f64
+                && block.ns >= excess_ns;
             Located { block, grown_ns: holds_it.then_some(excess_ns) }
         }))
     }

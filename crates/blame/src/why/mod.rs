@@ -326,7 +326,7 @@ impl<'a> Search<'a> {
         let path = self.path.iter().filter(|piece| piece.within_ns(&self.target.span_ns) > 0);
         why.doubt = self.run.doubt(self.table, &scope.along(path.map(|it| it.rank())), claim)?;
         if let (Verdict::Healthy, Some(doubt)) = (why.verdict, &why.doubt) {
-            let is_uneven = doubt.kind == DoubtKind::Majority;
+            let is_uneven = matches!(doubt.kind, DoubtKind::Majority | DoubtKind::Rank);
             why.verdict = if is_uneven { Verdict::Imbalance } else { Verdict::Undecided };
             why.causes.clear();
         }

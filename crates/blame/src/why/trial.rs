@@ -80,9 +80,12 @@ pub(super) fn gain_to_target_ns(run: &Run, target: &Target, finding: &Finding) -
         Some(wait) => {
             let view = trial.view(wait.window)?;
             let call = view.call(wait)?;
-            let left_ns =
-                if target.is_whole_call { call.end_ns - call.start_ns } else { call.waited_ns() };
-            Ok(target.duration_ns() - left_ns)
+            // A transfer that the wait hid, or that estimated clocks took for waiting, is still to be made.
+            let before = run.view(wait.window)?;
+            let [before_ns, after_ns] =
+                [&before.call(wait)?, &call].map(|it| it.end_ns - it.start_ns);
+            let left_ns = if target.is_whole_call { after_ns } else { call.waited_ns() };
+            Ok((target.duration_ns() - left_ns).min(before_ns - after_ns))
         }
     }
 }

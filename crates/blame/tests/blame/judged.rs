@@ -408,6 +408,26 @@ fn faults_are_named_across_a_jump_of_a_clock() {
     assert_outcomes(&seeds, |all| all.iter().all(|it| it.1 == Outcome::Right));
 }
 
+/// In the first two, the jump was spread over several events. In the others no ties give its size.
+#[test]
+fn a_jump_leaves_no_stall_behind() {
+    assert_outcomes("140000666,140002938,140000362,140003074,140003146", |all| {
+        all.iter().all(|it| it.1 == Outcome::Right)
+    });
+}
+
+/// One of four ranks is 3% slower in the first. In the second, the last found step is slow and has fewer rounds.
+#[test]
+fn a_loss_that_the_table_cannot_prove_is_not_denied() {
+    assert_outcomes("140001125,140003413", |all| all.iter().all(|it| it.1 <= Outcome::CannotTell));
+}
+
+/// Estimated clocks take a transfer for waiting in the first. In the second, pauses share their region with work.
+#[test]
+fn a_removal_takes_only_what_is_named_and_gives_back_what_is_said() {
+    assert_outcomes("140001785,140000903", |all| all.iter().all(|it| it.1 == Outcome::Right));
+}
+
 /// A member that fell behind passes a broadcast on long after the root sent it.
 #[test]
 fn a_late_inner_rank_of_a_broadcast_is_no_wrong_clock() {
