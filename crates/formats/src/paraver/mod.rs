@@ -8,19 +8,23 @@ mod collectives;
 mod file_requests;
 mod header;
 mod line_up;
+mod lines;
 mod names;
 mod polls;
 mod rank;
+mod ranks;
 mod records;
 mod size_unit;
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, ErrorKind, Read};
+use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::sync_channel;
 
 use flate2::bufread::MultiGzDecoder;
 
 use self::header::Header;
+use self::lines::Lines;
 use self::names::Labels;
 use self::records::Records;
 use crate::import::{Job, TRY_PARTIAL, refuse};
@@ -28,8 +32,8 @@ use crate::table::{Fault, Table};
 use crate::{ImportError, Imported};
 
 pub(crate) const MAGIC: &[u8] = b"#Paraver";
-/// Holds the header of a million ranks.
-const MAX_LINE_BYTES: u64 = 64 << 20;
+/// So many batches of lines are parsed ahead.
+const BATCHES_AHEAD: usize = 4;
 
 /// Its path without `.prv` or `.prv.gz`.
 pub(crate) fn stem(path: &Path) -> Option<PathBuf> {
@@ -51,31 +55,6 @@ impl Read for Counted<'_> {
     }
 }
 
-struct Lines<'a> {
-    text: Box<dyn BufRead + 'a>,
-    line: Vec<u8>,
-    number: u64,
-    /// Whether the text ended within a line, or within its compressed stream.
-    is_cut_off: bool,
-}
-
-impl Lines<'_> {
-    fn advance(&mut self) -> Result<bool, String> {
-        self.line.clear();
-        self.number += 1;
-        match self.text.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut self.line) {
-            Ok(_) if self.line.ends_with(b"\n") => return Ok(true),
-            Ok(bytes) if bytes as u64 == MAX_LINE_BYTES => {
-                return Err("the line is longer than the limit of 64 MiB".into());
-            }
-            Ok(bytes) => self.is_cut_off = bytes > 0,
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => self.is_cut_off = true,
-            Err(error) => return Err(format!("{error}; copy the file again")),
-        }
-        Ok(false)
-    }
-}
-
 fn read(
     lines: &mut Lines,
     labels: &Labels,
@@ -86,11 +65,21 @@ fn read(
     lines.advance().map_err(fault(1))?;
     let header = Header::parse(lines.line.trim_ascii()).map_err(fault(1))?;
     let mut records = Records::new(header, job.options.size_unit_bytes.unwrap_or(1));
-    while lines.advance().map_err(|cause| fault(lines.number)(cause))? {
-        let line = (lines.number, lines.line.trim_ascii());
-        records.add(line, labels).map_err(fault(lines.number))?;
-        records.put_aside(false)?;
-    }
+    std::thread::scope(|scope| {
+        let (sender, batches) = sync_channel(BATCHES_AHEAD);
+        let lines = &mut *lines;
+        let parse = move || lines.read_batches(|batch| sender.send(batch).is_ok());
+        std::thread::Builder::new().spawn_scoped(scope, parse).map_err(ImportError::io(path))?;
+        for batch in batches {
+            for (line, kind, fields) in batch.records() {
+                records.add(line, kind, fields, labels).map_err(fault(line))?;
+            }
+            records.put_aside(false)?;
+            batch.fault.map_or(Ok(()), |fault| Err(fault.of(path)))?;
+        }
+        Ok::<_, ImportError>(())
+    })?;
+    records.is_cut_from_run |= lines.names_cutter;
     records.put_aside(true)?;
     records.link();
     Ok(records)
@@ -103,11 +92,11 @@ pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError
     let file = File::open(path).map_err(ImportError::io(path))?;
     let bytes = file.metadata().map_err(ImportError::io(path))?.len();
     let mut file = BufReader::with_capacity(1 << 20, Counted { file, job, bytes });
-    let text: Box<dyn BufRead> = match file.fill_buf().map_err(ImportError::io(path))? {
+    let text: Box<dyn BufRead + Send> = match file.fill_buf().map_err(ImportError::io(path))? {
         [0x1f, 0x8b, ..] => Box::new(BufReader::new(MultiGzDecoder::new(file))),
         _ => Box::new(file),
     };
-    let mut lines = Lines { text, line: Vec::new(), number: 0, is_cut_off: false };
+    let mut lines = Lines::new(text);
     let records = read(&mut lines, &labels, path, job)?;
     let cut_off = lines.is_cut_off || records.ends_early();
     if cut_off && !job.options.partial {
@@ -122,7 +111,7 @@ pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError
     }
     let mut table = Table::new(path, "Paraver trace", bytes);
     (table.cut_off, table.has_regions) = (cut_off, true);
-    let signs = rank::add_rows(&records, (&labels, &hosts), &mut table)?;
+    let signs = ranks::add_rows(&records, (&labels, &hosts), &mut table)?;
     if job.options.size_unit_bytes.is_none() {
         table.counters.extend(signs.check()?.map(|doubt| (doubt.to_owned(), 1)));
     }

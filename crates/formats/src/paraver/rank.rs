@@ -2,7 +2,9 @@
 //! between calls.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::path::Path;
 
+use parking_lot::Mutex;
 use ripplecast_trace::file_waits::{MAY_END_FILE, PAUSES_NS, UNSURE_NS};
 use ripplecast_trace::setup::MERGED_REGIONS;
 use ripplecast_trace::{Collective, CommId, MpiCall, Op, Part, PartKind, Quirk, RankId, Step};
@@ -11,7 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::collectives::{Communicator, Entry};
 use super::file_requests::{Awaited, FileRequests};
 use super::names::{CALLER, Labels, USER_FUNCTION};
-use super::polls::{self, Polling, Polls};
+use super::polls::{Polling, Polls};
 use super::records::{End, Mark, Record, Records};
 use super::size_unit::Signs;
 use crate::ImportError;
@@ -19,9 +21,9 @@ use crate::calls::{
     self, EAGER_BYTES, FILE_CALL, SWITCHED_OFF, UNAWAITED, UNRECORDED, VARYING_ALLTOALLS,
 };
 use crate::import::{Counters, PATH_LEVELS, is_too_deep};
+use crate::table::Fault;
 use crate::table::row::{Names, Row};
-use crate::table::spill::{BINS, Bins};
-use crate::table::{Fault, Table};
+use crate::table::spill::{BINS, Bins, Spill};
 
 const BLIND: Op = MpiCall::UNKNOWN.op;
 /// A send or receive with no message that takes less was with `MPI_PROC_NULL`.
@@ -29,17 +31,31 @@ const NULL_NS: i64 = 100_000;
 const FILE_OR_SEND: &str = "not modelled: waits that may be for a file or for a send";
 const BATCH_ROWS: u64 = 1 << 16;
 
-/// What all ranks read, and the rows that they have made.
+/// What a bin's ranks read, and the rows that they have made.
 struct Context<'a> {
     labels: &'a Labels,
     /// The first communicator of all ranks in their order.
     world: Option<u64>,
     communicators: &'a FxHashMap<u64, Communicator>,
     names: &'a Names,
+    /// Spares the threads from taking turns at `names`.
+    known_names: FxHashMap<String, u32>,
     bins: Bins,
     signs: Signs,
     counters: Counters,
     rows: u64,
+}
+
+impl Context<'_> {
+    fn name(&mut self, name: &str) -> Result<u32, String> {
+        if name.is_empty() {
+            return Ok(0);
+        }
+        if let Some(&known) = self.known_names.get(name) {
+            return Ok(known);
+        }
+        self.names.index(name).inspect(|&new| _ = self.known_names.insert(name.into(), new))
+    }
 }
 
 struct Call {
@@ -135,8 +151,8 @@ impl Rank {
     }
 
     /// The user's functions, or else the name that its caller gives.
-    fn region(&self, site: &str, context: &Context) -> Result<u32, String> {
-        context.names.index(if self.path.is_empty() { site } else { &self.path })
+    fn region(&self, site: &str, context: &mut Context) -> Result<u32, String> {
+        context.name(if self.path.is_empty() { site } else { &self.path })
     }
 
     fn enter(&mut self, function: u64, context: &mut Context) {
@@ -201,7 +217,7 @@ impl Rank {
             let time_ns = stray.map_or(end_ns, |end| end.time_ns.max(self.now_ns.unwrap_or(0)));
             let seen_ns = time_ns.min(self.unseen_until_ns);
             if let Some(now_ns) = self.now_ns.filter(|&now_ns| now_ns < seen_ns) {
-                let counter = context.names.index(SWITCHED_OFF)?;
+                let counter = context.name(SWITCHED_OFF)?;
                 self.push(
                     Row { counter, ..self.row(BLIND, region, [now_ns, seen_ns]) },
                     &[],
@@ -215,7 +231,7 @@ impl Rank {
             if stray.is_none() {
                 return Ok(());
             }
-            let counter = context.names.index("ends of messages that lie in no call")?;
+            let counter = context.name("ends of messages that lie in no call")?;
             self.push(Row { counter, ..self.row(op, region, [time_ns; 2]) }, &parts, context);
         }
     }
@@ -324,7 +340,7 @@ impl Rank {
         if let Some(Polling { op, start_ns, counter }) = polling {
             let op = if (op, awaited) == (Op::Test, Awaited::File) { FILE_CALL } else { op };
             self.compute_until(start_ns, &before, context)?;
-            let counter = context.names.index(counter)?;
+            let counter = context.name(counter)?;
             self.push(
                 Row { counter, ..self.row(op, region, [start_ns, call.start_ns]) },
                 &[],
@@ -351,7 +367,7 @@ impl Rank {
         if may_end_file || counter == FILE_OR_SEND {
             context.counters.add_many(UNSURE_NS, end_ns.abs_diff(call.start_ns));
         }
-        let row = Row { counter: context.names.index(counter)?, ..self.row(op, region, times) };
+        let row = Row { counter: context.name(counter)?, ..self.row(op, region, times) };
         if parts.is_empty() && matches!(function.quirk, Quirk::Probe { blocks: true, .. }) {
             self.release(None, context);
             self.held.push(row);
@@ -423,60 +439,64 @@ fn can_receive(op: Op) -> bool {
     matches!(op, Op::Recv | Op::Sendrecv | Op::Wait | Op::Test)
 }
 
-pub(super) fn add_rows(
-    records: &Records,
-    (labels, hosts): (&Labels, &[String]),
-    table: &mut Table<'_>,
-) -> Result<Signs, ImportError> {
-    let Table { path, names, spill, .. } = table;
-    let (nodes, all) = (&records.header.nodes, &records.communicators);
-    let of_all_ranks = all.iter().filter(|it| it.1.is_world(nodes.len()));
-    let world = of_all_ranks.map(|it| *it.0).min();
-    let context = &mut Context {
-        labels,
-        world,
-        communicators: all,
-        names,
-        bins: Bins::default(),
-        signs: Signs::default(),
-        counters: Counters::default(),
-        rows: 0,
-    };
-    let path = *path;
+/// What the ranks of all bins read.
+#[derive(Clone, Copy)]
+pub(super) struct Sources<'a> {
+    pub records: &'a Records,
+    pub labels: &'a Labels,
+    pub hosts: &'a [String],
+    /// The first communicator of all ranks in their order.
+    pub world: Option<u64>,
+    pub names: &'a Names,
+    pub path: &'a Path,
+}
+
+/// What a bin's ranks have made, beside their rows.
+pub(super) struct Made {
+    pub signs: Signs,
+    pub counters: Counters,
+    pub rows: u64,
+    pub open_loops: u64,
+}
+
+pub(super) fn add_bin(
+    bin: usize,
+    Sources { records, labels, hosts, world, names, path }: Sources<'_>,
+    spill: &Mutex<&mut Spill>,
+) -> Result<Made, ImportError> {
+    let (known_names, bins, signs, counters, rows) = Default::default();
+    let communicators = &records.communicators;
+    let mut context =
+        Context { labels, world, communicators, names, known_names, bins, signs, counters, rows };
     let fault = |line| move |cause| Fault { line, cause }.of(path);
-    let (mut spilled, mut open_loops) = (0, 0);
-    for bin in 0..BINS.min(nodes.len()) {
-        let mut ranks = BTreeMap::new();
-        for (id, &node) in (0..).map(RankId).zip(nodes).skip(bin).step_by(BINS) {
-            let node = node.saturating_sub(1);
-            let host = hosts.get(node as usize).cloned().unwrap_or_else(|| node.to_string());
-            let node = context.names.index(&host).map_err(fault(1))?;
-            ranks.insert(id, Rank { id, node, ..Rank::default() });
-        }
-        records.ends.each_value(bin, |end: Record<End>| {
-            ranks.entry(end.rank).or_default().ends.push_back(end);
-            Ok(())
-        })?;
-        for rank in ranks.values_mut() {
-            rank.ends.make_contiguous().sort_by_key(|end| end.time_ns);
-        }
-        records.marks.each_value(bin, |mark: Record<Mark>| {
-            ranks.entry(mark.rank).or_default().take(mark, context).map_err(fault(mark.line))?;
-            if context.rows >= spilled + BATCH_ROWS {
-                spilled = context.rows;
-                spill.append(std::mem::take(&mut context.bins))?;
-            }
-            Ok(())
-        })?;
-        for mut rank in ranks.into_values() {
-            open_loops += u64::from(rank.polls.are_open());
-            rank.finish(context).map_err(fault(rank.line))?;
-        }
+    let mut ranks = BTreeMap::new();
+    for (id, &node) in (0..).map(RankId).zip(&records.header.nodes).skip(bin).step_by(BINS) {
+        let node = node.saturating_sub(1);
+        let host = hosts.get(node as usize).cloned().unwrap_or_else(|| node.to_string());
+        let node = names.index(&host).map_err(fault(1))?;
+        ranks.insert(id, Rank { id, node, ..Rank::default() });
     }
-    spill.append(std::mem::take(&mut context.bins))?;
-    table.rows = context.rows;
-    table.counters.extend((open_loops > 0).then(|| (polls::UNPLACED.to_owned(), open_loops)));
-    let counters = records.counters.iter().chain(context.counters.iter());
-    table.counters.extend(counters.map(|(name, total)| (name.to_owned(), total)));
-    Ok(std::mem::take(&mut context.signs))
+    records.ends.each_value(bin, |end: Record<End>| {
+        ranks.entry(end.rank).or_default().ends.push_back(end);
+        Ok(())
+    })?;
+    for rank in ranks.values_mut() {
+        rank.ends.make_contiguous().sort_by_key(|end| end.time_ns);
+    }
+    let (mut spilled, mut open_loops) = (0, 0);
+    records.marks.each_value(bin, |mark: Record<Mark>| {
+        ranks.entry(mark.rank).or_default().take(mark, &mut context).map_err(fault(mark.line))?;
+        if context.rows >= spilled + BATCH_ROWS {
+            spilled = context.rows;
+            spill.lock().append(std::mem::take(&mut context.bins))?;
+        }
+        Ok(())
+    })?;
+    for mut rank in ranks.into_values() {
+        open_loops += u64::from(rank.polls.are_open());
+        rank.finish(&mut context).map_err(fault(rank.line))?;
+    }
+    let Context { bins, signs, counters, rows, .. } = context;
+    spill.lock().append(bins)?;
+    Ok(Made { signs, counters, rows, open_loops })
 }

@@ -7,7 +7,6 @@
 //! c:application:id:count:task...
 //! ```
 
-use ripplecast_trace::words::shorten;
 use ripplecast_trace::{CommId, Op, Part, PartKind, RankId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -114,16 +113,10 @@ pub(super) struct Records {
     /// For each lane of a channel, when its last message was sent and posted.
     channels: FxHashMap<(RankId, RankId, i32), Vec<[i64; 2]>>,
     /// Whether the cutter says so, or a call is left that was not entered.
-    is_cut_from_run: bool,
+    pub is_cut_from_run: bool,
     latest_ns: i64,
     batch: ([Bins; 2], u32),
-    fields: Vec<u64>,
-}
-
-fn number(field: &[u8]) -> Result<u64, String> {
-    let text = str::from_utf8(field).unwrap_or_default();
-    let number = text.parse().ok().or_else(|| text.parse().ok().map(i64::cast_unsigned));
-    number.ok_or_else(|| format!("{:?} is not a number", shorten(&String::from_utf8_lossy(field))))
+    pub messages: u64,
 }
 
 impl Records {
@@ -141,25 +134,18 @@ impl Records {
             is_cut_from_run: false,
             latest_ns: 0,
             batch: Default::default(),
-            fields: Vec::new(),
+            messages: 0,
         }
     }
 
-    pub fn add(&mut self, (line, text): (u64, &[u8]), labels: &Labels) -> Result<(), String> {
-        let (kind, rest) = match text {
-            [] | [b'#', ..] => {
-                self.is_cut_from_run |= text.split(|&byte| byte == b':').any(|it| it == b"CUTTER");
-                return Ok(());
-            }
-            [kind, b':', rest @ ..] => (*kind, rest),
-            _ => return Err("this is no record; the file is damaged".into()),
-        };
-        let mut fields = std::mem::take(&mut self.fields);
-        fields.clear();
-        for field in rest.split(|&byte| byte == b':') {
-            fields.push(number(field)?);
-        }
-        match (kind, &fields[..]) {
+    pub fn add(
+        &mut self,
+        line: u64,
+        kind: u8,
+        fields: &[u64],
+        labels: &Labels,
+    ) -> Result<(), String> {
+        match (kind, fields) {
             (b'1', &[_, application, task, thread, begin, end, what]) => {
                 let (rank, time_ns) = (self.rank(application, task)?, self.header.time_ns(begin)?);
                 self.latest_ns = self.latest_ns.max(time_ns);
@@ -199,7 +185,6 @@ impl Records {
             }
             _ => self.counters.add("not modelled: records of an unknown kind"),
         }
-        self.fields = fields;
         self.batch.1 += 1;
         Ok(())
     }
@@ -364,6 +349,7 @@ impl Records {
         }
         lanes.resize(lanes.len().max(lane + 1), [0; 2]);
         lanes[lane] = [sent_ns, posted_ns];
+        self.messages += 1;
         let comm = CommId((lane as u64) << 32);
         let part = |kind, peer| Part { kind, peer, tag, comm, bytes, request: None };
         for (rank, time_ns, what) in [

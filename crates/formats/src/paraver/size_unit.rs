@@ -32,9 +32,22 @@ pub(super) struct Signs {
 impl Signs {
     /// A call went on for `ns` after the last of its messages was sent.
     pub fn note_transfer(&mut self, size: u64, ns: i64) {
-        let Some(class) = size.checked_ilog2() else { return };
-        let (calls, shortest) = self.transfers.entry(class).or_insert((0, (ns, size)));
-        (*calls, *shortest) = (calls.saturating_add(1), (ns, size).min(*shortest));
+        if let Some(class) = size.checked_ilog2() {
+            self.add_transfers(class, 1, (ns, size));
+        }
+    }
+
+    fn add_transfers(&mut self, class: u32, count: u32, least: (i64, u64)) {
+        let (calls, shortest) = self.transfers.entry(class).or_insert((0, least));
+        (*calls, *shortest) = (calls.saturating_add(count), least.min(*shortest));
+    }
+
+    pub fn add(&mut self, other: Self) {
+        for (class, (count, least)) in other.transfers {
+            self.add_transfers(class, count, least);
+        }
+        self.empty_reductions += other.empty_reductions;
+        self.small_reductions += other.small_reductions;
     }
 
     pub fn note_collective(&mut self, entry: &Entry) {

@@ -12,7 +12,7 @@ mod file_polls;
 mod header;
 mod lines;
 mod mentions;
-mod number;
+pub(crate) mod number;
 pub(crate) mod parquet;
 mod probes;
 mod rank;

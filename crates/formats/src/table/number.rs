@@ -30,11 +30,19 @@ pub(super) fn parse(cell: &[u8], style: Style) -> Result<Option<i128>, &'static 
     if cell.is_empty() {
         return Ok(None);
     }
-    if cell.len() <= 19 && cell.iter().all(u8::is_ascii_digit) {
-        let value = cell.iter().fold(0u64, |value, digit| value * 10 + u64::from(digit - b'0'));
-        return Ok(Some(value.into()));
+    match plain_digits(cell) {
+        Some(value) => Ok(Some(value.into())),
+        None => parse_decimal(cell, style),
     }
-    parse_decimal(cell, style)
+}
+
+/// The number in 1 to 19 digits, with nothing else.
+#[inline]
+pub(crate) fn plain_digits(text: &[u8]) -> Option<u64> {
+    let add = |value: u64, digit: &u8| {
+        digit.is_ascii_digit().then(|| value * 10 + u64::from(digit - b'0'))
+    };
+    (1..=19).contains(&text.len()).then(|| text.iter().try_fold(0, add))?
 }
 
 /// Whether a cell, with any spaces or quote before it, starts as a number does.

@@ -15,6 +15,8 @@ use crate::ImportError;
 
 /// Few enough for a small index, and enough that few ranks' chunks are open in one at a time.
 pub(crate) const BINS: usize = 1024;
+/// A value has only numbers, of 10 bytes at most.
+const MAX_VALUE_BYTES: usize = 256;
 const MAX_MEMORY_BYTES: usize = 64 << 20;
 
 pub(crate) struct Bins(Vec<Vec<u8>>);
@@ -26,17 +28,17 @@ impl Default for Bins {
 }
 
 impl Bins {
-    /// For a reader whose records are not yet rows.
+    /// A reader may also put records aside that are not yet rows.
     pub fn push_value(&mut self, rank: RankId, value: &impl Serialize) {
-        postcard::to_io(value, &mut self.0[rank.index() % BINS]).expect("a record serialises");
+        let bin = &mut self.0[rank.index() % BINS];
+        // A value's many short fields are quicker to gather on the stack.
+        let mut bytes = [0; MAX_VALUE_BYTES];
+        bin.extend(&*postcard::to_slice(value, &mut bytes).expect("a record has a bounded size"));
     }
 
     pub fn push(&mut self, row: &Row, parts: &[Part]) {
-        let bin = &mut self.0[row.rank.index() % BINS];
-        postcard::to_io(row, &mut *bin).expect("a row serialises");
-        for part in parts {
-            postcard::to_io(part, &mut *bin).expect("a part serialises");
-        }
+        self.push_value(row.rank, row);
+        parts.iter().for_each(|part| self.push_value(row.rank, part));
     }
 }
 
