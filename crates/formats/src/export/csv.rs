@@ -1,65 +1,86 @@
 //! The event table. Importing it gives the same events back.
 
-use std::io::{self, BufWriter};
+use std::io::{self, BufWriter, Write};
 
-use ripplecast_trace::{Event, RankId, Step};
+use rayon::prelude::*;
+use ripplecast_trace::Step;
+use rustc_hash::FxHashMap;
 
-use super::{Context, Output, TimelineWriter};
-use crate::table::cells::{self, COLUMNS, Envelope};
+use super::Output;
+use super::table::{self, Group, Kind, Row};
+use crate::table::cells::{COLUMNS, Envelope, guard};
 
-pub(super) struct Writer {
-    context: Context,
-    out: csv::Writer<BufWriter<Output>>,
-    rank: RankId,
-    node: String,
-    row: csv::ByteRecord,
-    request: String,
-}
+/// So many rows are one thread's work.
+const PIECE_ROWS: usize = 1 << 14;
+/// So many pieces are held at once.
+const PIECES: usize = 8;
 
-impl Writer {
-    pub fn new(context: Context, out: BufWriter<Output>) -> io::Result<Self> {
-        let mut out = csv::Writer::from_writer(out);
-        out.write_record(COLUMNS)?;
-        let (rank, node, row, request) = Default::default();
-        Ok(Self { context, out, rank, node, row, request })
+pub(super) struct Encoder(BufWriter<Output>);
+
+impl Encoder {
+    pub fn new(mut out: BufWriter<Output>) -> io::Result<Self> {
+        writeln!(out, "{}", COLUMNS.join(","))?;
+        Ok(Self(out))
     }
 }
 
-fn push(row: &mut csv::ByteRecord, number: Option<impl itoa::Integer>) {
-    match number {
-        Some(number) => row.push_field(itoa::Buffer::new().format(number).as_bytes()),
-        None => row.push_field(b""),
-    }
-}
-
-impl TimelineWriter for Writer {
-    fn rank(&mut self, rank: RankId, node: &str) -> io::Result<()> {
-        (self.rank, self.node) = (rank, cells::guard(node).into_owned());
+impl table::Encoder for Encoder {
+    fn write(&mut self, group: &Group) -> io::Result<()> {
+        for rows in group.rows.chunks(PIECES * PIECE_ROWS) {
+            let pieces = rows.par_chunks(PIECE_ROWS).map(|rows| lines(group, rows));
+            for piece in pieces.collect::<io::Result<Vec<_>>>()? {
+                self.0.write_all(&piece)?;
+            }
+        }
         Ok(())
     }
 
-    fn event(&mut self, event: Event<'_>) -> io::Result<()> {
-        let Envelope { peer, tag, comm, bytes } =
-            cells::spell(event.op, event.parts, &mut self.request);
-        self.context.mark_row(self.rank, &mut self.request);
-        let row = &mut self.row;
-        row.clear();
-        push(row, Some(self.rank.0));
-        row.push_field(self.node.as_bytes());
-        push(row, (event.step != Step::NONE).then_some(event.step.0));
-        row.push_field(event.op.word().as_bytes());
-        row.push_field(cells::guard(self.context.region(event.region)).as_bytes());
-        push(row, Some(event.start.0));
-        push(row, Some(event.end.0));
-        push(row, peer);
-        push(row, tag);
-        push(row, comm);
-        push(row, bytes);
-        row.push_field(self.request.as_bytes());
-        Ok(self.out.write_byte_record(row)?)
+    fn finish(mut self) -> io::Result<()> {
+        self.0.flush()
     }
+}
 
-    fn finish(mut self: Box<Self>) -> io::Result<()> {
-        self.out.flush()
+fn lines(group: &Group, rows: &[Row]) -> io::Result<Vec<u8>> {
+    let mut spelled = csv::WriterBuilder::new().flexible(true).from_writer(Vec::new());
+    let (mut places, mut out) = (FxHashMap::default(), Vec::with_capacity(64 * rows.len()));
+    let mut digits = itoa::Buffer::new();
+    for row in rows {
+        let [head, middle, tail, end] = match places.get(&row.kind) {
+            Some(&known) => known,
+            None => {
+                let new = spell(group, &group.kinds[row.kind as usize], &mut spelled)?;
+                *places.entry(row.kind).or_insert(new)
+            }
+        };
+        let texts = spelled.get_ref();
+        out.extend(&texts[head..middle - 1]);
+        if row.step != Step::NONE {
+            out.extend(digits.format(row.step.0).as_bytes());
+        }
+        out.extend(&texts[middle..tail - 1]);
+        out.extend(digits.format(row.start.0).as_bytes());
+        out.push(b',');
+        out.extend(digits.format(row.end.0).as_bytes());
+        out.extend(&texts[tail..end]);
     }
+    Ok(out)
+}
+
+/// Writes as three lines what comes before a row's step, before its times and after them. Gives their bounds.
+fn spell(group: &Group, kind: &Kind, out: &mut csv::Writer<Vec<u8>>) -> io::Result<[usize; 4]> {
+    fn number(digits: &mut itoa::Buffer, number: Option<impl itoa::Integer>) -> &str {
+        number.map_or("", |number| digits.format(number))
+    }
+    let start = out.get_ref().len();
+    let mut line = |cells: &[&str]| {
+        out.write_record(cells)?;
+        out.flush().map(|()| out.get_ref().len())
+    };
+    let ([a, b, c, d], Envelope { peer, tag, comm, bytes }) =
+        (&mut [itoa::Buffer::new(); 4], kind.envelope);
+    let middle = line(&[a.format(kind.rank.0), &guard(group.text(&kind.node)), ""])?;
+    let tail = line(&["", kind.op.word(), &guard(group.text(&kind.region)), ""])?;
+    let (peer, tag, comm, bytes) =
+        (number(a, peer), number(b, tag), number(c, comm), number(d, bytes));
+    Ok([start, middle, tail, line(&["", peer, tag, comm, bytes, group.text(&kind.request)])?])
 }

@@ -5,6 +5,7 @@ mod goal;
 mod pairing;
 mod parquet;
 mod perfetto;
+mod table;
 
 use std::io::{self, BufWriter, Write};
 
@@ -14,6 +15,7 @@ use ripplecast_trace::{
 use rustc_hash::FxHashMap;
 
 pub use self::pairing::{Pairing, Unpaired};
+pub use self::table::table_bytes;
 use crate::calls::has_root;
 use crate::table::cells::{CONTINUED, NO_EVENTS, OVERLAPS};
 
@@ -139,11 +141,13 @@ impl Context {
         }
     }
 
-    /// Takes each row's `request` cell.
-    fn mark_row(&mut self, rank: RankId, request: &mut String) {
+    /// Takes each row's `request` cell, and says whether it added what only this row may have.
+    fn mark_row(&mut self, rank: RankId, request: &mut String) -> bool {
         if self.kept_ranks.binary_search(&rank).is_ok() {
-            return NO_EVENTS.clone_into(request);
+            NO_EVENTS.clone_into(request);
+            return true;
         }
+        let before = request.len();
         let mut add =
             |item: &str| request.extend([if request.is_empty() { "" } else { " " }, item]);
         if let overlaps @ 1.. = std::mem::take(&mut self.overlaps) {
@@ -152,6 +156,7 @@ impl Context {
         if std::mem::take(&mut self.is_continued) {
             add(CONTINUED);
         }
+        request.len() > before
     }
 
     fn region(&self, key: RegionKey) -> &str {
@@ -179,8 +184,8 @@ pub fn writer(
 ) -> io::Result<Box<dyn TimelineWriter>> {
     let out = BufWriter::with_capacity(BUFFER_BYTES, out);
     Ok(match format {
-        Format::Csv => Box::new(csv::Writer::new(context, out)?),
-        Format::Parquet => Box::new(parquet::Writer::new(context, out)?),
+        Format::Csv => Box::new(table::Writer::new(context, csv::Encoder::new(out)?)),
+        Format::Parquet => Box::new(table::Writer::new(context, parquet::Encoder::new(out)?)),
         Format::Perfetto => Box::new(perfetto::Writer::new(context, out)),
         Format::Goal => Box::new(goal::Writer::new(context, out)?),
     })

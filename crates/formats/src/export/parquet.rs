@@ -3,47 +3,33 @@
 use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parquet::basic::{Compression, Encoding};
+use parquet::column::writer::{ColumnCloseResult, get_column_writer, get_typed_column_writer};
 use parquet::data_type::{ByteArray, ByteArrayType, DataType, Int64Type};
 use parquet::errors::ParquetError;
-use parquet::file::properties::WriterProperties;
-use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
+use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesPtr};
+use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::parser::parse_message_type;
-use ripplecast_trace::{Event, Nanos, RankId, Step};
-use rustc_hash::FxHashMap;
+use parquet::schema::types::ColumnDescPtr;
+use rayon::prelude::*;
+use ripplecast_trace::{RankId, Step};
 
-use super::{Context, Output, TimelineWriter};
-use crate::table::cells::{self, COLUMNS, Column, Envelope, WAIT_COLUMNS};
+use super::Output;
+use super::table::{self, Group, Kind, Row};
+use crate::table::cells::{COLUMNS, Column, WAIT_COLUMNS};
 
-const GROUP_ROWS: usize = 1 << 18;
 const TEXTS: [Column; 4] = [Column::Node, Column::Op, Column::Region, Column::Request];
+/// So many values go to the library at once.
+const BATCH_ROWS: usize = 4096;
 
-/// One column of the open row group. A text is held as its index.
-#[derive(Default)]
-struct Values {
-    present: Vec<i16>,
-    values: Vec<i64>,
-}
+type Chunk = Result<(Bytes, ColumnCloseResult), ParquetError>;
 
-pub(super) struct Writer {
-    context: Context,
-    out: SerializedFileWriter<BufWriter<Output>>,
-    columns: [Values; COLUMNS.len() + WAIT_COLUMNS.len()],
-    texts: Vec<ByteArray>,
-    text_index: FxHashMap<String, i64>,
-    rank: RankId,
-    node: String,
-    request: String,
-    /// Of the next event.
-    wait: Option<(Nanos, RankId)>,
-}
+pub(super) struct Encoder(SerializedFileWriter<BufWriter<Output>>);
 
-fn is_text(column: usize) -> bool {
-    TEXTS.iter().any(|&text| text as usize == column)
-}
-
-impl Writer {
-    pub fn new(context: Context, out: BufWriter<Output>) -> io::Result<Self> {
+impl Encoder {
+    pub fn new(out: BufWriter<Output>) -> io::Result<Self> {
+        let is_text = |column| TEXTS.iter().any(|&text| text as usize == column);
         let field = |(column, name): (usize, &&str)| match is_text(column) {
             true => format!("optional binary {name} (STRING);"),
             false if column == Column::Comm as usize => {
@@ -59,92 +45,93 @@ impl Writer {
                 .set_column_dictionary_enabled(time.into(), false)
                 .set_column_encoding(time.into(), Encoding::DELTA_BINARY_PACKED);
         }
-        let out = SerializedFileWriter::new(out, Arc::new(schema), Arc::new(properties.build()))?;
-        let (columns, texts, text_index, rank, node, request) = Default::default();
-        Ok(Self { context, out, columns, texts, text_index, rank, node, request, wait: None })
+        // Every group has all of these texts, so their bounds would let no reader skip one.
+        for text in [Column::Op, Column::Region, Column::Request] {
+            let name = COLUMNS[text as usize].into();
+            properties = properties.set_column_statistics_enabled(name, EnabledStatistics::None);
+        }
+        Ok(Self(SerializedFileWriter::new(out, Arc::new(schema), Arc::new(properties.build()))?))
+    }
+}
+
+impl table::Encoder for Encoder {
+    fn write(&mut self, group: &Group) -> io::Result<()> {
+        let (columns, properties) = (self.0.schema_descr().columns(), self.0.properties());
+        let encode = |column: &ColumnDescPtr| ColumnOf { group, column, properties }.encode();
+        let chunks: Vec<Chunk> = columns.par_iter().with_max_len(1).map(encode).collect();
+        let mut out = self.0.next_row_group()?;
+        for chunk in chunks {
+            let (bytes, closed) = chunk?;
+            out.append_column(&bytes, closed)?;
+        }
+        Ok(out.close().map(drop)?)
     }
 
-    fn write_group(&mut self) -> Result<(), ParquetError> {
-        let mut group = self.out.next_row_group()?;
-        for (column, Values { present, values }) in self.columns.iter_mut().enumerate() {
-            if is_text(column) {
-                let texts: Vec<_> =
-                    values.iter().map(|&i| self.texts[i as usize].clone()).collect();
-                write_column::<ByteArrayType>(&mut group, &texts, present)?;
-            } else {
-                write_column::<Int64Type>(&mut group, values, present)?;
+    fn finish(self) -> io::Result<()> {
+        self.0.into_inner()?.flush()
+    }
+}
+
+struct ColumnOf<'a> {
+    group: &'a Group,
+    column: &'a ColumnDescPtr,
+    properties: &'a WriterPropertiesPtr,
+}
+
+impl<'a> ColumnOf<'a> {
+    fn encode(&self) -> Chunk {
+        let group = self.group;
+        match self.column.name() {
+            "rank" => self.numbers_of_kinds(|kind| Some(kind.rank.0.into())),
+            "node" => self.texts(|kind| group.text(&kind.node)),
+            "step" => self.numbers(|row| (row.step != Step::NONE).then_some(row.step.0.into())),
+            "op" => self.texts(|kind| kind.op.word()),
+            "region" => self.texts(|kind| group.text(&kind.region)),
+            "start_ns" => self.numbers(|row| Some(row.start.0)),
+            "end_ns" => self.numbers(|row| Some(row.end.0)),
+            "peer" => self.numbers_of_kinds(|kind| kind.envelope.peer.map(i64::from)),
+            "tag" => self.numbers_of_kinds(|kind| kind.envelope.tag.map(i64::from)),
+            "comm" => self.numbers_of_kinds(|kind| kind.envelope.comm.map(u64::cast_signed)),
+            "bytes" => self.numbers_of_kinds(|kind| kind.envelope.bytes.map(u64::cast_signed)),
+            "request" => self.texts(|kind| group.text(&kind.request)),
+            "waited_ns" => self.numbers(|row| Some(row.waited.0)),
+            "waited_for" => {
+                self.numbers(|row| (row.awaited != RankId::NONE).then_some(row.awaited.0.into()))
             }
-            present.clear();
+            other => unreachable!("the table has no column {other}"),
+        }
+    }
+
+    fn numbers(&self, value: impl Fn(&Row) -> Option<i64>) -> Chunk {
+        self.values::<Int64Type>(value)
+    }
+
+    fn numbers_of_kinds(&self, value: impl Fn(&Kind) -> Option<i64>) -> Chunk {
+        self.numbers(|row| value(&self.group.kinds[row.kind as usize]))
+    }
+
+    fn texts(&self, text: impl Fn(&'a Kind) -> &'a str) -> Chunk {
+        let value = |kind| Some(text(kind)).filter(|text| !text.is_empty()).map(ByteArray::from);
+        let values = Vec::from_iter(self.group.kinds.iter().map(value));
+        self.values::<ByteArrayType>(|row| values[row.kind as usize].clone())
+    }
+
+    fn values<T: DataType>(&self, value: impl Fn(&Row) -> Option<T::T>) -> Chunk {
+        let mut bytes = TrackedWrite::new(Vec::new());
+        let pages = Box::new(SerializedPageWriter::new(&mut bytes));
+        let writer = get_column_writer(self.column.clone(), self.properties.clone(), pages);
+        let mut writer = get_typed_column_writer::<T>(writer);
+        let (mut values, mut present) = (Vec::new(), Vec::new());
+        for rows in self.group.rows.chunks(BATCH_ROWS) {
             values.clear();
-        }
-        self.texts.clear();
-        self.text_index.clear();
-        group.close().map(drop)
-    }
-}
-
-fn write_column<T: DataType>(
-    group: &mut SerializedRowGroupWriter<'_, BufWriter<Output>>,
-    values: &[T::T],
-    present: &[i16],
-) -> Result<(), ParquetError> {
-    let mut column = group.next_column()?.expect("the schema has this column");
-    column.typed::<T>().write_batch(values, Some(present), None)?;
-    column.close()
-}
-
-impl TimelineWriter for Writer {
-    fn rank(&mut self, rank: RankId, node: &str) -> io::Result<()> {
-        (self.rank, self.node) = (rank, node.to_owned());
-        Ok(())
-    }
-
-    fn wait(&mut self, length: Nanos, awaited: RankId) {
-        self.wait = Some((length, awaited));
-    }
-
-    fn event(&mut self, event: Event<'_>) -> io::Result<()> {
-        let Envelope { peer, tag, comm, bytes } =
-            cells::spell(event.op, event.parts, &mut self.request);
-        self.context.mark_row(self.rank, &mut self.request);
-        let mut text = |text: &str| {
-            if !text.is_empty() && !self.text_index.contains_key(text) {
-                self.text_index.insert(text.to_owned(), self.texts.len() as i64);
-                self.texts.push(text.into());
+            present.clear();
+            for value in rows.iter().map(&value) {
+                present.push(i16::from(value.is_some()));
+                values.extend(value);
             }
-            self.text_index.get(text).copied()
-        };
-        let (waited, awaited) = self.wait.take().unzip();
-        let row = [
-            Some(self.rank.0.into()),
-            text(&self.node),
-            (event.step != Step::NONE).then_some(event.step.0.into()),
-            text(event.op.word()),
-            text(self.context.region(event.region)),
-            Some(event.start.0),
-            Some(event.end.0),
-            peer.map(i64::from),
-            tag.map(i64::from),
-            comm.map(u64::cast_signed),
-            bytes.map(u64::cast_signed),
-            text(&self.request),
-            Some(waited.unwrap_or_default().0),
-            awaited.filter(|&rank| rank != RankId::NONE).map(|rank| rank.0.into()),
-        ];
-        for (column, value) in self.columns.iter_mut().zip(row) {
-            column.present.push(value.is_some().into());
-            column.values.extend(value);
+            writer.write_batch(&values, Some(&present), None)?;
         }
-        if self.columns[0].present.len() == GROUP_ROWS {
-            self.write_group()?;
-        }
-        Ok(())
-    }
-
-    fn finish(mut self: Box<Self>) -> io::Result<()> {
-        if !self.columns[0].present.is_empty() {
-            self.write_group()?;
-        }
-        self.out.into_inner()?.flush()
+        let closed = writer.close()?;
+        Ok((bytes.into_inner()?.into(), closed))
     }
 }

@@ -30,6 +30,8 @@ const QUICK_EVENTS: u64 = 32_000_000;
 const THREAD_EVENTS: u64 = 100_000;
 /// However small the windows are, a few more pay for reading the tiles of many.
 const SWEEP_THREAD_EVENTS: u64 = 500_000;
+const STREAM_THREAD_EVENTS: u64 = 250_000;
+const MOST_STREAM_THREADS: u64 = 8;
 const MOST_SWEEP_THREADS: u64 = 16;
 /// A question about a temporary snapshot shares its threads with up to so many builds and runs.
 const MOST_RIVALS: usize = 3;
@@ -191,7 +193,11 @@ impl Opened {
             Work::Sweep { events: ..=QUICK_EVENTS } => (quick, 2 * window_bytes, all),
             Work::Sweep { .. } => (wide, 2 * window_bytes, all),
             Work::Task { bytes, .. } => (tasks, bytes, all),
-            Work::Stream { bytes } => (exports, window_bytes + window_bytes.max(bytes), half),
+            Work::Stream { bytes } => {
+                let encoding = (plan.events() / STREAM_THREAD_EVENTS).min(MOST_STREAM_THREADS);
+                let encoding = (encoding as usize).min(self.server.config.threads / 2);
+                (exports, window_bytes + window_bytes.max(bytes), half.max(encoding))
+            }
         };
         let bytes = match work {
             Work::Path { .. } | Work::Sweep { .. } => {

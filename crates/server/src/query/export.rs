@@ -14,7 +14,9 @@ use ripplecast_api::queries::{
 };
 use ripplecast_api::{ApiError, RunId};
 use ripplecast_blame::{BlameError, Retimed, Run, Summary, Timed};
-use ripplecast_formats::export::{Arrow, Context, Format, Pairing, TimelineWriter, writer};
+use ripplecast_formats::export::{
+    Arrow, Context, Format, Pairing, TimelineWriter, table_bytes, writer,
+};
 use ripplecast_graph::Finding;
 use ripplecast_store::SealedTrace;
 use ripplecast_tile::Phase;
@@ -62,7 +64,7 @@ pub async fn export(
     };
     let trace = server.open_trace(&opened.trace).await?;
     let events = summary.events_in(summary.windows_of_any(&phases));
-    let bytes = events.min(BATCH_ENTRIES) * 2 * size_of::<Timed>() as u64;
+    let bytes = events.min(BATCH_ENTRIES) * 2 * size_of::<Timed>() as u64 + table_bytes(events);
 
     let request = format!("{run} {query:?}");
     let write = move |opened: &Opened, run: &Run, out| {
@@ -348,11 +350,12 @@ impl Export<'_> {
         let mut left = count(own);
         let (mut index, mut ahead) =
             ((own.first_event - body.first_event) as usize, Vec::new().into_iter());
-        let mut next_event = own.first_event;
+        let (mut next_event, mut known) = (own.first_event, None);
         for mut timed in own.entries.iter().copied() {
             next_event += u64::from(timed.events);
-            let (step, mut first_start) =
-                (plan.step_of(timed.phase).unwrap_or(Step::NONE), Nanos::ZERO);
+            known.take_if(|(phase, _)| *phase != timed.phase);
+            let step_now = || (timed.phase, plan.step_of(timed.phase).unwrap_or(Step::NONE));
+            let (step, mut first_start) = (known.get_or_insert_with(step_now).1, Nanos::ZERO);
             for within in 0..timed.events {
                 while index == body.len() {
                     if ahead.len() == 0 {
