@@ -1,4 +1,4 @@
-# Estimated clocks were told as fact (partly open)
+# Estimated clocks were told as fact
 
 **Found by** the project's own judge, in seeds 801, 52003298 and 52001329, and by a tester (a model). These parts are fixed, or give both readings where two truths give the same rows.
 
@@ -13,20 +13,13 @@
 | A jump that breaks no order was a stall | The rows are the same | Both readings, in `why`, `stalls` and `diagnose` | `clock_doubt` in `crates/blame` builds both twins |
 | A reduce's inner rank is tied to the wrong member (52001329) | A later entry under a clock that is less ahead gives the same rows | Both readings, in `waits`. `why` says that the hop goes by the times | `combined::a_wait_that_estimated_clocks_tie_...` |
 | A stall of a whole node beside its jump, in 16 of 3,500 programs | The jump was spread over all events between two sampled times, or only the part that causality demands was taken out | Fixed: [one event, and its whole excess](clock-jumps.md#one-event-and-all-of-the-jump) | `judged::a_jump_leaves_no_stall_behind` |
-| Among true clocks, a jump that broke no order was a plain stall | Such stalls were sought only after a repair | Both readings, in imports that are built as a whole | `clock_doubt`, with and without an offset |
+| Among true clocks, a jump that broke no order was a plain stall | Such stalls were sought only after a repair | Both readings, if a whole node has it, no other node is delayed, and the node never catches up | `clock_doubt`, with and without an offset |
 
 Dropping the edges of the reduce would turn waits of up to 94 ms into fixed costs, and members that run in step offer many false bounds for the clocks, so neither was built.
 
 **Limits.** A jump that is smaller than the scatter of its events may be taken out of the wrong one, which the health report says. That makes one event so much longer, and another shorter.
 A stall of a whole node in the very event that held a jump goes with the jump, as far as no other node waited for it.
+A jump that breaks no order, and that all ranks of its node had within calls, is told as time in those calls. So is one in a rank's last wait.
 
-**Open.** Among true clocks, the stalls that may be jumps come from the first survey's sample of about 65,000 events. So a jump that breaks no order is still told as a plain stall
-
-- in an import that is built forward (from 20 s and about a million events), which samples only its beginning;
-- in another large import, if it is not far longer than the time between two sampled calls of a rank;
-- after a rank's last sampled call, if the job's last exchange is a collective of all ranks.
-
-A jump within a rank's last wait is told as a slow call. The recorder's clock cannot be set, so no recording has any of this.
-
-**Not tried.** Each rank's survey could keep its few longest events, which give a node's silences at any size. Whether a later call refutes a jump is known only to the windows, or to a replay.
-
+**Among true clocks,** the build first sought such stalls in its sample, as it does after a repair. That missed small jumps in large imports, and all in those that are built forward, which sample only their beginning.
+The answers now decide it from the stall's wave, which `why` follows anyway, for up to 8 million events. `stalls` and `diagnose` follow it only if no cut comes later and no other node has a wait of half its length. Builds pay nothing.

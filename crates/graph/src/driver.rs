@@ -424,8 +424,6 @@ async fn settle_reading(
         repair.apply(&mut spec.reading);
         repair.report(&mut findings);
         stale = true;
-    } else if input.header.clocks_may_jump() {
-        findings.possible_jumps.extend(clock::possible_jumps(&survey));
     }
     if stale {
         survey = workers.look(&spec).await?;

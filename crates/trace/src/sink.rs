@@ -32,11 +32,6 @@ impl TraceHeader {
         self.source.starts_with("recorded under ") && self.source.contains(Self::BEFORE_IDENTITY)
     }
 
-    /// Whether a clock may have been set during the run. The recorder's cannot be, nor the generator's.
-    pub fn clocks_may_jump(&self) -> bool {
-        !self.is_recording() && !self.source.starts_with("generated: ")
-    }
-
     /// What all traces of one recorded launch have in common, also those that follow a gap.
     pub fn launch(&self) -> Option<&str> {
         self.source.rsplit_once(Self::BEFORE_IDENTITY)?.1.split(',').next()

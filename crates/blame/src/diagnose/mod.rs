@@ -80,7 +80,6 @@ impl Case<'_> {
             let place = |at: u32| order.iter().position(|&other| other == at as usize);
             finding.behind = finding.behind.and_then(place).map(|place| place as u32);
             finding.scenario = self.arguments(&listed[at].scenario);
-            crate::clock_doubt::add_to_finding(self.plan, &mut finding);
             if let Some(cost_ns) = finding.judged_cost_ns {
                 finding.text += &format!(", which cost these steps {}", time(cost_ns));
             }
@@ -178,6 +177,7 @@ impl Case<'_> {
         let mended = listed.iter().filter(|it| !it.candidate.mend.mend.is_empty()).count();
         let (mut findings, lead) = self.findings(&listed);
         for finding in &mut findings {
+            self.run.add_clock_to_finding(self.table, finding)?;
             self.run.add_sources(finding)?;
         }
         let (exclude, spells) = self.hosts_to_exclude(&listed)?;

@@ -86,7 +86,9 @@ impl Run {
         let others = why.runners_up.iter().chain(&why.absorbed).map(|origin| origin.rank);
         let named = why.causes.iter().map(|cause| cause.rank).chain(others);
         crate::listening::widen(&self.summary.plan, named, &mut why.answer);
-        crate::clock_doubt::add_to_why(&self.summary.plan, &mut why);
+        let of_whole =
+            || (!whole).then(|| self.explain(losses, (step, rank, at), true)).transpose();
+        self.add_clock_to_why(losses.0, &mut why, || Ok(of_whole()?.and_then(|it| it.reach)))?;
         if let Some(rank) = rank {
             notes::own_delay(&mut why, losses, (rank, phase));
         }

@@ -8,9 +8,9 @@ use std::collections::BTreeSet;
 use ripplecast_trace::setup::{KEEP_CLOCKS, NO_NODE, REPAIR_CLOCKS};
 use ripplecast_trace::{Nanos, RankId};
 
+use super::Evidence;
 use super::nodes::Joined;
 use super::ties::Ties;
-use super::{Evidence, possible};
 use crate::health::{Findings, duration};
 use crate::{BuildError, Survey};
 
@@ -46,22 +46,6 @@ pub(crate) fn needs_repair(
     findings.possible_jumps = doubt.possible_jumps;
     findings.add("clocks_unchecked", doubt.receivers, true, text);
     Ok(false)
-}
-
-/// The stalls that may be jumps, in a trace whose times are kept.
-pub(crate) fn possible_jumps(survey: &Survey) -> Vec<(RankId, Nanos)> {
-    let hosts = survey.hosts();
-    // A jump before a meeting of all ranks breaks its order.
-    let meetings = survey.meetings.values().flatten().filter(|meeting| meeting.binds);
-    let met_ns = meetings.map(|meeting| meeting.last_exit_ns).max();
-    if survey.counters.contains_key(KEEP_CLOCKS)
-        || hosts.iter().all(|host| *host == hosts[0])
-        || survey.ranks.iter().all(|rank| rank.exchanged_ns <= met_ns)
-    {
-        return Vec::new();
-    }
-    let spans = Vec::from_iter(survey.ranks.iter().map(|rank| [rank.start_ns, rank.end_ns]));
-    possible::jumps((&survey.samples, &[]), (&hosts, &spans), &[])
 }
 
 /// Whether [`needs_repair`] may have anything to say.

@@ -22,7 +22,7 @@ mod ties;
 use ripplecast_trace::{ClockSample, Nanos};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::doubt::{breaks_causality, is_in_doubt, needs_repair, possible_jumps};
+pub(crate) use self::doubt::{breaks_causality, is_in_doubt, needs_repair};
 pub(crate) use self::evidence::Evidence;
 pub(crate) use self::jumps::Jump;
 pub(crate) use self::listing::Listed;
