@@ -72,6 +72,7 @@ impl Run {
         let changes = Changes::of(self.replayer.model());
         let recorded = match changes.need_recorded_table() {
             _ if self.replayer.model().has_recorded_table() => return of_recording(),
+            _ if self.summary.plan.reshaping.is_some() => None,
             true => Some(self.table(true, of_recording)?),
             false => self.table(true, || Err(BlameError::Abandoned)).ok(),
         };

@@ -78,6 +78,7 @@ pub(crate) fn recipe(
         None => shards::shards(&survey.ranks, &rank_node, nodes.len()),
     };
     let plan = GraphPlan {
+        reshaping: None,
         origin: Nanos(origin_ns),
         rank_start: survey.ranks.iter().map(start).collect(),
         regions: regions.collect(),

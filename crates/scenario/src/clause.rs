@@ -8,7 +8,7 @@ use serde::de::{Deserializer, Error};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{ScenarioError, refuse, whole};
+use super::{FILE_SETTINGS, ScenarioError, refuse, whole};
 
 /// Settings by name. It can also be given as the flag's text, `node=417,share=2%`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
@@ -56,10 +56,13 @@ impl FromStr for Clause {
 
 impl fmt::Display for Clause {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let setting = |(key, value): (&String, &String)| match key.as_str() {
-            "detours" => format!("detours=({} lines)", value.lines().count()),
-            _ => format!("{key}={}", write_value(value, begins_a_setting)),
-        };
+        let setting =
+            |(key, value): (&String, &String)| match FILE_SETTINGS.iter().any(|own| own.1 == key) {
+                true => {
+                    format!("{key}=({} lines)", value.lines().count())
+                }
+                false => format!("{key}={}", write_value(value, begins_a_setting)),
+            };
         f.write_str(&self.0.iter().map(setting).collect::<Vec<_>>().join(","))
     }
 }
@@ -67,7 +70,11 @@ impl fmt::Display for Clause {
 /// The name of the setting with which a text begins, and what follows its `=`.
 fn named(text: &str) -> Option<(&str, &str)> {
     let (key, rest) = text.split_at(text.find(['=', ','])?);
-    Some((key.trim(), rest.strip_prefix('=')?)).filter(|it| it.0.chars().all(char::is_alphabetic))
+    Some((key.trim(), rest.strip_prefix('=')?)).filter(|it| is_name(it.0))
+}
+
+fn is_name(text: &str) -> bool {
+    text == "per-node" || text.chars().all(char::is_alphabetic)
 }
 
 /// A list of ranks, or the name of a C++ function, has commas of its own.

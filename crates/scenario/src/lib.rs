@@ -15,6 +15,10 @@ use utoipa::ToSchema;
 
 pub use clause::{Clause, has_blank_value, read_values};
 
+/// The flags that take a `file`, and the settings that hold its text.
+const FILE_SETTINGS: [(&str, &str); 3] =
+    [("jitter", "detours"), ("place", "hosts"), ("network", "topology")];
+
 /// What is wrong with a scenario, and how to put it right.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
@@ -122,6 +126,14 @@ pub struct Scenario {
     pub network: Vec<Clause>,
     #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "clause::clauses")]
     pub loggp: Vec<Clause>,
+    #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "clause::clauses")]
+    pub overlap: Vec<Clause>,
+    #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "clause::clauses")]
+    pub drop: Vec<Clause>,
+    #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "clause::clauses")]
+    pub merge: Vec<Clause>,
+    #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "clause::clauses")]
+    pub place: Vec<Clause>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub costs: Option<Costs>,
     #[serde(skip_serializing_if = "Option::is_none", alias = "noise-clock")]
@@ -136,9 +148,32 @@ pub struct Scenario {
     pub sweep: Option<Sweep>,
 }
 
+/// A scenario's lists of clauses, in the order of its flags.
+macro_rules! lists {
+    ($own:ident, $($borrow:tt)+) => {
+        [
+            $($borrow)+ $own.jitter,
+            $($borrow)+ $own.slow_comm,
+            $($borrow)+ $own.slow_compute,
+            $($borrow)+ $own.slow_io,
+            $($borrow)+ $own.delay,
+            $($borrow)+ $own.shorten,
+            $($borrow)+ $own.trim,
+            $($borrow)+ $own.balance,
+            $($borrow)+ $own.mend,
+            $($borrow)+ $own.network,
+            $($borrow)+ $own.loggp,
+            $($borrow)+ $own.overlap,
+            $($borrow)+ $own.drop,
+            $($borrow)+ $own.merge,
+            $($borrow)+ $own.place,
+        ]
+    };
+}
+
 impl Scenario {
     /// The flags that take clauses.
-    pub const CLAUSE_FLAGS: [&str; 11] = [
+    pub const CLAUSE_FLAGS: [&str; 15] = [
         "jitter",
         "slow-comm",
         "slow-compute",
@@ -150,71 +185,37 @@ impl Scenario {
         "mend",
         "network",
         "loggp",
+        "overlap",
+        "drop",
+        "merge",
+        "place",
     ];
 
     /// Those of them that mend the trace before the others apply, unless they say `times=predicted`.
     pub const MENDS: [&str; 3] = ["shorten", "trim", "balance"];
 
+    /// Those of them that change the graph itself, as `--network` does with `switch`.
+    pub const RESHAPING: [&str; 4] = ["overlap", "drop", "merge", "place"];
+
     /// Each flag with its clauses, in the order of [`Self::CLAUSE_FLAGS`].
     pub fn clause_lists(&self) -> impl Iterator<Item = (&'static str, &Vec<Clause>)> {
-        let Self {
-            jitter,
-            slow_comm,
-            slow_compute,
-            slow_io,
-            delay,
-            shorten,
-            trim,
-            balance,
-            mend,
-            network,
-            loggp,
-            ..
-        } = self;
-        let lists = [
-            jitter,
-            slow_comm,
-            slow_compute,
-            slow_io,
-            delay,
-            shorten,
-            trim,
-            balance,
-            mend,
-            network,
-            loggp,
-        ];
-        Self::CLAUSE_FLAGS.into_iter().zip(lists)
+        Self::CLAUSE_FLAGS.into_iter().zip(lists!(self, &))
+    }
+
+    /// Only the clauses that change the graph itself.
+    #[must_use]
+    pub fn reshaping(&self) -> Self {
+        let mut own = Self::default();
+        for (flag, clause) in self.clauses() {
+            if Self::RESHAPING.contains(&flag) || clause.0.contains_key("switch") {
+                own.add_clause(flag, clause.clone()).expect("it is a flag");
+            }
+        }
+        own
     }
 
     pub fn clauses_mut(&mut self, flag: &str) -> Result<&mut Vec<Clause>, ScenarioError> {
-        let Self {
-            jitter,
-            slow_comm,
-            slow_compute,
-            slow_io,
-            delay,
-            shorten,
-            trim,
-            balance,
-            mend,
-            network,
-            loggp,
-            ..
-        } = self;
-        let lists = [
-            jitter,
-            slow_comm,
-            slow_compute,
-            slow_io,
-            delay,
-            shorten,
-            trim,
-            balance,
-            mend,
-            network,
-            loggp,
-        ];
+        let lists = lists!(self, &mut);
         let wanted = flag.replace('_', "-");
         match Self::CLAUSE_FLAGS.into_iter().zip(lists).find(|(name, _)| *name == wanted) {
             Some((_, list)) => Ok(list),
@@ -346,7 +347,7 @@ impl Scenario {
         self.and(&mends)
     }
 
-    /// The command-line arguments that make it, but for the text of measured detours.
+    /// The command-line arguments that make it, but for the texts of files.
     pub fn words(&self) -> Vec<String> {
         let stalls = self.remove_stall.iter().map(|clause| ("remove-stall", clause));
         let clauses = stalls.chain(self.clauses()).map(|(flag, clause)| (flag, clause.to_string()));
@@ -386,14 +387,16 @@ impl Scenario {
         toml::from_str(text).map_err(|error| ScenarioError(error.to_string().trim_end().into()))
     }
 
-    /// Puts the text of each `--jitter file=PATH` into the scenario, since servers cannot read it.
+    /// Puts the text of each `file=PATH` into the scenario, since servers cannot read it.
     pub fn inline_files<E>(
         &mut self,
         mut read: impl FnMut(&str) -> Result<String, E>,
     ) -> Result<(), E> {
-        for clause in &mut self.jitter {
-            if let Some(path) = clause.0.remove("file") {
-                clause.0.insert("detours".to_owned(), read(&path)?);
+        for (flag, setting) in FILE_SETTINGS {
+            for clause in self.clauses_mut(flag).expect("it is a flag") {
+                if let Some(path) = clause.0.remove("file") {
+                    clause.0.insert(setting.to_owned(), read(&path)?);
+                }
             }
         }
         Ok(())

@@ -24,6 +24,7 @@ mod memory;
 mod pools;
 pub mod query;
 mod quota;
+mod reshaped;
 pub mod run;
 mod scheduler;
 pub mod snapshot;
@@ -51,6 +52,7 @@ fn register(server: &Arc<Server>) {
     snapshot::register(server);
     hot::register(server);
     build::register(server);
+    reshaped::register(server);
     run::register(server);
     query::register(server);
     http::accept_questions(server);

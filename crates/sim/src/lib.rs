@@ -26,6 +26,7 @@ mod passes;
 mod priced;
 mod replay;
 mod rerun;
+pub mod reshape;
 mod rewrite;
 mod scenario;
 mod span;

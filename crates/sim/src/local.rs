@@ -7,10 +7,15 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use ripplecast_tile::{End, GraphPlan, WindowId};
 
+use crate::reshape::{Cache, Plans, Recording, Reshape, Reshaped, Reshaper};
 use crate::{
     Calibration, Checkpoint, Frame, Model, Outline, Output, Partition, Poll, Protocol, Read,
-    Replayer, Scenario, SimError, Source, Task, Totals, Traffic, Workspace, partition,
+    Replayer, Scenario, SimError, Source, Task, Totals, Traffic, Variants, Workspace, partition,
 };
+
+/// For the changed graphs of a [`MemoryGraph`].
+const RESHAPED_BYTES: usize = 1 << 30;
+const SURVEY_PARTS: u32 = 4;
 
 type Kept = BTreeMap<WindowId, Checkpoint>;
 
@@ -143,6 +148,8 @@ pub struct MemoryGraph {
     /// By window, then by shard.
     tiles: Arc<Vec<Vec<Bytes>>>,
     checkpoints: Arc<Kept>,
+    /// If the tiles are only those from which its own are made.
+    reshaped: Option<Arc<Reshaped>>,
 }
 
 /// A run of a [`MemoryGraph`].
@@ -160,7 +167,27 @@ pub struct LocalRun {
 impl MemoryGraph {
     /// Takes the tiles by window, then by shard.
     pub fn encoded(plan: GraphPlan, tiles: Vec<Vec<Bytes>>) -> Self {
-        Self { plan: Arc::new(plan), tiles: Arc::new(tiles), checkpoints: Arc::default() }
+        let (checkpoints, reshaped) = Default::default();
+        Self { plan: Arc::new(plan), tiles: Arc::new(tiles), checkpoints, reshaped }
+    }
+
+    /// It is surveyed in several parts, as on a cluster.
+    fn reshaped(
+        &self,
+        reshape: &Reshape,
+        cache: &Arc<Cache>,
+        likeliest: Option<&Reshaped>,
+    ) -> Result<Self, SimError> {
+        let (plan, cache, count) =
+            (self.plan.clone(), cache.clone(), self.plan.windows.len() as u32);
+        let reshaper =
+            Reshaper::new(Recording { plan, key: 0, topology: None, cache }, reshape, likeliest)?;
+        let parts =
+            (0..SURVEY_PARTS).map(|at| count * at / SURVEY_PARTS..count * (at + 1) / SURVEY_PARTS);
+        let parts = Vec::from_iter(parts.filter(|own| !own.is_empty()));
+        let survey = reshaper.survey_alone(&parts, &|read| self.read(read))?;
+        let reshaped = Arc::new(reshaper.finish(Arc::new(survey))?);
+        Ok(Self { plan: reshaped.plan().clone(), reshaped: Some(reshaped), ..self.clone() })
     }
 
     pub fn run(
@@ -175,19 +202,37 @@ impl MemoryGraph {
             true => Calibration::of(&self.plan, self)?.applied_to(&self.plan),
             false => self.plan.clone(),
         };
-        let ends = Model::ends(&plan, scenario)?;
-        for model in Model::each_pass(&plan, scenario, protocol.variants(), &ends)? {
+        let (mut plans, mut graphs) = (Plans::from(&plan), Vec::new());
+        let cache = Arc::new(Cache::new(RESHAPED_BYTES, rayon::current_num_threads()));
+        for reshape in Reshape::all_of(scenario)? {
+            let likeliest = self.reshaped(&reshape, &cache, None)?;
+            let own = likeliest.reshaped.as_deref();
+            for end in End::ALL.into_iter().filter(|&end| own.is_some_and(|it| it.has_end(end))) {
+                let reshape = reshape.at(Some(end));
+                graphs.push((self.reshaped(&reshape, &cache, own)?, reshape));
+            }
+            graphs.push((likeliest, reshape));
+        }
+        plans.reshaped.extend(graphs.iter().map(|(graph, own)| (own.clone(), graph.plan.clone())));
+        let graph_of = |plan| {
+            let own = graphs.iter().map(|own| &own.0).find(|it| Arc::ptr_eq(&it.plan, &plan));
+            own.unwrap_or(self)
+        };
+        let ends = Model::ends(plans.clone(), scenario)?;
+        let plan = plans.of(&scenario.first_variant()?, None).clone();
+        for model in Model::each_pass(plans, scenario, protocol.variants(), &ends)? {
             let model = Arc::new(model?);
             let windows = 0..self.plan.windows.len() as u32;
             let task = Task { protocol, ..Task::new(&model, windows, partitions) };
-            let (output, kept) = run_task(&model, task, None, self)?;
+            let (output, kept) = run_task(&model, task, None, graph_of(model.plan().clone()))?;
             for tally in &output.tallies {
                 outlines.push(Outline::join(&model, tally)?);
             }
             first.get_or_insert((output, kept));
         }
         let (Output { totals, traffic, .. }, kept) = first.expect("a scenario has a variant");
-        let source = Arc::new(Self { checkpoints: Arc::new(kept), ..self.clone() });
+        let source =
+            Arc::new(Self { checkpoints: Arc::new(kept), ..graph_of(plan.clone()).clone() });
         let outline = Arc::new(outlines[0].clone());
         let replayer = Replayer::new(plan, scenario, outline, source)?;
         let count = scenario.variant_count();
@@ -198,14 +243,23 @@ impl MemoryGraph {
     }
 }
 
-impl Source for MemoryGraph {
-    fn read(&self, Read { window, shards, part }: &Read) -> Result<Vec<Bytes>, SimError> {
+impl MemoryGraph {
+    fn stored(&self, Read { window, shards, part }: &Read) -> Result<Vec<Bytes>, SimError> {
         let tiles = self
             .tiles
             .get(window.index())
             .and_then(|all| all.get(shards.start as usize..shards.end as usize));
         let cut = |tile: &Bytes| Ok(tile.slice(..part.end(tile)?));
         tiles.ok_or(SimError::Inconsistent("no such tile"))?.iter().map(cut).collect()
+    }
+}
+
+impl Source for MemoryGraph {
+    fn read(&self, read: &Read) -> Result<Vec<Bytes>, SimError> {
+        match &self.reshaped {
+            Some(reshaped) => reshaped.read(read, &|read| self.stored(read)),
+            None => self.stored(read),
+        }
     }
 
     fn checkpoint(&self, window: WindowId) -> Option<Checkpoint> {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::loss::{Column, LossTable, Mend, TimeKind};
 use crate::model::{Rule, Rules};
+use crate::reshape::Reshape;
 use crate::scenario::changes::{Change, REMOVING_ROUND, Times};
 use crate::{Costs, Model, ReadTiles, Scenario, SimError, Source, WorkSource};
 
@@ -52,8 +53,9 @@ pub(crate) fn rounds(rules: &[Rule]) -> BTreeSet<u32> {
 
 /// For [`Rules::mended`].
 pub(crate) fn scenario_to_keep(scenario: &Scenario, rules: &[Rule]) -> Option<Arc<Scenario>> {
-    let is_changed =
-        scenario.costs == Some(Costs::Model) || rules.iter().any(Rule::changes_lengths);
+    let is_changed = Reshape::of(scenario).is_some()
+        || scenario.costs == Some(Costs::Model)
+        || rules.iter().any(Rule::changes_lengths);
     let (jitter, noise_clock, seed, seeds) = Default::default();
     (rounds(rules).len() > usize::from(!is_changed))
         .then(|| Arc::new(Scenario { jitter, noise_clock, seed, seeds, ..scenario.clone() }))
@@ -62,7 +64,9 @@ pub(crate) fn scenario_to_keep(scenario: &Scenario, rules: &[Rule]) -> Option<Ar
 impl Model {
     /// Whether a variant's work, before any `--mend`, is the recording's.
     fn has_recorded_work(&self, rules: &Rules) -> bool {
-        self.costs() == Costs::Anchored && !rules.rules.iter().any(Rule::changes_lengths)
+        self.costs() == Costs::Anchored
+            && self.plan().reshaping.is_none()
+            && !rules.rules.iter().any(Rule::changes_lengths)
     }
 
     /// Whether the first variant's loss table is the recording's.
@@ -108,12 +112,13 @@ impl Model {
         let round = rounds(&rules.rules).into_iter().nth(place).expect("it has such a round");
         let kept = || &**rules.mended.as_ref().expect("a change comes first");
         let scenario = if round == REMOVING_ROUND {
-            if !rules.rules.iter().any(|rule| rule.times == Times::Removal && rule.edits()) {
+            let edits = rules.rules.iter().any(|rule| rule.times == Times::Removal && rule.edits());
+            if !edits && self.plan().reshaping.is_none() {
                 return Unmended::default();
             }
             // What has come out of single events must not come out again.
             let shorten = kept().origins.iter().flat_map(|own| own.shorten.clone()).collect();
-            Scenario { shorten, ..Scenario::default() }
+            Scenario { shorten, ..kept().reshaping() }
         } else if place == 0 && self.has_recorded_work(rules) {
             return Unmended::default();
         } else {

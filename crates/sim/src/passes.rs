@@ -11,6 +11,7 @@ use ripplecast_tile::{End, GraphPlan, Window};
 use crate::balance::Balance;
 use crate::model::{MAX_VARIANTS, Model, Rule, Rules};
 use crate::noise::Pattern;
+use crate::reshape::Plans;
 use crate::scenario::changes::Change;
 use crate::scenario::{Costs, Scenario, ScenarioError, Variants};
 
@@ -27,13 +28,26 @@ impl Model {
 
     /// Whether a scenario's prediction rests on the costs that were fitted between nodes.
     pub fn rests_on_fit(plan: &GraphPlan, scenario: &Scenario) -> bool {
-        plan.nodes.len() > 1 && scenario.first_variant().is_ok_and(|own| !own.network.is_empty())
+        plan.nodes.len() > 1
+            && scenario
+                .first_variant()
+                .is_ok_and(|own| own.network.len() > own.reshaping().network.len())
     }
 
     /// The ends of a scenario's range that can differ from its likeliest replay: by the fitted costs
     /// that it changes, or by open edges in the segments that it touches.
-    pub fn ends(plan: &Arc<GraphPlan>, scenario: &Scenario) -> Made<Vec<End>> {
-        if scenario.costs == Some(Costs::Model) {
+    pub fn ends(plans: impl Into<Plans>, scenario: &Scenario) -> Made<Vec<End>> {
+        let plans = plans.into();
+        let plan = &plans.recorded;
+        if !plans.reshaped.is_empty() {
+            let has = |&end: &End| {
+                plans.reshaped.iter().any(|(_, own)| {
+                    Self::rests_on_fit(own, scenario)
+                        || own.reshaping.as_ref().is_some_and(|it| it.has_ends[end as usize])
+                })
+            };
+            return Ok(End::ALL.into_iter().filter(has).collect());
+        } else if scenario.costs == Some(Costs::Model) {
             return Ok(Vec::new());
         } else if Self::rests_on_fit(plan, scenario) {
             return Ok(End::ALL.into());
@@ -55,13 +69,18 @@ impl Model {
     /// The same passes, as they are asked for. All the variants then come again at each of the `ends`.
     #[expect(clippy::result_large_err, reason = "`coalesce` gives back two that stay apart so")]
     pub fn each_pass(
-        plan: &Arc<GraphPlan>,
+        plans: impl Into<Plans>,
         scenario: &Scenario,
         variants: usize,
         ends: &[End],
     ) -> Made<impl Iterator<Item = Made<Self>>> {
+        let plans = plans.into();
         let values = [None].into_iter().chain(ends.iter().copied().map(Some)).map(|end| {
-            let model = move |own: Made<Scenario>| Self::of_variant(plan.clone(), &own?, end);
+            let plans = plans.clone();
+            let model = move |own: Made<Scenario>| {
+                let own = own?;
+                Self::of_variant(plans.of(&own, end).clone(), &own, end)
+            };
             Ok(scenario.each_value()?.map(model))
         });
         let mut last = None::<Self>;
@@ -80,6 +99,7 @@ impl Model {
             // Under model costs a window takes too much memory to have many variants open.
             (Ok(mut last), Ok(next))
                 if last.variants.len() < variants.min(MAX_VARIANTS)
+                    && Arc::ptr_eq(last.plan(), next.plan())
                     && last.starts == next.starts
                     && last.edges == next.edges
                     && next.costs() == Costs::Anchored =>

@@ -48,8 +48,8 @@ pub struct Detail {
     pub tile: Tile,
     /// For each of the tile's post slots, the program's.
     posts: Vec<u32>,
-    pieces: Pieces,
-    order: Order,
+    pub(crate) pieces: Pieces,
+    pub(crate) order: Order,
     /// As the order reads them.
     values: Vec<i64>,
 }
@@ -178,6 +178,16 @@ impl Detail {
         let post =
             slot.checked_sub(self.tile.carried).and_then(|post| self.posts.get(post as usize));
         post.copied().unwrap_or(slot)
+    }
+
+    /// For each of the tile's posts, the region of the work that it comes of.
+    pub fn post_regions(&self) -> Vec<crate::RegionId> {
+        let wiring = &self.program.wiring;
+        let posts = wiring.instructions.iter().filter(|it| it.code == Code::Post);
+        let each =
+            posts.flat_map(|it| std::iter::repeat_n(it.operand, it.mask.count_ones() as usize));
+        let regions = Vec::from_iter(each.map(crate::RegionId));
+        self.posts.iter().map(|post| regions[(post - wiring.carried) as usize]).collect()
     }
 
     /// The same program with other lengths. A gap that is not in a piece of work must stay empty.

@@ -22,6 +22,7 @@ mod pauses;
 mod plan;
 pub mod program;
 mod range;
+pub mod remap;
 mod schedule;
 mod shapes;
 mod slots;
@@ -41,8 +42,8 @@ pub use inputs::Inputs;
 pub use loggps::{LogGps, Network};
 pub use pauses::Pauses;
 pub use plan::{
-    Blocks, GraphPlan, Listened, NodeInfo, OddSteps, Phase, RegionId, RegionInfo, Shard, ShardId,
-    StepGroup, Window, WindowId,
+    Blocks, GraphPlan, Listened, NodeInfo, OddSteps, Phase, RegionId, RegionInfo, Reshaping, Shard,
+    ShardId, StepGroup, Window, WindowId,
 };
 pub use program::Program;
 pub use range::{End, Rival};
@@ -50,7 +51,7 @@ pub use ripplecast_trace::evidence::{Evidence, Parameter};
 pub use slots::Filled;
 pub use template::{TileTemplate, TileTimes, WindowTemplate, encode_window};
 pub use tile::{
-    Action, Arrival, Group, Inlet, Link, LinkKind, Outlet, Recorded, Seen, Span, Tile, Track,
+    Action, Arrival, Edit, Group, Inlet, Link, LinkKind, Outlet, Recorded, Seen, Span, Tile, Track,
     WaitKind, WorkKind,
 };
 pub use transfers::{

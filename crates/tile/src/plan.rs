@@ -234,6 +234,18 @@ pub struct GraphPlan {
     pub knows_mixed_waits: bool,
     /// The same beside file requests, where no edge stands for those. It is `u64::MAX` if they may be anywhere.
     pub file_pauses_ns: u64,
+    /// If it is no recording's graph, but that of a changed program or placement. Its windows then keep
+    /// their recorded ends, and its tiles do not give those back.
+    #[serde(skip)]
+    pub reshaping: Option<Reshaping>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reshaping {
+    /// What a reader of a prediction must know that it assumes.
+    pub notes: Vec<String>,
+    /// By [`End`]: whether that end of the range would be another graph.
+    pub has_ends: [bool; 2],
 }
 
 /// A rank's time before the messages that its listening thread received. Its main thread worked then, or waited.

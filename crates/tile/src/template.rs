@@ -42,21 +42,21 @@ pub struct WindowTemplate {
 #[derive(Debug)]
 pub struct TileTemplate {
     /// The bytes before the program's times.
-    head: Vec<u8>,
-    plan: Arc<Plan>,
+    pub(crate) head: Vec<u8>,
+    pub(crate) plan: Arc<Plan>,
     inputs: inputs::Template,
     detail: detail::Template,
 }
 
 /// How a tile's lengths become its times. It names no rank or slot, so the shards of a grid share it.
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct Plan {
-    pieces: Pieces,
-    order: Order,
+pub(crate) struct Plan {
+    pub pieces: Pieces,
+    pub order: Order,
     /// The values of the waits.
-    waits: Vec<i64>,
-    links: usize,
-    edge_link: Vec<u32>,
+    pub waits: Vec<i64>,
+    pub links: usize,
+    pub edge_link: Vec<u32>,
 }
 
 /// Encodes all the tiles of one window, given by shard, on rayon's current pool.
@@ -101,18 +101,19 @@ impl WindowTemplate {
 
     /// About the memory that it holds.
     pub fn bytes(&self) -> usize {
-        let of_tile = |tile: &TileTemplate| {
-            let Plan { pieces, order, waits, edge_link, .. } = &*tile.plan;
-            let plan = pieces.bytes() + order.bytes() + 8 * waits.len() + 4 * edge_link.len();
-            let own = tile.head.len() + tile.inputs.bytes() + tile.detail.bytes();
-            own + plan / Arc::strong_count(&tile.plan)
-        };
-        self.slots.bytes() + self.tiles.iter().map(of_tile).sum::<usize>()
+        self.slots.bytes() + self.tiles.iter().map(TileTemplate::bytes).sum::<usize>()
     }
 }
 
 impl TileTemplate {
-    fn new(
+    pub(crate) fn bytes(&self) -> usize {
+        let Plan { pieces, order, waits, edge_link, .. } = &*self.plan;
+        let plan = pieces.bytes() + order.bytes() + 8 * waits.len() + 4 * edge_link.len();
+        let own = self.head.len() + self.inputs.bytes() + self.detail.bytes();
+        own + plan / Arc::strong_count(&self.plan)
+    }
+
+    pub(crate) fn new(
         tile: &Tile,
         (slots, brings_join): (&[Arrival], impl Iterator<Item = bool>),
         schedule: &Schedule,
@@ -139,7 +140,7 @@ impl TileTemplate {
     }
 
     /// Frees what it does not need, and its plan if an equal one is among `plans`.
-    fn kept(mut self, plans: &Mutex<FxHashSet<Arc<Plan>>>) -> Self {
+    pub(crate) fn kept(mut self, plans: &Mutex<FxHashSet<Arc<Plan>>>) -> Self {
         if let Some(Plan { pieces, order, waits, .. }) = Arc::get_mut(&mut self.plan) {
             pieces.shrink();
             order.shrink();

@@ -55,9 +55,36 @@ pub struct Action {
     /// If it [takes a NIC](Self::takes_nic): the longest chain of edges that lead to its start within
     /// that instant of the recording.
     pub ties: u32,
+    /// If it starts a collective: a hash of the communicator, which is 0 for the world's.
+    pub comm: u32,
+    pub edit: Edit,
+}
+
+/// What a change to the program has made of an entry. A recorded graph has none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Edit {
+    #[default]
+    None,
+    /// The call is not made.
+    Dropped,
+    /// Nor is this one, and a later exchange moves its messages.
+    Postponed,
+    /// The call moves the messages of postponed ones too.
+    Merged,
+    /// The call does not block. An added wait has its edges and its residual.
+    Started,
+    /// It is both merged and started.
+    MergedAndStarted,
+    /// The entry is no event of the trace, but a wait or a part of some compute. It has a residual all the same.
+    Added,
 }
 
 impl Action {
+    /// Only the opening piece of a divided event has none.
+    pub fn has_residual(&self) -> bool {
+        self.events > 0 || self.edit == Edit::Added
+    }
+
     /// Whether its start sends to another node. Then it posts.
     pub fn takes_nic(&self) -> bool {
         self.off_node_sends > 0 && !self.resumes

@@ -28,8 +28,11 @@ pub(crate) struct Pieces {
 
 impl Pieces {
     pub fn of(tile: &Tile, flags: &[u8]) -> Self {
-        let ends: Vec<_> =
-            tile.actions.iter().map(|action| u8::from(action.events > 0) * HAS_RESIDUAL).collect();
+        let ends: Vec<_> = tile
+            .actions
+            .iter()
+            .map(|action| u8::from(action.has_residual()) * HAS_RESIDUAL)
+            .collect();
         let has = |(flags, &action): (&u8, &u32)| flags & HAS_GAP | ends[action as usize];
         let has: Vec<_> = flags.iter().zip(&tile.action).map(has).collect();
         let count = |bytes: &[u8], bits: [u8; 2]| -> usize {
@@ -52,6 +55,19 @@ impl Pieces {
         }
         divided.truncate(count);
         Self { has, bounds, divided }
+    }
+
+    /// Pieces that are only summed, and are of no tile.
+    pub fn with_bounds(bounds: Vec<u32>) -> Self {
+        Self { bounds, ..Self::default() }
+    }
+
+    /// For each part, twice its entry's number, and one more if it is a residual.
+    pub fn parts(&self) -> impl Iterator<Item = u32> {
+        (0..).zip(&self.has).flat_map(|(entry, has)| {
+            let (gap, residual) = (has & HAS_GAP != 0, has & HAS_RESIDUAL != 0);
+            gap.then_some(2 * entry).into_iter().chain(residual.then_some(2 * entry + 1))
+        })
     }
 
     pub fn parts_of(&self, piece: u32) -> Range<usize> {
@@ -186,6 +202,23 @@ impl Order {
     /// Those of one code, among what [`Self::read`] gives.
     pub fn list<'a>(&self, values: &'a [i64], code: Code) -> &'a [i64] {
         &values[self.firsts[code as usize] as usize..self.firsts[code as usize + 1] as usize]
+    }
+
+    /// For each value of one code, its place among all values in the order of the packs.
+    pub fn places(&self, code: Code) -> Vec<u32> {
+        let first = self.firsts[code as usize];
+        let mut places = vec![0; (self.firsts[code as usize + 1] - first) as usize];
+        for (place, index) in (0..).zip(&self.indices) {
+            if let Some(own) = places.get_mut(index.wrapping_sub(first) as usize) {
+                *own = place;
+            }
+        }
+        places
+    }
+
+    /// How many values each pack has.
+    pub fn packs(&self) -> &[u8] {
+        &self.packs
     }
 
     pub fn write<T: Copy + Into<i64>>(&self, values: Values<T>, out: &mut Vec<u8>) {

@@ -68,6 +68,7 @@ struct Brief {
     work: Item,
     edges: u32,
     events: u32,
+    has_residual: bool,
     posts: bool,
     resumes: bool,
     /// Whether it is only work, if it has no gap.
@@ -109,8 +110,20 @@ impl Tracks {
             let [gap, work] = classes.map(|class| Item::new(Code::Work, class));
             let (at_cut, completes_requests) =
                 (WaitKind::at_cut(op), matches!(op, Op::Wait | Op::Test));
-            let is_plain = edges == 0 && !posts && events > 0;
-            Brief { gap, work, edges, events, posts, resumes, is_plain, at_cut, completes_requests }
+            let has_residual = action.has_residual();
+            let is_plain = edges == 0 && !posts && has_residual;
+            Brief {
+                gap,
+                work,
+                edges,
+                events,
+                has_residual,
+                posts,
+                resumes,
+                is_plain,
+                at_cut,
+                completes_requests,
+            }
         };
         let briefs: Vec<_> =
             tile.actions.iter().zip(all.classify(&tile.actions)).map(brief).collect();
@@ -245,7 +258,7 @@ fn add_span(
             if action.edges > 0 {
                 (piece, place) = (Item::NONE, waits.add(action, (items, place)));
             }
-            if action.events == 0 {
+            if !action.has_residual {
                 continue;
             }
         }

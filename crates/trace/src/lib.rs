@@ -24,6 +24,7 @@ mod requests;
 pub mod setup;
 mod share;
 mod sink;
+mod topology;
 pub mod words;
 mod writer;
 
@@ -43,4 +44,5 @@ pub use report::{Counter, Doing, Entered, Need, RankReport, Stride};
 pub use requests::RequestNumbers;
 pub use share::{BadPart, TracePart};
 pub use sink::{ChunkSink, MemoryTrace, SinkError, TraceHeader};
+pub use topology::{Crossing, Topology};
 pub use writer::{RankWriter, Reserved, WriteError};

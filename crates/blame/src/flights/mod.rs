@@ -138,6 +138,7 @@ fn has_recorded_flights(scenario: &Scenario) -> bool {
     let Scenario { slow_comm, mend, shorten, trim, remove_stall, costs, .. } = scenario;
     [slow_comm, mend, shorten, trim, remove_stall].iter().all(|clauses| clauses.is_empty())
         && *costs != Some(Costs::Model)
+        && ripplecast_sim::reshape::Reshape::of(scenario).is_none()
 }
 
 impl Run {

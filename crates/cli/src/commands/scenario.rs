@@ -46,7 +46,19 @@ pub struct ScenarioFlags {
     /// Take what `diagnose` finds back to its reference, after all other changes: of=delays|levels|slowdowns|all,rank=7[,time=compute,polling,calls,transfers,files,off-cpu,tracer][,in=start-up|steps|shut-down][,over=5ms,under=9ms], or by=60% of that time
     #[arg(long, value_name = "SETTINGS")]
     mend: Vec<String>,
-    /// Change the network between nodes: latency=+1us,bandwidth=50%
+    /// Exchanges or collectives do not block, and are waited for after the compute that follows: region=halo[,call=allreduce][,share=80%]
+    #[arg(long, value_name = "SETTINGS")]
+    overlap: Vec<String>,
+    /// Collectives are not made, or only each Nth of a communicator in a step: call=barrier[,keep=10]
+    #[arg(long, value_name = "SETTINGS")]
+    drop: Vec<String>,
+    /// Several exchanges in a row are one, made where the last was: region=halo,every=4
+    #[arg(long, value_name = "SETTINGS")]
+    merge: Vec<String>,
+    /// Ranks lie on other nodes: per-node=16, order=block|cyclic|best, or file=MAP with a host for each rank
+    #[arg(long, value_name = "SETTINGS")]
+    place: Vec<String>,
+    /// Change the network between nodes: latency=+1us,bandwidth=50%[,node=417 or switch=NAME]
     #[arg(long, value_name = "SETTINGS")]
     network: Vec<String>,
     /// Costs held to the recording, or LogGPS alone [default: anchored]
@@ -80,7 +92,7 @@ impl ScenarioFlags {
                 .with_context(|| path.display().to_string())?;
             scenario.inline_files(|file| read_text(&path.with_file_name("").join(file)))?;
         }
-        let flags: [(&str, &[String]); 16] = [
+        let flags: [(&str, &[String]); 20] = [
             ("jitter", &self.jitter),
             ("slow-comm", &self.slow_comm),
             ("slow-compute", &self.slow_compute),
@@ -90,6 +102,10 @@ impl ScenarioFlags {
             ("trim", &self.trim),
             ("balance", &self.balance),
             ("mend", &self.mend),
+            ("overlap", &self.overlap),
+            ("drop", &self.drop),
+            ("merge", &self.merge),
+            ("place", &self.place),
             ("network", &self.network),
             ("loggp", &self.loggp),
             ("costs", self.costs.as_slice()),

@@ -1,10 +1,12 @@
 //! Numbers the actions of a shard's entries.
 
-use ripplecast_tile::Action;
+use ripplecast_tile::{Action, Edit};
 use ripplecast_trace::Op;
 
 use super::call::{Kind, op_code};
 use super::track::Half;
+use crate::read::Role;
+use crate::recipe::Communicator;
 use crate::table::{Keyed, Table};
 
 /// What anchoring found out about an entry.
@@ -25,21 +27,21 @@ pub(super) struct Actions {
 
 /// All of an [`Action`], in a form that is quick to compare.
 #[derive(Clone, Eq)]
-struct Words([u64; 4]);
+struct Words([u64; 5]);
 
 impl PartialEq for Words {
     /// Word by word, since a vector's load would wait for the stores that made them.
     #[inline(always)]
-    fn eq(&self, Self([a, b, c, d]): &Self) -> bool {
-        self.0[0] == *a && self.0[1] == *b && self.0[2] == *c && self.0[3] == *d
+    fn eq(&self, Self([a, b, c, d, e]): &Self) -> bool {
+        self.0[0] == *a && self.0[1] == *b && self.0[2] == *c && self.0[3] == *d && self.0[4] == *e
     }
 }
 
 impl Keyed for Words {
     #[inline(always)]
     fn key(&self) -> u64 {
-        let [a, b, c, d] = self.0;
-        a ^ b.rotate_left(20) ^ (c ^ d).rotate_left(40)
+        let [a, b, c, d, e] = self.0;
+        a ^ b.rotate_left(20) ^ (c ^ d ^ e).rotate_left(40)
     }
 }
 
@@ -55,21 +57,26 @@ impl Words {
             pair(action.sends, action.off_node_sends),
             // A polling loop sends nothing.
             action.off_node_bytes | u64::from(action.last_pause_us),
+            action.comm.into(),
         ])
     }
 }
 
-/// The messages that a call starts: all, those that leave the node, and the bytes of those.
+/// The messages that a call starts: all, those that leave the node, and the bytes of those. Then the
+/// communicator of its collective.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Sends(pub u32, pub u32, pub u64);
+pub(super) struct Sends(pub u32, pub u32, pub u64, pub u32);
 
 impl Sends {
     #[inline(always)]
-    pub fn of(opened: &[Half]) -> Self {
-        opened.iter().fold(Self::default(), |Self(all, far, bytes), half| {
+    pub fn of(opened: &[Half], communicators: &[Communicator]) -> Self {
+        let collective = opened.first().filter(|half| matches!(half.role, Role::Collective(_)));
+        let id = collective.map_or(0, |half| communicators[half.comm as usize].id);
+        let comm = if id == 0 { 0 } else { (crate::table::mix(id, 0) >> 32) as u32 | 1 };
+        opened.iter().fold(Self(0, 0, 0, comm), |Self(all, far, bytes, _), half| {
             let (sends, leaves) = (half.role.sends(), half.role.sends() & half.off_node);
             let bytes = bytes.saturating_add(u64::from(leaves) * half.bytes);
-            Self(all + u32::from(sends), far + u32::from(leaves), bytes)
+            Self(all + u32::from(sends), far + u32::from(leaves), bytes, comm)
         })
     }
 }
@@ -78,7 +85,7 @@ impl Sends {
 #[inline(always)]
 pub(super) fn whole(kind: &Kind, linked: Linked, sent: Sends) -> Action {
     let (&Kind { op, region, events, .. }, Linked { edges, unlinked }) = (kind, linked);
-    let (Sends(sends, off_node_sends, off_node_bytes), resumes, posts) = (sent, false, false);
+    let (Sends(sends, off_node_sends, off_node_bytes, comm), resumes, posts) = (sent, false, false);
     Action {
         op,
         region,
@@ -92,6 +99,8 @@ pub(super) fn whole(kind: &Kind, linked: Linked, sent: Sends) -> Action {
         off_node_sends,
         off_node_bytes,
         ties: 0,
+        comm,
+        edit: Edit::None,
     }
 }
 
@@ -108,7 +117,8 @@ impl Actions {
     #[inline(always)]
     pub fn of_whole(&mut self, (index, kind): (usize, &Kind), linked: Linked, sent: Sends) -> u32 {
         let pair = |low: u32, high: u32| u64::from(low) | u64::from(high) << 32;
-        let own = [pair(linked.edges, linked.unlinked.into()), pair(sent.0, sent.1), sent.2];
+        let edges = linked.edges << 1 | u32::from(linked.unlinked);
+        let own = [pair(edges, sent.3), pair(sent.0, sent.1), sent.2];
         let ([a, b, c], number) = self.latest[index];
         if (a ^ own[0]) | (b ^ own[1]) | (c ^ own[2]) == 0 {
             return number;

@@ -207,8 +207,9 @@ impl<'a> Drafter<'a> {
                 (residuals_ns[index], linked) = anchor.close(index, (call, kind), close)?;
                 close += kind.closes as usize;
             }
-            let sent = Sends::of(halves.split_off(..kind.opens as usize).unwrap_or_default());
-            if linked.edges | sent.0 | u32::from(linked.unlinked) != 0 {
+            let opened = halves.split_off(..kind.opens as usize).unwrap_or_default();
+            let sent = Sends::of(opened, &window.recipe.communicators);
+            if linked.edges | sent.0 | sent.3 | u32::from(linked.unlinked) != 0 {
                 own[index] =
                     anchor.draft.actions.of_whole((own[index] as usize, kind), linked, sent);
             }
@@ -226,7 +227,8 @@ impl<'a> Drafter<'a> {
         }
         if let Some(call) = calls.get(done) {
             let kind = &kinds[call.kind()];
-            let action = Action { events: 0, ..whole(kind, Linked::default(), Sends::of(halves)) };
+            let sent = Sends::of(halves, &window.recipe.communicators);
+            let action = Action { events: 0, ..whole(kind, Linked::default(), sent) };
             all_actions[first + done] = draft.actions.number(action, kind);
             residuals_ns[done] = 0;
         }

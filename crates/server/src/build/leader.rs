@@ -116,6 +116,7 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         None => None,
     };
     let graph = Graph {
+        derived: None,
         progress,
         earlier: leader
             .earlier

@@ -54,6 +54,7 @@ pub(crate) use self::room::reserved_bytes;
 use self::slices::Basis;
 pub use self::slices::free_idle_slices;
 pub(crate) use self::tiles::forget_tiles;
+use crate::reshaped::Derived;
 use crate::upgrade::layouts::{Released, v1, v2};
 use crate::{Server, memory, upgrade};
 
@@ -62,7 +63,7 @@ const FORMAT_VERSION: u8 = 7;
 const REMEMBERED: usize = 16;
 
 /// A built trace.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Graph {
     pub trace: TraceId,
     pub plan: Arc<GraphPlan>,
@@ -76,6 +77,21 @@ pub struct Graph {
     progress: Option<BlobRef>,
     /// The snapshot that its build went on from, and how many windows it took over.
     pub earlier: Option<(TraceId, u32)>,
+    /// If it is the graph of a changed program, which has the recorded one's placement.
+    #[serde(skip)]
+    pub(crate) derived: Option<Arc<Derived>>,
+}
+
+impl Graph {
+    pub(crate) fn changed(&self, plan: Arc<GraphPlan>, derived: Derived) -> Self {
+        Self { plan, derived: Some(Arc::new(derived)), ..self.clone() }
+    }
+
+    /// Tells its recorded tiles from those of every other graph.
+    pub(crate) fn key(&self) -> u64 {
+        let all = [&self.trace.0.to_le_bytes()[..], &self.hash_of(0..self.hashes.len() as u32).0];
+        u64::from_le_bytes(ChunkHash::of(&all.concat()).0.as_chunks().0[0])
+    }
 }
 
 /// What the catalogue keeps of a build.
@@ -198,6 +214,7 @@ pub(crate) async fn former_graph(
         hashes,
         progress: None,
         earlier: None,
+        derived: None,
     }))
 }
 

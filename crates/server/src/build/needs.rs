@@ -33,6 +33,7 @@ fn blobs(graph: &[u8]) -> Result<Vec<BlobRef>, ApiError> {
         seams: _,
         hashes: _,
         earlier: _,
+        derived: _,
     } = decode(graph)?;
     let Sliced { basis: Basis { recipe, trace: _, shared: _ }, slicers: _, took: _ } = sliced;
     Ok([recipe].into_iter().chain(progress).collect())

@@ -208,6 +208,9 @@ impl Graph {
 
     /// Encoded tiles, if this server has them all. It reads the disk.
     pub fn local(&self, server: &Server, read: &Read) -> Option<Vec<Bytes>> {
+        if let Some(derived) = &self.derived {
+            return derived.local(server, read);
+        }
         self.shelf(read.window).read_here(server, read.shards.clone(), read.part)
     }
 
@@ -231,6 +234,9 @@ impl Graph {
         read: &Read,
         if_away: IfAway,
     ) -> Result<Vec<Bytes>, ApiError> {
+        if let Some(derived) = &self.derived {
+            return derived.fetch(server, (read.clone(), matches!(if_away, IfAway::Yield))).await;
+        }
         let parts = self.placement.row(read.window).cells.iter().filter_map(|cell| {
             let shards =
                 cell.shards.start.max(read.shards.start)..cell.shards.end.min(read.shards.end);

@@ -111,7 +111,8 @@ pub(crate) async fn make_tables_for_mends(
     passes: &[Arc<Model>],
 ) {
     let wanted = Vec::from_iter(passes.iter().flat_map(|model| model.lacking_tables()));
-    if wanted.is_empty() || passes[0].plan().events() < PART_EVENTS.end {
+    let plan = passes[0].plan();
+    if wanted.is_empty() || plan.events() < PART_EVENTS.end || plan.reshaping.is_some() {
         return;
     }
     let make = async {

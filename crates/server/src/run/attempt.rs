@@ -16,8 +16,8 @@ use super::planner::{Shape, check_room};
 use super::results::Results;
 use super::work::Work;
 use super::{Spec, earlier, resume, starts};
+use crate::Server;
 use crate::memory::{self, Reservation, User, room_bytes};
-use crate::{Server, build};
 
 /// A spec up to this size goes with every task.
 const BRIEF_BYTES: usize = 2048;
@@ -49,10 +49,12 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     let catalogue = server.control.catalogue();
     let JobId::Run(run) = attempt.job.id else { unreachable!("only runs are led here") };
     let run = &*catalogue.run(run)?;
-    let (spec, graph) = (Spec::of(run)?, build::graph(&server, run.trace).await?);
+    let spec = Spec::of(run)?;
+    let graphs = spec.graphs(&server, run.trace).await?;
+    let graph = graphs.recorded.clone();
     let _held = reserve(&server, spec.leader_bytes(&graph.plan)).await?;
-    let (plan, own) = (graph.plan.clone(), spec.clone());
-    let passes = tokio::task::spawn_blocking(move || own.passes(&plan));
+    let (plans, own) = (graphs.plans(), spec.clone());
+    let passes = tokio::task::spawn_blocking(move || own.passes(&plans));
     let passes = passes.await.map_err(ApiError::internal)??;
     // Later runs build on the as-recorded one, so its results last as long as the trace.
     let recorded = catalogue.trace(run.trace)?.recorded_run;

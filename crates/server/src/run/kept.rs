@@ -74,6 +74,7 @@ impl Shelf {
 }
 
 pub(crate) fn drop_kept(server: &Server) {
+    crate::reshaped::drop_edits(server);
     server.state::<Kept>().0.lock().drop_unused(Duration::ZERO, Duration::ZERO);
 }
 

@@ -37,6 +37,7 @@ use crate::Server;
 use crate::build::{self, Graph};
 use crate::calls::{NO_TIMEOUT, Until};
 use crate::memory::{self, Reservation, User};
+use crate::reshaped::Graphs;
 
 /// A partition with this many unread frames has its task ended. Peers run only a few segments ahead.
 const MAX_UNREAD_FRAMES: usize = 1 << 20;
@@ -76,7 +77,7 @@ pub(super) struct AttemptState {
 
 pub(super) struct Prepared {
     pub spec: Spec,
-    pub graph: Arc<Graph>,
+    pub graphs: Graphs,
     pub passes: Vec<Arc<Model>>,
     _held: Reservation,
 }
@@ -295,8 +296,9 @@ async fn simulate(
     let (attempt, mailboxes) = mailboxes(server, assignment.address());
     let _closing = Closing(mailboxes.clone());
     let work = async {
-        let Prepared { graph, passes, .. } = attempt.prepare(server, &assignment.terms).await?;
+        let Prepared { graphs, passes, .. } = attempt.prepare(server, &assignment.terms).await?;
         let (model, task) = (&passes[assignment.pass as usize], Arc::new(assignment.task.clone()));
+        let graph = graphs.of(model);
         let model =
             super::measure::in_windows((server, graph), model, task.windows.clone()).await?;
         let shared = Shared {
@@ -355,12 +357,14 @@ impl AttemptState {
                     (run.trace, Spec::of(run)?)
                 }
             };
-            let graph = build::graph(server, trace).await?;
-            let (plan, own) = (graph.plan.clone(), spec.clone());
+            let graphs = spec.graphs(server, trace).await?;
+            let (plans, own) = (graphs.plans(), spec.clone());
             let _held = memory::reserve(server, User::Models, spec.passes_bytes).await;
-            let passes = server.compute(move || own.passes(&plan)).await?;
-            super::measure::mends((server, &graph), terms.owner, &passes).await?;
-            Ok::<_, ApiError>(Prepared { spec, graph, passes, _held })
+            let passes = server.compute(move || own.passes(&plans)).await?;
+            for same in passes.chunk_by(|a, b| Arc::ptr_eq(graphs.of(a), graphs.of(b))) {
+                super::measure::mends((server, graphs.of(&same[0])), terms.owner, same).await?;
+            }
+            Ok::<_, ApiError>(Prepared { spec, graphs, passes, _held })
         });
         Ok(prepared.await?)
     }

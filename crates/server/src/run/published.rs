@@ -14,8 +14,10 @@ use ripplecast_memo::Bounded;
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_schedule::Link;
 use ripplecast_sim::loss::LossTable;
+use ripplecast_sim::reshape::Reshape;
 use ripplecast_sim::{
     Checkpoint, Model, Outline, Read, Replayer, Scenario, SimError, Source, Task, Unmended,
+    Variants,
 };
 use ripplecast_store::{BlobRef, CacheKey, Owner};
 use ripplecast_tile::{GraphPlan, WindowId};
@@ -26,7 +28,7 @@ use tokio::runtime::Handle;
 use super::record::{self, Manifest, Publication, Stretch, TaskId};
 use super::{Keepers, Spec, failure, source_failure, stopping};
 use crate::build::{self, Graph};
-use crate::{Server, upgrade};
+use crate::{Server, reshaped, upgrade};
 
 const RUNS_KEPT_OPEN: usize = 16;
 /// Of runs with many steps, only so many as fit into this part of `--memory`, or else two.
@@ -111,10 +113,15 @@ async fn read(
     with_results: bool,
 ) -> Result<Arc<PublishedRun>, ApiError> {
     let Publication { summary, manifest, .. } = record::publication(run)?;
+    let scenario = upgrade::scenario::of_published(run)?;
     let graph = async {
-        match is_former {
-            true => build::former_graph(server, run.trace, trace.graph_of(run).0).await,
-            false => build::graph(server, run.trace).await,
+        if is_former {
+            return build::former_graph(server, run.trace, trace.graph_of(run).0).await;
+        }
+        let recorded = build::graph(server, run.trace).await?;
+        match Reshape::of(&scenario.first_variant().map_err(failure)?) {
+            Some(reshape) => reshaped::graph(server, &recorded, &reshape).await,
+            None => Ok(recorded),
         }
     };
     let manifest =
@@ -126,7 +133,6 @@ async fn read(
         outline.phases.resize(graph.plan.phases(), Default::default());
     }
     let (plan, outline) = (Spec::of(run)?.plan(&graph.plan), Arc::new(outline));
-    let scenario = upgrade::scenario::of_published(run)?;
     Ok(Arc::new(PublishedRun {
         id: run.id,
         key,

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use ripplecast_api::{ApiError, ErrorKind, RunId, RunRequest, RunState};
+use ripplecast_api::{ApiError, ErrorKind, RunId, RunRequest, RunState, TraceId};
 use ripplecast_control::{Caller, Command, MAX_VALUE_BYTES, Needs, Run, Submission, Trace};
+use ripplecast_sim::reshape::Plans;
 use ripplecast_sim::{Calibration, Costs, MODEL_VERSION, Model, Protocol, Scenario, Variants};
 use ripplecast_tile::{End, GraphPlan};
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,7 @@ use super::calibration::calibrate;
 use super::planner::{PACE_STEP, check_room, pass_variants, window_bytes};
 use super::{failure, tallies};
 use crate::memory::{self, User};
+use crate::reshaped::Graphs;
 use crate::{Server, build};
 
 pub(super) const MAX_PARTITIONS: u32 = 1024;
@@ -61,20 +63,30 @@ impl Spec {
         self.calibration.map_or_else(|| plan.clone(), |(_, own)| own.applied_to(plan))
     }
 
+    /// Those that its passes replay.
+    pub(super) async fn graphs(
+        &self,
+        server: &Arc<Server>,
+        trace: TraceId,
+    ) -> Result<Graphs, ApiError> {
+        Graphs::new(server, build::graph(server, trace).await?, &self.scenario, &self.ends).await
+    }
+
     /// One model for each pass over the graph, as it is asked for.
     fn each_pass(
         &self,
-        plan: &Arc<GraphPlan>,
+        plans: &Plans,
     ) -> Result<impl Iterator<Item = Result<Model, ApiError>>, ApiError> {
-        let variants = self.protocol().variants().min(pass_variants(plan));
-        let passes = Model::each_pass(plan, &self.scenario, variants, &self.ends);
+        let variants = self.protocol().variants().min(pass_variants(&plans.recorded));
+        let plans = Plans { recorded: self.plan(&plans.recorded), ..plans.clone() };
+        let passes = Model::each_pass(plans, &self.scenario, variants, &self.ends);
         let checked = |pass: Model| pass.check_noise().map(|()| pass);
         Ok(passes.map_err(failure)?.map(move |pass| pass.and_then(checked).map_err(failure)))
     }
 
     /// All of them, which take [`Self::passes_bytes`].
-    pub(super) fn passes(&self, plan: &Arc<GraphPlan>) -> Result<Vec<Arc<Model>>, ApiError> {
-        self.each_pass(&self.plan(plan))?.map(|pass| pass.map(Arc::new)).collect()
+    pub(super) fn passes(&self, plans: &Plans) -> Result<Vec<Arc<Model>>, ApiError> {
+        self.each_pass(plans)?.map(|pass| pass.map(Arc::new)).collect()
     }
 
     /// What the run's leader holds beside its tasks.
@@ -140,15 +152,16 @@ impl Spec {
     }
 
     /// Applies it to a graph, one pass at a time, and says what it needs.
-    fn measured(mut self, plan: &Arc<GraphPlan>, identity: &str) -> Result<Submission, ApiError> {
+    fn measured(mut self, plans: &Plans, identity: &str) -> Result<Submission, ApiError> {
+        let plan = &plans.recorded;
         self.ends = match self.omits_range {
             true => Vec::new(),
-            false => Model::ends(plan, &self.scenario).map_err(failure)?,
+            false => Model::ends(plans.clone(), &self.scenario).map_err(failure)?,
         };
         // One that may follow a difference must not queue behind those that simulate every rank.
         let mut is_difference = self.partitions.is_none() && self.protocol.is_none();
         let (mut variants, mut bytes, mut selected) = (Vec::new(), 0, 1);
-        for pass in self.each_pass(&self.plan(plan))? {
+        for pass in self.each_pass(plans)? {
             let pass = pass?;
             variants.push(pass.variants());
             bytes += pass.size_bytes();
@@ -251,7 +264,9 @@ pub(super) async fn submission_for(
         spec.calibration = Some((MODEL_VERSION, calibration));
     }
     let bytes = reading_bytes + Model::selecting_bytes(&graph.plan, &spec.scenario);
-    within(server, bytes, move || spec.measured(&graph.plan, &identity)).await?
+    let ends = if spec.omits_range { &[][..] } else { &End::ALL };
+    let plans = Graphs::new(server, graph, &spec.scenario, ends).await?.plans();
+    within(server, bytes, move || spec.measured(&plans, &identity)).await?
 }
 
 /// Does work on a scenario once it has the memory for that, off the threads that move bytes.

@@ -240,7 +240,7 @@ async fn head(server: &Arc<Server>, leader_id: ServerId, lead: Lead) -> Result<R
     let (attempt, mailboxes) = member::mailboxes(server, terms.address(id));
     let prepared = attempt.prepare(server, &terms).await?;
     let (spec, graph, model) =
-        (&prepared.spec, &prepared.graph, &prepared.passes[work.pass as usize]);
+        (&prepared.spec, &prepared.graphs.recorded, &prepared.passes[work.pass as usize]);
     let (role, shared) = (Role::Team(id.number, &servers), Mutex::default());
     let leader =
         Leader { server, role, terms, spec, graph, placement: &placement, passes_at_once, shared };

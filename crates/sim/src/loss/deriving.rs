@@ -39,7 +39,7 @@ impl Changes {
     pub(super) fn new(model: &Model, rules: &Rules) -> Self {
         let plan = model.plan();
         let is_measured = rules.cuts.iter().all(|cuts| cuts.get().is_some());
-        if model.costs() != Costs::Anchored || !is_measured {
+        if model.costs() != Costs::Anchored || !is_measured || plan.reshaping.is_some() {
             return Self::default();
         }
         let has = |is_one: fn(&Change) -> bool| rules.rules.iter().any(|rule| is_one(&rule.change));

@@ -301,6 +301,9 @@ impl Model {
             return refuse("the origins of the stalls to remove have not been found yet");
         }
         let changes = Changes::read(scenario)?;
+        if !changes.edits.is_empty() && plan.reshaping.is_none() {
+            return refuse("the changed graph has not been made yet");
+        }
         let nodes = changes.nodes().map(|nodes| nodes.select(&plan)).transpose()?;
         let network_note = changes.check_network(slowest_links(&plan, nodes.as_ref()))?;
         let mut rules = Vec::new();
@@ -334,6 +337,7 @@ impl Model {
         }
         let mut notes: Vec<String> = patterns.iter().map(noise_note).collect();
         notes.dedup();
+        notes.extend(plan.reshaping.iter().flat_map(|own| own.notes.clone()));
         noise::stack(&mut patterns, &Vec::from_iter(rules.iter().map(|rule| &*rule.selection)));
         if changes.changes_off_node_path() && plan.nodes.len() == 1 {
             notes.push("The trace ran on one node, so --network changes nothing.".to_owned());
@@ -348,7 +352,9 @@ impl Model {
                     .to_owned(),
             );
         }
-        let changes_any = !rules.is_empty() || changes.node_network(plan.network) != plan.network;
+        let changes_any = !rules.is_empty()
+            || plan.reshaping.is_some()
+            || changes.node_network(plan.network) != plan.network;
         if (changes_any || changes.costs == Costs::Model) && !plan.unmodelled.is_empty() {
             notes.push(format!(
                 "A change may spread otherwise than predicted through what is not modelled: {}.",
@@ -527,6 +533,7 @@ impl Model {
     /// Whether it changes only ranks that rules select, and not every message or call.
     pub(crate) fn has_only_rules(&self) -> bool {
         self.costs == Costs::Anchored
+            && self.plan.reshaping.is_none()
             && self.variants.iter().all(|variant| !variant.changes_network(&self.plan))
     }
 

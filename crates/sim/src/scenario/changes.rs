@@ -8,6 +8,7 @@ use ripplecast_tile::{LogGps, Network, Rival, WorkKind};
 use serde::Serialize;
 
 use super::reader::{Reader, missing};
+use super::reshaping::{self, Edits, Reshape, SwitchChange};
 use super::select::Selector;
 use super::units::{self, duration_ns, length_ns, percent, whole};
 use super::{Costs, NoiseClock, Scenario, ScenarioError, detours, refuse};
@@ -110,7 +111,7 @@ impl Change {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
-pub(super) enum PathChange {
+pub(crate) enum PathChange {
     AddLatency(i64),
     ScaleLatency(f64),
     ScaleBandwidth(f64),
@@ -122,7 +123,7 @@ pub(super) enum PathChange {
 }
 
 /// What a scenario does to the paths on a node, and to those between nodes.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub(crate) struct PathChanges([Vec<PathChange>; 2]);
 
 impl PathChanges {
@@ -186,6 +187,9 @@ pub(crate) struct Changes {
     /// For the links of some nodes, after all the others.
     #[serde(skip_serializing_if = "Option::is_none")]
     of_nodes: Option<(Selector, Vec<PathChange>)>,
+    /// What makes another graph, to which all the rest applies.
+    #[serde(skip_serializing_if = "Edits::is_empty")]
+    pub edits: Edits,
 }
 
 type Read<T> = Result<T, ScenarioError>;
@@ -203,17 +207,19 @@ enum Parser {
     Rule(fn(&mut Reader<'_>) -> Read<Change>),
     BothPaths(fn(&mut Reader<'_>) -> Read<Vec<PathChange>>),
     OffNode(fn(&mut Reader<'_>) -> Read<Vec<PathChange>>),
+    Graph(fn(&mut Reader<'_>) -> Read<Reshape>),
 }
 
 pub(super) enum Meaning {
     Rule(Selector, Change, Times),
     BothPaths(Vec<PathChange>),
     OffNode(Option<Selector>, Vec<PathChange>),
+    Graph(Reshape),
 }
 
 /// In the order of a [`Scenario`]'s lists of clauses.
 pub(super) const KINDS: [Kind; Scenario::CLAUSE_FLAGS.len()] = {
-    use Parser::{BothPaths, OffNode, Rule};
+    use Parser::{BothPaths, Graph, OffNode, Rule};
     [
         Kind::new("jitter", "OS jitter", "share=2%,detour=1ms", Rule(jitter)),
         Kind::new("slow-comm", "Slower communication", "by=20%", Rule(slow_comm)),
@@ -226,6 +232,10 @@ pub(super) const KINDS: [Kind; Scenario::CLAUSE_FLAGS.len()] = {
         Kind::new("mend", "Lost time mended", "of=delays", Rule(mend)),
         Kind::new("network", "Another network", "latency=+1us,bandwidth=50%", OffNode(network)),
         Kind::new("loggp", "LogGPS parameters", "L=2500ns", BothPaths(loggp)),
+        Kind::new("overlap", "Overlapped communication", "share=100%", Graph(reshaping::overlap)),
+        Kind::new("drop", "Fewer collectives", "keep=10", Graph(reshaping::drop)),
+        Kind::new("merge", "Merged exchanges", "every=2", Graph(reshaping::merge)),
+        Kind::new("place", "Another placement", "order=cyclic", Graph(reshaping::place)),
     ]
 };
 
@@ -246,9 +256,18 @@ impl Kind {
             }
             Parser::BothPaths(changes) => Meaning::BothPaths(changes(reader)?),
             Parser::OffNode(changes) => {
-                let changes = changes(reader)?;
-                Meaning::OffNode(Selector::read_nodes(reader)?, changes)
+                let (mut changes, nodes) = (changes(reader)?, Selector::read_nodes(reader)?);
+                match reshaping::switch(reader)? {
+                    Some(_) if nodes.is_some() => return refuse("give node or switch, not both"),
+                    Some((name, topology)) => {
+                        PathChange::put_in_order(&mut changes, "network")?;
+                        let changes = PathChanges([Vec::new(), changes]);
+                        Meaning::Graph(Reshape::Switch(SwitchChange { name, topology, changes }))
+                    }
+                    None => Meaning::OffNode(nodes, changes),
+                }
             }
+            Parser::Graph(reshape) => Meaning::Graph(reshape(reader)?),
         })
     }
 }
@@ -267,8 +286,9 @@ impl Changes {
         let seed = if scenario.jitter.is_empty() { 0 } else { scenario.seed.unwrap_or(0) };
         let noise_clock =
             scenario.noise_clock.filter(|_| !scenario.jitter.is_empty()).unwrap_or_default();
-        let (rules, both_paths, off_node, of_nodes) = Default::default();
-        let mut changes = Self { rules, costs, seed, noise_clock, both_paths, off_node, of_nodes };
+        let (rules, both_paths, off_node, of_nodes, edits) = Default::default();
+        let mut changes =
+            Self { rules, costs, seed, noise_clock, both_paths, off_node, of_nodes, edits };
         for (kind, (flag, clauses)) in KINDS.iter().zip(scenario.clause_lists()) {
             let first = changes.rules.len();
             for clause in clauses {
@@ -279,9 +299,16 @@ impl Changes {
                     Meaning::BothPaths(own) => changes.both_paths.extend(own),
                     Meaning::OffNode(None, own) => changes.off_node.extend(own),
                     Meaning::OffNode(Some(nodes), own) => changes.add_for_nodes(nodes, own)?,
+                    Meaning::Graph(own) => changes.edits.add(own, format!("--{flag} {clause}"))?,
                 }
             }
             changes.rules[first..].sort_by_key(|(_, change, _)| change.order());
+        }
+        if costs == Costs::Model && !changes.edits.is_empty() {
+            return refuse(
+                "--overlap, --drop, --merge, --place and --network switch= change recorded costs; leave \
+                 out --costs model, and change the network with --network",
+            );
         }
         PathChange::put_in_order(&mut changes.both_paths, "loggp")?;
         PathChange::put_in_order(&mut changes.off_node, "network")?;

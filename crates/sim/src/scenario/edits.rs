@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ripplecast_tile::program::Class;
-use ripplecast_tile::{Action, GraphPlan, Lengths, Phase, ShardId, Tile, WindowId, WorkKind};
+use ripplecast_tile::{Action, Edit, GraphPlan, Lengths, Phase, ShardId, Tile, WindowId, WorkKind};
 use ripplecast_trace::{Op, RankId};
 
 use super::changes::{Change, Times};
@@ -158,7 +158,7 @@ pub(crate) fn pieces_between(
             is_open = true;
         }
         is_open &= !divides(action);
-        if action.events > 0 {
+        if action.has_residual() {
             add(is_open, WorkKind::of(action.op), 2 * entry + 1, lengths.residual_ns[entry]);
             is_open = true;
         }
@@ -290,7 +290,7 @@ impl Place<'_> {
         }
         let entry = self.own.clone().find(|&entry| {
             let action = tile.action_of(entry);
-            wanted(action.region, action.op == Op::Compute)
+            action.edit != Edit::Added && wanted(action.region, action.op == Op::Compute)
         })?;
         // A block that a window divides is delayed once, in its opening piece.
         (!tile.action_of(entry).resumes).then_some(entry)

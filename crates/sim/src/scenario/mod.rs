@@ -6,6 +6,7 @@ pub(crate) mod edits;
 mod kinds;
 pub(crate) mod limits;
 mod reader;
+pub(crate) mod reshaping;
 pub(crate) mod select;
 mod units;
 mod variants;

@@ -159,6 +159,11 @@ impl Selection {
         first.zip(last).map_or(0..0, |(first, last)| first as u32..last as u32 + 1)
     }
 
+    /// Whether it names regions, and this is one of them.
+    pub fn names_region(&self, region: RegionId) -> bool {
+        self.regions.is_some() && self.has_region(region)
+    }
+
     pub fn has_region(&self, region: RegionId) -> bool {
         self.regions.as_ref().is_none_or(|regions| regions.get(region.index()) == Some(&true))
     }

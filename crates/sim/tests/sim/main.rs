@@ -15,6 +15,7 @@ mod noise;
 mod oracle;
 mod range;
 mod remedies;
+mod reshape;
 mod scenarios;
 mod support;
 mod sweep;

@@ -67,9 +67,10 @@ pub(in crate::run) fn register(server: &Arc<Server>) {
     server.handle(|server, _, request: SweepSlab| async move {
         let (attempt, mailboxes) = mailboxes(&server, request.first.task);
         let work = async {
-            let Prepared { graph, passes, .. } = attempt.prepare(&server, &request.terms).await?;
+            let Prepared { graphs, passes, .. } = attempt.prepare(&server, &request.terms).await?;
             let (model, batons) = (&passes[request.first.pass as usize], &attempt.batons);
             let windows = request.first.window..request.end;
+            let graph = graphs.of(model);
             let model = &measure::in_windows((&server, graph), model, windows).await?;
             Ok(Sweeper { server: &server, graph, model, batons, request: &request }.run().await?)
         };

@@ -45,7 +45,7 @@ async fn a_saved_slab_that_began_from_a_wrong_baton_is_never_published() {
     let saved: Vec<Finished> = record::decode(&record::encode(&finished.split_off(at))).unwrap();
     let mut results = Results::known(saved, 0);
     results.merge(record::decode(&record::encode(&Results::known(finished, 0))).unwrap());
-    let passes = spec.passes(&published.graph.plan).unwrap();
+    let passes = spec.passes(&(&published.graph.plan).into()).unwrap();
     let outcome = results.publish(&server, (owner, Instant::now()), (&spec, None), &passes).await;
     assert_eq!(outcome, Err(super::disagreement(window)));
     server.stop().await;

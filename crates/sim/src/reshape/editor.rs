@@ -1,0 +1,180 @@
+//! A scenario's edits, applied to a trace.
+
+use ripplecast_tile::{Action, End, GraphPlan, Phase, RegionId};
+use ripplecast_trace::{Op, RankId};
+use serde::{Deserialize, Serialize};
+
+use super::entry::{Edge, Node, Vertex, Vertices};
+use super::prices::Prices;
+use crate::scenario::reshaping::{CallChange, Edits};
+use crate::scenario::select::Selection;
+use crate::scenario::{ScenarioError, refuse};
+
+/// One `--overlap`, `--drop` or `--merge`.
+#[derive(Debug)]
+pub(super) struct Calls {
+    pub selection: Selection,
+    ops: Option<Vec<Op>>,
+    pub change: CallChange,
+    pub text: String,
+}
+
+impl Calls {
+    #[inline]
+    pub fn selects(&self, rank: RankId, action: &Action, phase: u32) -> bool {
+        self.change.takes(action.op)
+            && self.selection.has_region(action.region)
+            && self.ops.as_ref().is_none_or(|ops| ops.contains(&action.op))
+            && self.selection.has_rank(rank)
+            && self.selection.has_any_phase(Phase(phase), Phase(phase))
+    }
+
+    /// Whether what it does to a call depends on the calls before.
+    pub fn counts(&self) -> bool {
+        matches!(self.change, CallChange::Merge { .. } | CallChange::Drop { keep: Some(_) })
+    }
+
+    pub fn merges(&self) -> bool {
+        matches!(self.change, CallChange::Merge { .. })
+    }
+
+    fn meets(&self, other: &Self) -> bool {
+        let ops = self.ops.as_ref().zip(other.ops.as_ref());
+        self.selection.meets(&other.selection)
+            && ops.is_none_or(|(own, others)| own.iter().any(|op| others.contains(op)))
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Editor {
+    pub calls: Vec<Calls>,
+    pub end: Option<End>,
+    pub prices: Prices,
+}
+
+impl Editor {
+    /// `placed` is the recorded plan with the ranks on their new nodes.
+    pub fn new(edits: &Edits, placed: &GraphPlan, end: Option<End>) -> Result<Self, ScenarioError> {
+        let mut calls = Vec::<Calls>::new();
+        for edit in &edits.calls {
+            let (ops, change, text) = (edit.ops.clone(), edit.change, edit.text.clone());
+            let own = Calls { selection: edit.selector.select(placed)?, ops, change, text };
+            if let Some(other) =
+                calls.iter().find(|it| it.merges() && own.merges() && it.meets(&own))
+            {
+                let (one, other) = (&other.text, &own.text);
+                return refuse(format!("{one} and {other} select the same calls; keep one"));
+            }
+            calls.push(own);
+        }
+        Ok(Self { calls, end, prices: Prices::new(placed, end) })
+    }
+
+    pub fn merges(&self) -> bool {
+        self.calls.iter().any(Calls::merges)
+    }
+}
+
+/// One track in one window, as an edit sees it.
+pub(super) struct Place {
+    pub rank: RankId,
+    /// The phase from which the window's are counted.
+    pub base: u32,
+    /// The phase of the track's last entry, if the graph ends with this window.
+    pub last_phase: Option<i32>,
+}
+
+impl Place {
+    pub fn phase(&self, counted: i32) -> u32 {
+        self.base.wrapping_add_signed(counted)
+    }
+}
+
+/// What editing a shard's tracks finds out.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Findings {
+    /// A bit for each clause that selects a call.
+    pub selected: u32,
+    /// By [`End`]: whether it would be edited otherwise.
+    pub has_ends: [bool; 2],
+    pub crosses_a_switch: bool,
+    /// Why the changed program cannot run.
+    pub deadlock: Option<Deadlock>,
+}
+
+impl Findings {
+    pub fn merge(&mut self, other: Self) {
+        self.selected |= other.selected;
+        self.crosses_a_switch |= other.crosses_a_switch;
+        self.has_ends = [0, 1].map(|at| self.has_ends[at] | other.has_ends[at]);
+        self.deadlock = self.deadlock.take().or(other.deadlock);
+    }
+}
+
+/// Phases are counted from the window's base.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Deadlock {
+    /// A rank is in a collective that only some of its members would make.
+    PartlyDropped { rank: RankId, op: Op, phase: i32 },
+    /// Each of these ranks would wait for the next, and the last for the first.
+    Cycle(Vec<(RankId, Op, RegionId, i32)>),
+}
+
+impl Deadlock {
+    pub fn in_words(&self, plan: &GraphPlan, base: u32) -> String {
+        const MOST_NAMED: usize = 4;
+        let when = |phase: i32| match plan.step_of(Phase(base.wrapping_add_signed(phase))) {
+            Some(step) => format!("in step {step}"),
+            None => "outside the steps".to_owned(),
+        };
+        match self {
+            &Self::PartlyDropped { rank, op, phase } => format!(
+                "the job would deadlock: --drop takes a collective from only some of its members, as at \
+                 rank {rank}'s {} {}; select all of its members",
+                op.word(),
+                when(phase)
+            ),
+            Self::Cycle(waits) => {
+                let others = waits.iter().cycle().skip(1);
+                let each = waits.iter().zip(others).take(MOST_NAMED).map(|(own, other)| {
+                    let &(rank, op, region, phase) = own;
+                    let within = match &*plan.regions[region.index()].path {
+                        "" => String::new(),
+                        path => format!(" in {path}"),
+                    };
+                    format!(
+                        "rank {rank}'s {}{within} {} waits for rank {}",
+                        op.word(),
+                        when(phase),
+                        other.0
+                    )
+                });
+                format!(
+                    "the job would deadlock: {}{}. --merge holds a message back until after its receiver \
+                     needs it; select the sends and their receives alike, on ranks that make equally many exchanges",
+                    Vec::from_iter(each).join(", and "),
+                    if waits.len() > MOST_NAMED { ", and so on" } else { "" }
+                )
+            }
+        }
+    }
+}
+
+/// The window's vertices, and those that one shard adds while all are being edited.
+pub(super) struct Nodes<'a> {
+    pub known: &'a Vertices,
+    pub shard: u32,
+    pub added: Vec<Vertex>,
+}
+
+impl Nodes<'_> {
+    pub fn add(&mut self, vertex: Vertex) -> Node {
+        self.added.push(vertex);
+        let id = self.known.0[self.shard as usize].len() + self.added.len() - 1;
+        Node { shard: self.shard, id: id as u32 }
+    }
+
+    pub fn source(&self, edge: &Edge) -> &Vertex {
+        self.known.get(edge.from)
+    }
+}

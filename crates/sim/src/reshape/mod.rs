@@ -1,0 +1,373 @@
+//! The graph of a changed program or placement: `--overlap`, `--drop`, `--merge`, `--place` and `--network switch=`.
+//!
+//! It has the recorded graph's shards and windows, and is stored nowhere. A [`Reshaped`] makes any of its tiles
+//! from the recorded ones as they are read, so the engine and all questions take it for an ordinary graph.
+//! Each end of a range is a graph of its own.
+//!
+//! Editing a [window] looks only at structure, and gives a [remap](ripplecast_tile::remap) of its times. So the
+//! windows of a loop are edited once. What depends on the whole trace comes from a [`Survey`].
+
+mod counts;
+mod drop;
+mod editor;
+mod entry;
+mod hold;
+mod merge;
+mod notes;
+mod overlap;
+mod placement;
+mod prices;
+mod search;
+mod state;
+mod steps;
+mod survey;
+mod window;
+mod write;
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+
+use bytes::Bytes;
+use rayon::ThreadPool;
+use rayon::prelude::*;
+use ripplecast_memo::Memo;
+use ripplecast_tile::remap::{Remap, write_shape};
+use ripplecast_tile::{Decoder, End, GraphPlan, Part, Phase, Reshaping, ShardId, WindowId};
+use ripplecast_trace::Topology;
+use serde::{Deserialize, Serialize};
+
+use self::editor::Editor;
+use self::prices::{Links, Switch};
+use self::state::hash;
+use self::steps::Stepper;
+pub use self::survey::{Ask, Survey, Told};
+use self::window::Step;
+use crate::scenario::changes::Changes;
+use crate::scenario::refuse;
+use crate::scenario::reshaping::{Edits, SwitchChange};
+use crate::{Read, ReadTiles, Scenario, ScenarioError, SimError, Variants};
+
+/// How many windows' shapes a [`Cache`] keeps.
+const SHAPES: usize = 1 << 16;
+
+/// Names one changed graph of a trace.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Reshape {
+    /// The clauses that make it, as JSON.
+    clauses: String,
+    end: Option<End>,
+}
+
+impl Reshape {
+    /// That of one variant's likeliest replay, if it changes the graph.
+    pub fn of(variant: &Scenario) -> Option<Self> {
+        let own = Some(variant.reshaping()).filter(|own| *own != Scenario::default())?;
+        Some(Self { clauses: serde_json::to_string(&own).expect("it is plain data"), end: None })
+    }
+
+    /// Those of all a scenario's sweep values, each once.
+    pub fn all_of(scenario: &Scenario) -> Result<Vec<Self>, ScenarioError> {
+        let mut all = Vec::new();
+        for value in scenario.each_value()? {
+            all.extend(Self::of(&value?).filter(|own| !all.contains(own)));
+        }
+        Ok(all)
+    }
+
+    #[must_use]
+    pub fn at(&self, end: Option<End>) -> Self {
+        Self { end, ..self.clone() }
+    }
+
+    pub fn end(&self) -> Option<End> {
+        self.end
+    }
+}
+
+/// The plans that a run's passes replay.
+#[derive(Clone, Debug)]
+pub struct Plans {
+    pub recorded: Arc<GraphPlan>,
+    pub reshaped: Vec<(Reshape, Arc<GraphPlan>)>,
+}
+
+impl From<&Arc<GraphPlan>> for Plans {
+    fn from(recorded: &Arc<GraphPlan>) -> Self {
+        Self { recorded: recorded.clone(), reshaped: Vec::new() }
+    }
+}
+
+impl Plans {
+    /// An end that has no graph of its own has the likeliest.
+    pub(crate) fn of(&self, variant: &Scenario, end: Option<End>) -> &Arc<GraphPlan> {
+        let find = |wanted: &Reshape| self.reshaped.iter().find(|own| own.0 == *wanted);
+        let found = Reshape::of(variant).and_then(|own| find(&own.at(end)).or_else(|| find(&own)));
+        found.map_or(&self.recorded, |own| &own.1)
+    }
+}
+
+/// What one process keeps of all changed graphs.
+pub struct Cache {
+    shapes: Memo<(u64, u32, Option<End>), u64>,
+    steps: Memo<u64, Arc<Step>>,
+    threads: usize,
+    pool: OnceLock<ThreadPool>,
+    /// A window that is being edited takes much memory.
+    turn: Mutex<()>,
+}
+
+impl Cache {
+    pub fn new(bytes: usize, threads: usize) -> Self {
+        let (pool, turn) = Default::default();
+        Self { shapes: Memo::new(SHAPES), steps: Memo::new(bytes), threads, pool, turn }
+    }
+
+    pub fn clear(&self) {
+        self.steps.retain(|_| false);
+    }
+
+    /// Readers wait for each other's edits. One of another pool would take up more of its work while
+    /// it waited for this one, and might so wait for itself.
+    fn on_pool<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        let pool = self.pool.get_or_init(|| {
+            let builder = rayon::ThreadPoolBuilder::new().num_threads(self.threads);
+            builder.thread_name(|_| "reshape".to_owned()).build().expect("threads can be started")
+        });
+        if rayon::current_thread_index().is_none() {
+            return pool.install(work);
+        }
+        let done = std::thread::scope(|scope| scope.spawn(|| pool.install(work)).join());
+        done.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+
+    fn by_itself<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        let _turn = self.turn.lock().unwrap_or_else(PoisonError::into_inner);
+        self.on_pool(work)
+    }
+}
+
+/// A recorded graph, as those who change it know it.
+#[derive(Clone)]
+pub struct Recording {
+    pub plan: Arc<GraphPlan>,
+    /// Tells its tiles from those of all other graphs in the cache.
+    pub key: u64,
+    pub topology: Option<Arc<str>>,
+    pub cache: Arc<Cache>,
+}
+
+/// Makes one changed graph, once that has been surveyed.
+pub struct Reshaper {
+    recorded: Arc<GraphPlan>,
+    edits: Edits,
+    end: Option<End>,
+    /// At an end, the order that the likeliest graph's search found.
+    best: Option<Vec<u32>>,
+    topology: Option<Arc<str>>,
+    cache: Arc<Cache>,
+    graph_key: u64,
+    key: u64,
+}
+
+impl Reshaper {
+    /// To survey an end, it takes the `likeliest` graph.
+    pub fn new(
+        recording: Recording,
+        reshape: &Reshape,
+        likeliest: Option<&Reshaped>,
+    ) -> Result<Self, SimError> {
+        let scenario = serde_json::from_str(&reshape.clauses)
+            .map_err(|_| SimError::Inconsistent("a task's scenario is damaged"))?;
+        let (edits, best) =
+            (Changes::read(&scenario)?.edits, likeliest.and_then(|it| it.survey.best.clone()));
+        let Recording { plan: recorded, key: graph_key, topology, cache } = recording;
+        let key = hash(&(graph_key, reshape, &topology));
+        Ok(Self { recorded, edits, end: reshape.end, best, topology, cache, graph_key, key })
+    }
+
+    /// Tells it from every other changed graph.
+    pub fn key(&self) -> u64 {
+        self.key
+    }
+
+    /// The plan with the ranks on their new nodes, and the edits applied to that.
+    fn editor(&self, known: &Survey) -> Result<(GraphPlan, Editor), ScenarioError> {
+        let Edits { place, switches, .. } = &self.edits;
+        let placed = placement::placed(place.as_ref(), &self.recorded, known.best.as_deref())?;
+        let mut editor = Editor::new(&self.edits, &placed, self.end)?;
+        if place.is_some() || !switches.is_empty() {
+            let switches =
+                switches.iter().map(|own| self.switch(own, &placed)).collect::<Result<_, _>>()?;
+            let (is_placed, rank_node, comms) =
+                (place.is_some(), placed.rank_node.clone(), known.comms.clone());
+            editor.prices.links = Some(Links { is_placed, rank_node, switches, comms });
+        }
+        Ok((placed, editor))
+    }
+
+    fn switch(&self, change: &SwitchChange, placed: &GraphPlan) -> Result<Switch, ScenarioError> {
+        let Some(text) = change.topology.as_deref().or(self.topology.as_deref()) else {
+            return refuse(
+                "--network switch=: the trace has no topology; import it with --topology FILE, or add file=topology.conf",
+            );
+        };
+        let hosts = Vec::from_iter(placed.nodes.iter().map(|node| node.host.as_str()));
+        let crossing = Topology::read(text)
+            .and_then(|it| it.crossing(&change.name, &hosts))
+            .or_else(refuse)?;
+        Ok(Switch { crossing, network: change.changes.rival(placed.network) })
+    }
+
+    /// The phase from which a window's are counted.
+    fn base(&self, window: u32) -> u32 {
+        let phases = self.recorded.windows.get(window as usize).and_then(|own| own.phases.first());
+        phases.map_or(0, |own| own.start().0)
+    }
+
+    fn next_base_by(&self, window: u32) -> i32 {
+        self.base(window + 1).wrapping_sub(self.base(window)) as i32
+    }
+
+    /// For each clause that selects by step, whether it has each of a window's phases.
+    fn selected_phases(&self, editor: &Editor, window: u32) -> Vec<bool> {
+        let phases = self.recorded.windows[window as usize].phases.iter();
+        let phases = phases.flat_map(|own| own.start().0..=own.end().0).map(Phase);
+        let selections = editor.calls.iter().map(|it| &it.selection).filter(|it| it.limits()[1]);
+        selections.flat_map(|own| phases.clone().map(|it| own.has_any_phase(it, it))).collect()
+    }
+
+    /// Some recorded tiles, as an end of the range has them.
+    fn tiles(
+        &self,
+        mut wanted: Read,
+        end: Option<End>,
+        read: ReadTiles<'_>,
+    ) -> Result<Vec<Bytes>, SimError> {
+        let Some(end) = end.filter(|&it| self.recorded.windows[wanted.window.index()].has_end(it))
+        else {
+            return read(&wanted);
+        };
+        wanted.part = wanted.part.max(Part::Inputs);
+        read(&wanted)?.iter().map(|tile| Ok(end.tile(tile)?)).collect()
+    }
+
+    fn whole_window(
+        &self,
+        window: u32,
+        end: Option<End>,
+        read: ReadTiles<'_>,
+    ) -> Result<Vec<Bytes>, SimError> {
+        let shards = 0..self.recorded.shards.len() as u32;
+        self.tiles(Read { window: WindowId(window), shards, part: Part::Detail }, end, read)
+    }
+
+    fn shape(&self, window: u32, read: ReadTiles<'_>) -> Result<u64, SimError> {
+        let end = self.end.filter(|&it| self.recorded.windows[window as usize].has_end(it));
+        self.cache.shapes.get(&(self.graph_key, window, end), || {
+            let (tiles, base) = (self.whole_window(window, end, read)?, Phase(self.base(window)));
+            let of_tile = |decoder: &mut Decoder, (shard, tile): (usize, &Bytes)| {
+                let mut bytes = Vec::new();
+                write_shape(
+                    (tile, &decoder.program(ShardId(shard as u32), tile)?),
+                    base,
+                    &mut bytes,
+                )?;
+                Ok(blake3::hash(&bytes))
+            };
+            let each =
+                || tiles.par_iter().enumerate().map_init(Decoder::default, of_tile).collect();
+            let hashes: Vec<_> = self.cache.on_pool::<Result<_, SimError>>(each)?;
+            Ok((hash(&hashes), 1))
+        })
+    }
+
+    pub fn finish(self, survey: Arc<Survey>) -> Result<Reshaped, SimError> {
+        let (mut plan, editor) = self.editor(&survey)?;
+        let has_end = |end: End| {
+            survey.findings.has_ends[end as usize]
+                || self.recorded.windows.iter().any(|it| it.has_end(end))
+        };
+        let notes = notes::of((&self.edits, &editor), [&self.recorded, &plan], &survey.findings);
+        plan.reshaping = Some(Reshaping { notes, has_ends: End::ALL.map(has_end) });
+        for ((at, window), (_, outcome)) in (0..).zip(&mut plan.windows).zip(&survey.windows) {
+            let phase = |counted| Phase(self.base(at).wrapping_add_signed(counted));
+            window.phases =
+                outcome.phases.iter().map(|&[first, last]| phase(first)..=phase(last)).collect();
+            window.fixed &= outcome.cut == window.cut;
+            (window.cut, window.events, window.carried) =
+                (outcome.cut, outcome.events, outcome.carried);
+            window.has_ends = [false; 2];
+        }
+        Ok(Reshaped { reshaper: self, editor, survey, plan: Arc::new(plan) })
+    }
+}
+
+/// A changed graph.
+pub struct Reshaped {
+    reshaper: Reshaper,
+    editor: Editor,
+    survey: Arc<Survey>,
+    plan: Arc<GraphPlan>,
+}
+
+impl std::fmt::Debug for Reshaped {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Reshaped").field("edits", &self.reshaper.edits).finish_non_exhaustive()
+    }
+}
+
+impl Reshaped {
+    pub fn plan(&self) -> &Arc<GraphPlan> {
+        &self.plan
+    }
+
+    /// Whether that end of the range is another graph than this, the likeliest.
+    pub fn has_end(&self, end: End) -> bool {
+        self.plan.reshaping.as_ref().is_some_and(|own| own.has_ends[end as usize])
+    }
+
+    /// One encoded tile for each shard. `read` gives the recorded graph's.
+    pub fn read(&self, wanted: &Read, read: ReadTiles<'_>) -> Result<Vec<Bytes>, SimError> {
+        let Self { reshaper, editor, survey, .. } = self;
+        let (window, first) = (wanted.window.0, wanted.shards.start as usize);
+        let step = Stepper { reshaper, editor, survey, read }.at(window)?;
+        let remaps = step.tiles.get(first..wanted.shards.end as usize);
+        let remaps = remaps.ok_or(SimError::Inconsistent("no such tile"))?;
+        let is_quick = |remap: &Remap| wanted.part == Part::Program && remap.needs_only_programs();
+        let source = |back: u32, shards: Range<u32>, part| {
+            reshaper.tiles(
+                Read { window: WindowId(window - back), shards, part },
+                reshaper.end,
+                read,
+            )
+        };
+        let part = if remaps.iter().all(is_quick) { Part::Program } else { Part::Detail };
+        let mut sources =
+            Vec::from_iter(source(0, wanted.shards.clone(), part)?.into_iter().map(|it| vec![it]));
+        let backs =
+            std::collections::BTreeSet::from_iter(remaps.iter().flat_map(|it| &it.backs()[1..]));
+        for back in backs {
+            let needs = |remap: &Remap| remap.backs().contains(back);
+            let [from, to] = [remaps.iter().position(needs), remaps.iter().rposition(needs)]
+                .map(|it| it.unwrap_or(0));
+            let tiles =
+                source(*back, (first + from) as u32..(first + to + 1) as u32, Part::Detail)?;
+            (from..)
+                .zip(tiles)
+                .filter(|own| needs(&remaps[own.0]))
+                .for_each(|(at, it)| sources[at].push(it));
+        }
+        let (base, start) = (Phase(reshaper.base(window)), self.plan.window_start(wanted.window));
+        let make = |(remap, sources): (&Remap, &Vec<Bytes>)| {
+            if is_quick(remap) {
+                return Ok(remap.program(&sources[0], base)?);
+            }
+            let tile = remap.tile(sources, base, start)?;
+            Ok(tile.slice(..wanted.part.end(&tile)?))
+        };
+        match remaps.len() > 1 && reshaper.cache.threads > 1 {
+            true => reshaper.cache.on_pool(|| remaps.par_iter().zip(&sources).map(make).collect()),
+            false => remaps.iter().zip(&sources).map(make).collect(),
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! What a prediction from a changed graph assumes.
+
+use ripplecast_tile::remap::Length;
+use ripplecast_tile::{GraphPlan, Parameter};
+use ripplecast_trace::words::counted;
+
+use super::editor::{Editor, Findings};
+use crate::scenario::reshaping::{CallChange, Edits, Order};
+
+pub(super) fn of(
+    (edits, editor): (&Edits, &Editor),
+    [recorded, placed]: [&GraphPlan; 2],
+    findings: &Findings,
+) -> Vec<String> {
+    let mut notes = Vec::new();
+    for calls in &editor.calls {
+        let note = match calls.change {
+            CallChange::Overlap { share } => format!(
+                "--overlap assumes that {} after each selected call needs none of its data. The trace does not \
+                 show whether the library moves large messages and collectives meanwhile, so the range holds both.",
+                match share {
+                    Length::WHOLE => "the compute".to_owned(),
+                    _ => format!(
+                        "{}% of the compute",
+                        f64::from(share) * 100. / f64::from(Length::WHOLE)
+                    ),
+                }
+            ),
+            CallChange::Drop { .. } => {
+                "--drop assumes that the job does the same work without those \
+                collectives. A solver that tests less often may need more iterations."
+                    .to_owned()
+            }
+            CallChange::Merge { .. } => {
+                "--merge assumes that the work between the exchanges needs none \
+                of their data, and takes as long as before. A wider halo would add work."
+                    .to_owned()
+            }
+        };
+        notes.extend((!notes.contains(&note)).then_some(note));
+    }
+    if let Some(place) = &edits.place {
+        let moved = (0..recorded.ranks()).map(ripplecast_trace::RankId);
+        let moved =
+            moved.filter(|&rank| recorded.node_of(rank).id != placed.node_of(rank).id).count();
+        notes.push(format!(
+            "--place moves {}, and the job has {}. Only the links change: compute takes as long as it did, \
+             whoever shares a node's memory and network card.",
+            counted(moved as u64, "rank"),
+            counted(placed.nodes.len() as u64, "node")
+        ));
+        if place.order == Some(Order::Best) {
+            notes.push(
+                "The order is the one found to spend least time on messages between nodes. \
+                 `ripplecast export RUN --format hostfile` writes it."
+                    .to_owned(),
+            );
+        }
+        notes.extend(
+            [false, true]
+                .into_iter()
+                .filter_map(|off_node| unknown_costs(recorded, placed, off_node)),
+        );
+    }
+    if let Some(links) = editor.prices.links.as_ref().filter(|it| !it.switches.is_empty()) {
+        notes.push(match findings.crosses_a_switch {
+            true => "A message pays once for a switch on its path, and a collective for each round that a \
+                tree sends through it. Contention is not modelled."
+                .to_owned(),
+            false => "No message of the job goes through that switch.".to_owned(),
+        });
+        if links.switches.iter().any(|it| it.crossing.has_twin) {
+            notes.push(
+                "Another switch serves the same nodes, and the topology does not say which way a message \
+                 takes. The figure sends all through the named one, and the range reaches to none."
+                    .to_owned(),
+            );
+        }
+    }
+    notes
+}
+
+fn unknown_costs(recorded: &GraphPlan, placed: &GraphPlan, off_node: bool) -> Option<String> {
+    let is_needed = if off_node {
+        placed.nodes.len() > 1
+    } else {
+        placed.nodes.len() < placed.ranks() as usize
+    };
+    let is_unknown = |parameter| {
+        !recorded
+            .evidence
+            .iter()
+            .any(|it| it.fitted && (it.off_node, it.parameter) == (off_node, parameter))
+    };
+    let costs = match [Parameter::Latency, Parameter::PerByte].map(is_unknown) {
+        [true, true] => "latency and bandwidth",
+        [true, false] => "latency",
+        [false, true] => "bandwidth",
+        [false, false] => return None,
+    };
+    let place = if off_node { "between nodes" } else { "on a node" };
+    is_needed.then(|| {
+        format!("The trace does not show the {costs} {place}, so the figure rests on a default. Trust the range.")
+    })
+}

@@ -1,0 +1,357 @@
+//! What an edge costs more with more bytes, between other nodes, or through a slower switch.
+//!
+//! Each keeps its recorded cost, and gains what the model says of the change. At an end of the range that
+//! is the least or the most under any network that the trace allows.
+
+use std::collections::BTreeMap;
+
+use ripplecast_tile::{
+    End, GraphPlan, Group, Link, LinkCosts, LinkKind, LogGps, Network, OwnCost, Parameter, Rival,
+};
+use ripplecast_trace::{Crossing, RankId};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::editor::{Findings, Nodes};
+use super::entry::{Edge, Entry};
+
+/// On a node and between nodes, the least and the most of a cost that the trace does not show.
+const UNKNOWN_LATENCY_NS: [[i64; 2]; 2] = [[100, 1_000], [800, 50_000]];
+const UNKNOWN_PER_BYTE_FS: [[i64; 2]; 2] = [[20_000, 400_000], [20_000, 1_000_000]];
+/// Each end moves out by one part in so many, for what even the true costs leave in residuals.
+const MARGIN: i64 = 20;
+
+#[derive(Debug)]
+pub(super) struct Prices {
+    costs: LinkCosts,
+    end: Option<End>,
+    /// The networks that may have been recorded, with the fitted one.
+    possible: Vec<Network>,
+    /// By path: whether the trace shows a send that waited for its receive.
+    shows_handshake: [bool; 2],
+    pub links: Option<Links>,
+}
+
+/// The job's nodes and switches, if the scenario changes either.
+#[derive(Debug)]
+pub(super) struct Links {
+    pub is_placed: bool,
+    pub rank_node: Vec<u32>,
+    pub switches: Vec<Switch>,
+    pub comms: BTreeMap<u32, Spread>,
+}
+
+#[derive(Debug)]
+pub(super) struct Switch {
+    /// By node.
+    pub crossing: Crossing,
+    pub network: Rival,
+}
+
+/// Where a communicator's members lie.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Spread {
+    pub members: u32,
+    recorded_nodes: u32,
+    nodes: u32,
+    /// For each switch, the share of a tree's rounds between nodes that go through it.
+    crossing: Vec<f64>,
+}
+
+impl Spread {
+    pub fn of(
+        ranks: &[u32],
+        recorded: &GraphPlan,
+        (rank_node, switches): (&[u32], &[Switch]),
+    ) -> Self {
+        let nodes_of = |rank_node: &[u32]| {
+            let mut nodes = Vec::from_iter(ranks.iter().map(|&rank| rank_node[rank as usize]));
+            nodes.sort_unstable();
+            nodes.dedup();
+            nodes
+        };
+        let nodes = nodes_of(rank_node);
+        // A tree's first rounds stay within a branch, and the smallest branch has the fewest of those.
+        let crossing = |switch: &Switch| {
+            let mut sizes = BTreeMap::<u32, usize>::new();
+            for branch in nodes.iter().filter_map(|&node| switch.crossing.branches[node as usize]) {
+                *sizes.entry(branch).or_default() += 1;
+            }
+            match sizes.into_values().min().filter(|&size| size < nodes.len()) {
+                Some(size) => 1. - libm::log(size as f64) / libm::log(nodes.len() as f64),
+                None => 0.,
+            }
+        };
+        Self {
+            members: ranks.len() as u32,
+            recorded_nodes: nodes_of(&recorded.rank_node).len() as u32,
+            nodes: nodes.len() as u32,
+            crossing: switches.iter().map(crossing).collect(),
+        }
+    }
+}
+
+impl Prices {
+    pub fn new(plan: &GraphPlan, end: Option<End>) -> Self {
+        let evidence = |off_node: bool, parameter| {
+            let is_its = |it: &&ripplecast_tile::Evidence| {
+                (it.off_node, it.parameter) == (off_node, parameter)
+            };
+            plan.evidence.iter().find(is_its).filter(|it| it.fitted)
+        };
+        let paths = |off_node: bool, fitted: LogGps| {
+            // Rivals stand for what is open between nodes, where the job had any such path.
+            let is_open =
+                |it| evidence(off_node, it).is_none() && (!off_node || plan.rivals.is_empty());
+            let of_end = |end: usize| {
+                let mut path = fitted;
+                if is_open(Parameter::Latency) {
+                    path.latency_ns = UNKNOWN_LATENCY_NS[usize::from(off_node)][end];
+                }
+                if is_open(Parameter::PerByte) {
+                    path.per_byte_fs = UNKNOWN_PER_BYTE_FS[usize::from(off_node)][end];
+                }
+                path
+            };
+            [fitted, of_end(0), of_end(1)]
+        };
+        let mut possible = Vec::new();
+        for network in [&plan.network].into_iter().chain(&plan.rivals) {
+            let both =
+                itertools::iproduct!(paths(false, network.on_node), paths(true, network.off_node));
+            for own in both.map(|(on_node, off_node)| Network { on_node, off_node, ..*network }) {
+                possible.extend((!possible.contains(&own)).then_some(own));
+            }
+        }
+        let shows = |off_node| {
+            evidence(off_node, Parameter::EagerLimit).is_some_and(|it| it.doubt.is_none())
+        };
+        Self {
+            costs: plan.link_costs(),
+            end,
+            possible,
+            shows_handshake: [false, true].map(shows),
+            links: None,
+        }
+    }
+
+    /// Whether a library may move its data only while its rank is in MPI.
+    pub fn may_need_its_rank(&self, link: &Link) -> bool {
+        match link.kind {
+            LinkKind::Message => link.bytes > self.costs.path(link.off_node).eager_bytes,
+            LinkKind::Rendezvous | LinkKind::Collective(_) => true,
+            _ => false,
+        }
+    }
+
+    /// What a new link costs more than an old one between the same ranks.
+    pub fn change_ns(&self, old: &Link, new: &Link) -> i64 {
+        let is_growing =
+            new.bytes > old.bytes && old.bytes <= self.costs.path(old.off_node).eager_bytes;
+        let stays_eager = is_growing
+            && self
+                .end
+                .map_or(!self.shows_handshake[usize::from(new.off_node)], |end| end == End::Low);
+        let change_ns = |network: &Network| {
+            let mut network = *network;
+            if stays_eager {
+                (network.on_node.eager_bytes, network.off_node.eager_bytes) = (u64::MAX, u64::MAX);
+            }
+            network.anchored_ns(new) - network.anchored_ns(old)
+        };
+        let all = self.possible.iter().map(change_ns);
+        match self.end {
+            None => change_ns(&self.costs.network),
+            Some(End::Low) => {
+                // What a slow call took beyond the fit may have been its old link's.
+                let open_ns =
+                    if old.off_node && !new.off_node { old.own.open_ns.into() } else { 0 };
+                all.min().map_or(0, |ns| ns - ns.abs() / MARGIN - open_ns)
+            }
+            Some(End::High) => all.max().map_or(0, |ns| ns + ns.abs() / MARGIN),
+        }
+    }
+
+    /// What a switch adds to a link that goes through it, in that share of its rounds if it is a collective's.
+    fn switch_ns(&self, switch: &Switch, link: &Link, share: f64, findings: &mut Findings) -> i64 {
+        let (Rival { recorded, changed }, plain) =
+            (switch.network, Link { own: OwnCost::default(), ..*link });
+        let whole_ns = changed.change_ns(&recorded, &plain);
+        let mut readings_ns = match link.kind {
+            LinkKind::Collective(group) if share.is_finite() => {
+                let algorithm = recorded.algorithms[group.kind as usize];
+                let rounds =
+                    i64::from(recorded.rounds(algorithm, group, link.bytes)[1].count.max(1));
+                let crossing = (libm::round(share * rounds as f64) as i64).max(1);
+                [whole_ns * crossing / rounds, whole_ns / rounds, whole_ns]
+            }
+            // A handshake may cross it as often as it crosses the wire.
+            _ => {
+                let once_ns =
+                    changed.change_ns(&recorded, &Link { kind: LinkKind::Progress, ..plain });
+                let once_ns = if link.kind == LinkKind::Probe { whole_ns } else { once_ns };
+                [once_ns, once_ns, whole_ns]
+            }
+        };
+        readings_ns[1] *= i64::from(!switch.crossing.has_twin);
+        let ends_ns = [readings_ns.into_iter().min(), readings_ns.into_iter().max()]
+            .map(|it| it.unwrap_or(0));
+        (0..2).for_each(|at| findings.has_ends[at] |= ends_ns[at] != readings_ns[0]);
+        self.end.map_or(readings_ns[0], |end| ends_ns[end as usize])
+    }
+}
+
+/// Remembers the prices of one shard, whose edges have few links.
+pub(super) struct Priced<'a> {
+    prices: &'a Prices,
+    changes_ns: FxHashMap<[Link; 2], i64>,
+    /// By link, switch and share.
+    switches_ns: FxHashMap<(Link, usize, u64), i64>,
+}
+
+impl<'a> Priced<'a> {
+    pub fn new(prices: &'a Prices) -> Self {
+        Self { prices, changes_ns: FxHashMap::default(), switches_ns: FxHashMap::default() }
+    }
+
+    fn change_ns(&mut self, old: &Link, new: Link) -> i64 {
+        match *old == new {
+            true => 0,
+            false => *self
+                .changes_ns
+                .entry([*old, new])
+                .or_insert_with(|| self.prices.change_ns(old, &new)),
+        }
+    }
+
+    /// What a link costs more with so many bytes.
+    pub fn growth_ns(&mut self, link: &Link, bytes: u64) -> i64 {
+        self.change_ns(link, Link { bytes, ..*link })
+    }
+
+    /// That of an edge which was not recorded.
+    pub fn cost_ns(&mut self, link: &Link) -> i64 {
+        let least = Link { bytes: 0, ..*link };
+        self.prices.costs.anchored_ns(&least) + self.growth_ns(&least, link.bytes)
+    }
+
+    /// Gives a rank's edges the links of its new node.
+    pub fn place(
+        &mut self,
+        rank: RankId,
+        entries: &mut [Entry],
+        nodes: &Nodes,
+        findings: &mut Findings,
+    ) {
+        let Some(links) = self.prices.links.as_ref().filter(|it| it.is_placed) else { return };
+        for entry in entries {
+            for edge in &mut entry.edges {
+                let mut link = edge.link;
+                match links.path(rank, (entry.action.comm, edge), nodes) {
+                    Path::Unknown => continue,
+                    Path::Among(spread) => {
+                        if let LinkKind::Collective(group) = &mut link.kind {
+                            (group.nodes, link.off_node) = (spread.nodes, spread.nodes > 1);
+                        }
+                    }
+                    Path::Between(ends @ [own, other]) => {
+                        link.off_node = own != other;
+                        if let LinkKind::Collective(group) = &mut link.kind {
+                            group.nodes = 1 + u32::from(link.off_node);
+                        }
+                        if link.off_node != edge.link.off_node
+                            || !self.prices.costs.transfers.slow_nodes.is_empty()
+                        {
+                            (link.own, link.queued_bytes) =
+                                (OwnCost::default(), link.queued_bytes * u64::from(link.off_node));
+                            link.own = if link.off_node {
+                                self.prices.costs.own_cost(ends, &link)
+                            } else {
+                                link.own
+                            };
+                        }
+                    }
+                }
+                if link != edge.link {
+                    findings.has_ends = [true; 2];
+                    edge.cost.more_ns += self.change_ns(&edge.link, link);
+                    edge.link = link;
+                }
+            }
+        }
+    }
+
+    /// Adds what the switches cost more.
+    pub fn cross(
+        &mut self,
+        rank: RankId,
+        entries: &mut [Entry],
+        nodes: &Nodes,
+        findings: &mut Findings,
+    ) {
+        let Some(links) = self.prices.links.as_ref().filter(|it| !it.switches.is_empty()) else {
+            return;
+        };
+        for entry in entries {
+            for edge in entry.edges.iter_mut().filter(|edge| edge.link.off_node) {
+                let path = links.path(rank, (entry.action.comm, edge), nodes);
+                for (at, switch) in links.switches.iter().enumerate() {
+                    let branch = |node: u32| switch.crossing.branches[node as usize];
+                    let share = match path {
+                        Path::Among(spread) if spread.crossing[at] > 0. => spread.crossing[at],
+                        Path::Between([own, other]) if branch(own) != branch(other) => {
+                            f64::INFINITY
+                        }
+                        _ => continue,
+                    };
+                    findings.crosses_a_switch = true;
+                    let price = || self.prices.switch_ns(switch, &edge.link, share, findings);
+                    edge.cost.more_ns += *self
+                        .switches_ns
+                        .entry((edge.link, at, share.to_bits()))
+                        .or_insert_with(price);
+                }
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Path<'a> {
+    Unknown,
+    /// Two nodes.
+    Between([u32; 2]),
+    Among(&'a Spread),
+}
+
+impl Links {
+    /// `comm` is that of the edge's call.
+    fn path(&self, rank: RankId, (comm, edge): (u32, &Edge), nodes: &Nodes) -> Path<'_> {
+        let peer = self.rank_node.get(edge.peer.index()).filter(|_| edge.peer != rank);
+        let between = peer.map(|&other| Path::Between([self.rank_node[rank.index()], other]));
+        match edge.link.kind {
+            LinkKind::File => Path::Unknown,
+            LinkKind::Collective(Group { members: 2, .. }) if let Some(between) = between => {
+                between
+            }
+            LinkKind::Collective(Group { members, nodes: count, .. }) => {
+                let named = [comm, nodes.source(edge).mark.comm, 0].map(|it| self.comms.get(&it));
+                let named = named.into_iter().flatten().find(|it| it.members == members);
+                // A wait for a member's move does not say which communicator that is for.
+                let alike = || {
+                    let is_alike = |it: &&Spread| {
+                        it.members == members && [it.recorded_nodes, it.nodes].contains(&count)
+                    };
+                    self.comms.values().find(is_alike)
+                };
+                named.or_else(alike).map_or(Path::Unknown, Path::Among)
+            }
+            _ => between.unwrap_or(Path::Unknown),
+        }
+    }
+
+    /// Whether a collective's edges must know that it is on this communicator.
+    pub fn must_know(&self, comm: u32) -> bool {
+        self.comms.get(&comm).is_some_and(|own| own.members as usize != self.rank_node.len())
+    }
+}

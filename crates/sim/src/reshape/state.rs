@@ -1,0 +1,211 @@
+//! What editing takes from one window into the next. It names no time, and counts phases and windows from
+//! its own, so the windows of a loop begin with equal states.
+
+use std::hash::{Hash, Hasher};
+
+use ripplecast_tile::{GraphPlan, Seen};
+
+use super::counts::{Counter, Counters, Progress, Runs};
+use super::entry::{ByNode, Dropped, Edge, Entry, Node, Origin, Vertex, Vertices};
+use super::merge::Postponed;
+use super::overlap::Started;
+
+const NONE: u32 = u32::MAX;
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct TrackState {
+    /// Both by clause.
+    pub counters: Vec<Counter>,
+    pub postponed: Vec<Postponed>,
+    pub is_dropping: bool,
+    pub started: Started,
+    /// Edited entries that wait for something in a later window.
+    pub held: Vec<Entry>,
+    /// What the rank began before those, in the phase of the first.
+    pub seen: Vec<Seen>,
+    /// That of its last entry, if it has yet to wait for anything.
+    pub phase: i32,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct ShardState {
+    /// The first vertices of the next window.
+    pub vertices: Vec<Vertex>,
+    /// The recorded tile's carried slots that stand for one of those, ascending. The others are carried as recorded.
+    pub replaced: Vec<(u32, Node)>,
+    pub tracks: Vec<TrackState>,
+}
+
+#[derive(Debug)]
+pub(super) struct State {
+    pub shards: Vec<ShardState>,
+    pub hash: u64,
+}
+
+/// A hash on which a result may rest.
+#[derive(Default)]
+struct Strong {
+    hasher: blake3::Hasher,
+    buffer: Vec<u8>,
+}
+
+impl Hasher for Strong {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) {
+        self.buffer.extend_from_slice(bytes);
+        if self.buffer.len() >= 1 << 16 {
+            self.hasher.update(&self.buffer);
+            self.buffer.clear();
+        }
+    }
+
+    fn finish(&self) -> u64 {
+        let hash = self.hasher.clone().update(&self.buffer).finalize();
+        u64::from_le_bytes(hash.as_bytes().as_chunks().0[0])
+    }
+}
+
+pub(super) fn hash(value: &impl Hash) -> u64 {
+    let mut hasher = Strong::default();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+impl State {
+    pub fn new(shards: Vec<ShardState>) -> Self {
+        Self { hash: hash(&shards), shards }
+    }
+
+    /// With the counts that a window begins with, and nothing open. `last_windows` are by clause.
+    pub fn cold(
+        (plan, window): (&GraphPlan, u32),
+        counters: &Counters,
+        last_windows: &[Runs<Option<u32>>],
+    ) -> Self {
+        let each = counters.iter().zip(last_windows).map(|(own, last)| own.each().zip(last.each()));
+        let mut each = Vec::from_iter(each);
+        let mut track = || {
+            let counters = each.iter_mut().filter_map(Iterator::next).map(|(own, last)| {
+                let mut own = own.clone();
+                // A rank's last exchange is always made.
+                own.postponed *= u32::from(last.is_some_and(|last| last >= window));
+                own
+            });
+            let counters = Vec::from_iter(counters);
+            let postponed = vec![Postponed::default(); counters.len()];
+            TrackState { counters, postponed, ..TrackState::default() }
+        };
+        let shard = |own: &ripplecast_tile::Shard| ShardState {
+            tracks: own.ranks.iter().map(|_| track()).collect(),
+            ..ShardState::default()
+        };
+        Self::new(plan.shards.iter().map(shard).collect())
+    }
+
+    /// About the memory that it holds.
+    pub fn bytes(&self) -> usize {
+        let entry = |it: &Entry| size_of::<Entry>() + size_of_val(&it.edges[..]);
+        let track = |it: &TrackState| {
+            let edges: usize = it.postponed.iter().map(|own| size_of_val(&own.edges[..])).sum();
+            let lists = size_of_val(&it.counters[..]) + size_of_val(&it.postponed[..]);
+            size_of::<TrackState>()
+                + lists
+                + edges
+                + it.held.iter().chain(&it.started.later).map(entry).sum::<usize>()
+        };
+        let shard = |it: &ShardState| {
+            size_of_val(&it.vertices[..]) + it.tracks.iter().map(track).sum::<usize>()
+        };
+        self.shards.iter().map(shard).sum()
+    }
+}
+
+/// Numbers the vertices that the next window needs, as they are first named.
+pub(super) struct Keeper<'a> {
+    vertices: &'a Vertices,
+    ids: ByNode<u32>,
+    /// By shard, their ids in this window.
+    kept: Vec<Vec<u32>>,
+    /// Those that have yet to be looked into.
+    new: Vec<Node>,
+}
+
+impl<'a> Keeper<'a> {
+    pub fn new(vertices: &'a Vertices) -> Self {
+        let (ids, kept) = (vertices.table(NONE), vec![Vec::new(); vertices.0.len()]);
+        Self { vertices, ids, kept, new: Vec::new() }
+    }
+
+    pub fn keep(&mut self, node: Node) -> Node {
+        if self.ids[node] == NONE {
+            let kept = &mut self.kept[node.shard as usize];
+            self.ids[node] = kept.len() as u32;
+            kept.push(node.id);
+            self.new.push(node);
+        }
+        Node { id: self.ids[node], ..node }
+    }
+
+    fn keep_own(&mut self, shard: u32, id: &mut Option<u32>) {
+        *id = id.map(|id| self.keep(Node { shard, id }).id);
+    }
+
+    fn keep_edges(&mut self, edges: &mut [Edge]) {
+        for edge in edges {
+            edge.from = self.keep(edge.from);
+            (edge.cost.edge, edge.cost.work) = (edge.cost.edge.aged(), edge.cost.work.aged());
+        }
+    }
+
+    /// Makes a track's state that of the next window, whose base is later `by` so much.
+    pub fn hand_on(&mut self, shard: u32, track: &mut TrackState, by: i32) {
+        let TrackState { counters, postponed, started, held, phase, .. } = track;
+        let is_open =
+            !started.later.is_empty() || counters.iter().any(|it| it.progress != Progress::Outside);
+        *phase = if is_open { *phase - by } else { 0 };
+        counters.iter_mut().for_each(|own| own.rebase(by));
+        started.progress.rebase(by);
+        held.iter_mut().for_each(|entry| entry.phase -= by);
+        for entry in held.iter_mut().chain(&mut started.later) {
+            (entry.gap, entry.residual) = (entry.gap.aged(), entry.residual.aged());
+            entry.posts.iter_mut().for_each(|post| self.keep_own(shard, post));
+            self.keep_edges(&mut entry.edges);
+        }
+        for own in postponed {
+            self.keep_own(shard, &mut own.sets_out);
+            self.keep_edges(&mut own.edges);
+        }
+    }
+
+    /// By shard: the next window's first vertices, and the nodes of this one that must be carried for them.
+    pub fn finish(mut self, is_ready: impl Fn(Node) -> bool) -> Vec<(Vec<Vertex>, Vec<Node>)> {
+        let vertices = self.vertices;
+        while let Some(node) = self.new.pop() {
+            self.keep_own(node.shard, &mut { vertices.get(node).mark.sets_out });
+            for &input in vertices.inputs(node).iter().filter(|_| !is_ready(node)) {
+                self.keep(input);
+            }
+        }
+        let of_shard = |(shard, kept): (u32, &Vec<u32>)| {
+            let mut carried = Vec::new();
+            let vertex = |&id: &u32| {
+                let node = Node { shard, id };
+                let (mut own, new) =
+                    (vertices.get(node).clone(), |it: Node| Node { id: self.ids[it], ..it });
+                own.mark.sets_out = own.mark.sets_out.map(|id| new(Node { shard, id }).id);
+                match &mut own.origin {
+                    origin if own.mark.dropped == Dropped::Wholly => *origin = Origin::Gone,
+                    origin if is_ready(node) => {
+                        *origin = Origin::Carried;
+                        carried.push(node);
+                    }
+                    Origin::Join(inputs) => inputs.iter_mut().for_each(|it| *it = new(*it)),
+                    _ => {}
+                }
+                own
+            };
+            (kept.iter().map(vertex).collect(), carried)
+        };
+        (0..).zip(&self.kept).map(of_shard).collect()
+    }
+}

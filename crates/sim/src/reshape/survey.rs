@@ -1,0 +1,343 @@
+//! What must be known of a whole graph before any of its windows can be edited by itself.
+//!
+//! One server leads, and [asks](Ask) those that hold the tiles. The result follows from the graph and the
+//! edits alone, however the windows were shared out, so it is only a cache.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use rayon::prelude::*;
+use ripplecast_tile::Tile;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::counts::{Chain, Counters, Runs, Sums};
+use super::editor::{Editor, Findings};
+use super::prices::Spread;
+use super::search::{self, Traffic};
+use super::steps::Stepper;
+use super::window::Outcome;
+use super::{Reshaper, placement};
+use crate::scenario::refuse;
+use crate::scenario::reshaping::Order;
+use crate::{ReadTiles, SimError};
+
+/// The search for an order reads the most frequent kinds of window, up to so many events, or else so many windows.
+const TRAFFIC_EVENTS: u64 = 20_000_000;
+const TRAFFIC_WINDOWS: usize = 4;
+/// Counters are kept for every window until they have so many runs in all, and then only for every so many windows.
+const DENSE_RUNS: usize = 100_000;
+const SPARSE_WINDOWS: u32 = 64;
+const MISFIT: SimError = SimError::Inconsistent("a survey got the answer to another question");
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Survey {
+    /// For each window, a hash of all but its times.
+    pub(super) shapes: Vec<u64>,
+    /// For each rank, the node that the search gives it.
+    pub(super) best: Option<Vec<u32>>,
+    pub(super) comms: BTreeMap<u32, Spread>,
+    /// For each window that can be begun cold, its index into `counters`.
+    pub(super) counters_of: Vec<Option<u32>>,
+    pub(super) counters: Vec<Counters>,
+    pub(super) last_windows: Vec<Runs<Option<u32>>>,
+    /// For each window, the hash of the state that it begins with, and what it becomes.
+    pub(super) windows: Vec<(u64, Outcome)>,
+    pub(super) findings: Findings,
+}
+
+/// A part of a survey, for the server that holds its windows. It comes with the survey so far.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ask(Question);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Question {
+    Shapes(Range<u32>),
+    /// Windows, each with how many it stands for.
+    Traffic(Vec<(u32, i64)>),
+    Sums(Vec<u32>),
+    /// With how many earlier windows to edit first.
+    Steps(Range<u32>, u32),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Told(Answer);
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Answer {
+    Shapes(Vec<u64>),
+    Traffic(Traffic),
+    /// With the ranks that call collectives on each communicator but the world's.
+    Sums(Vec<Sums>, BTreeMap<u32, BTreeSet<u32>>),
+    Steps(Steps),
+}
+
+/// They end early at a deadlock.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Steps {
+    pub windows: Vec<(u64, Outcome)>,
+    pub after: u64,
+    pub findings: Findings,
+}
+
+/// Gets the answers to some questions, each for the part of the windows at that index.
+pub type AskAll<'a> = &'a dyn Fn(&Survey, Vec<(usize, Ask)>) -> Result<Vec<Told>, SimError>;
+
+struct Leader<'a> {
+    reshaper: &'a Reshaper,
+    parts: &'a [Range<u32>],
+    ask: AskAll<'a>,
+    survey: Survey,
+}
+
+impl Reshaper {
+    /// Leads a survey. `parts` cover the windows in order. It refuses edits that select nothing or would deadlock.
+    pub fn survey(&self, parts: &[Range<u32>], ask: AskAll<'_>) -> Result<Survey, SimError> {
+        // What the plan alone refuses costs no reading.
+        self.editor(&Survey::default())?;
+        let mut leader = Leader { reshaper: self, parts, ask, survey: Survey::default() };
+        leader.find_shapes()?;
+        leader.search()?;
+        let (_, editor) = self.editor(&leader.survey)?;
+        leader.count(&editor)?;
+        leader.edit(&editor)?;
+        Ok(leader.survey)
+    }
+
+    /// The same in one process.
+    pub fn survey_alone(
+        &self,
+        parts: &[Range<u32>],
+        read: ReadTiles<'_>,
+    ) -> Result<Survey, SimError> {
+        self.survey(parts, &|known, asks| {
+            asks.iter().map(|own| self.answer(known, &own.1, read)).collect()
+        })
+    }
+
+    pub fn answer(
+        &self,
+        known: &Survey,
+        Ask(question): &Ask,
+        read: ReadTiles<'_>,
+    ) -> Result<Told, SimError> {
+        Ok(Told(match question {
+            Question::Shapes(windows) => Answer::Shapes(
+                windows.clone().map(|at| self.shape(at, read)).collect::<Result<_, _>>()?,
+            ),
+            Question::Traffic(windows) => {
+                let mut all = Traffic::new();
+                for &(window, count) in windows {
+                    let tiles = self.whole_window(window, None, read)?;
+                    let of_tile = |(shard, tile)| search::traffic(&self.recorded, shard, tile);
+                    let each =
+                        || tiles.par_iter().enumerate().map(of_tile).collect::<Result<Vec<_>, _>>();
+                    let each = self.cache.on_pool(each)?.into_iter().flatten();
+                    all.extend(each.map(|(pair, ns)| (pair, ns.saturating_mul(count))));
+                    all = search::summed(all);
+                }
+                Answer::Traffic(all)
+            }
+            Question::Sums(windows) => {
+                let ((_, editor), mut members) = (self.editor(known)?, BTreeMap::new());
+                let sums = windows.iter().map(|&at| self.sums((at, &editor), &mut members, read));
+                Answer::Sums(sums.collect::<Result<_, _>>()?, members)
+            }
+            Question::Steps(windows, depth) => {
+                let (_, editor) = self.editor(known)?;
+                let stepper = Stepper { reshaper: self, editor: &editor, survey: known, read };
+                Answer::Steps(stepper.through(windows.clone(), *depth)?)
+            }
+        }))
+    }
+
+    fn sums(
+        &self,
+        (window, editor): (u32, &Editor),
+        members: &mut BTreeMap<u32, BTreeSet<u32>>,
+        read: ReadTiles<'_>,
+    ) -> Result<Sums, SimError> {
+        let tiles = self.whole_window(window, self.end, read)?;
+        let of_tile = |(bytes, shard): (_, &ripplecast_tile::Shard)| {
+            let (tile, mut calls) = (Tile::decode(bytes)?, Vec::new());
+            if editor.prices.links.is_some() && tile.actions.iter().any(|it| it.comm != 0) {
+                for ((_, entries), rank) in tile.track_spans().zip(&shard.ranks) {
+                    calls.extend(
+                        entries.map(|at| (tile.action_of(at).comm, rank.0)).filter(|it| it.0 != 0),
+                    );
+                }
+            }
+            Ok((Sums::of_tile(editor, (&tile, &shard.ranks), self.base(window)), calls))
+        };
+        let each = || tiles.par_iter().zip(&self.recorded.shards).map(of_tile).collect();
+        let (sums, calls): (Vec<_>, Vec<_>) = self.cache.on_pool::<Result<_, SimError>>(each)?;
+        calls
+            .into_iter()
+            .flatten()
+            .for_each(|(comm, rank)| _ = members.entry(comm).or_default().insert(rank));
+        Ok(Sums::join(&sums))
+    }
+}
+
+impl Leader<'_> {
+    fn ask(
+        &self,
+        questions: impl Iterator<Item = (usize, Question)>,
+    ) -> Result<Vec<Answer>, SimError> {
+        let told =
+            (self.ask)(&self.survey, questions.map(|(part, own)| (part, Ask(own))).collect())?;
+        Ok(told.into_iter().map(|own| own.0).collect())
+    }
+
+    /// Some items for ascending windows, by the part that each is in.
+    fn by_part<T>(&self, items: Vec<T>, window: impl Fn(&T) -> u32) -> BTreeMap<usize, Vec<T>> {
+        let mut all = BTreeMap::<_, Vec<T>>::new();
+        for item in items {
+            all.entry(self.parts.partition_point(|own| own.end <= window(&item)))
+                .or_default()
+                .push(item);
+        }
+        all
+    }
+
+    fn find_shapes(&mut self) -> Result<(), SimError> {
+        for answer in self.ask(self.parts.iter().cloned().map(Question::Shapes).enumerate())? {
+            let Answer::Shapes(own) = answer else { return Err(MISFIT) };
+            self.survey.shapes.extend(own);
+        }
+        Ok(())
+    }
+
+    fn search(&mut self) -> Result<(), SimError> {
+        let Reshaper { edits, recorded, end, .. } = self.reshaper;
+        let Some(place) = edits.place.as_ref().filter(|it| it.order == Some(Order::Best)) else {
+            return Ok(());
+        };
+        if end.is_some() {
+            self.survey.best.clone_from(&self.reshaper.best);
+            return Ok(());
+        }
+        let mut kinds = FxHashMap::<u64, (u32, i64)>::default();
+        (0..)
+            .zip(&self.survey.shapes)
+            .for_each(|(at, &shape)| kinds.entry(shape).or_insert((at, 0)).1 += 1);
+        // Among equally frequent ones, the bits of a hash give an even spread.
+        let mut kinds = Vec::from_iter(kinds);
+        kinds.sort_unstable_by_key(|&(shape, (_, count))| (-count, shape));
+        let mut events = 0;
+        let read =
+            kinds.into_iter().map(|own| own.1).enumerate().take_while(|&(at, (window, _))| {
+                events += recorded.windows[window as usize].events;
+                at < TRAFFIC_WINDOWS || events <= TRAFFIC_EVENTS
+            });
+        let asks = self.by_part(read.map(|own| own.1).collect(), |own| own.0);
+        let mut traffic = Traffic::new();
+        for answer in
+            self.ask(asks.into_iter().map(|(part, own)| (part, Question::Traffic(own))))?
+        {
+            let Answer::Traffic(own) = answer else { return Err(MISFIT) };
+            traffic.extend(own);
+        }
+        let given = placement::first_order(place, recorded)?;
+        self.survey.best = Some(search::best_order(&search::summed(traffic), &given));
+        Ok(())
+    }
+
+    /// Reads one window of each kind, for the counters and the communicators.
+    fn count(&mut self, editor: &Editor) -> Result<(), SimError> {
+        let (reshaper, plan) = (self.reshaper, &*self.reshaper.recorded);
+        let (counts, links) =
+            (editor.calls.iter().any(|it| it.counts()), editor.prices.links.as_ref());
+        let (mut known, mut examples) = (FxHashMap::default(), Vec::new());
+        let kind = |(window, &shape): (u32, &u64)| {
+            *known.entry((shape, reshaper.selected_phases(editor, window))).or_insert_with(|| {
+                examples.push(window);
+                examples.len() - 1
+            })
+        };
+        let kinds = Vec::from_iter((0..).zip(&self.survey.shapes).map(kind));
+        let asks =
+            self.by_part(if counts || links.is_some() { examples } else { Vec::new() }, |&it| it);
+        let (mut sums, mut members) =
+            (Vec::new(), BTreeMap::from([(0, BTreeSet::from_iter(0..plan.ranks()))]));
+        for answer in self.ask(asks.into_iter().map(|(part, own)| (part, Question::Sums(own))))? {
+            let Answer::Sums(own, called) = answer else { return Err(MISFIT) };
+            sums.extend(own);
+            called
+                .into_iter()
+                .for_each(|(comm, ranks)| members.entry(comm).or_default().extend(ranks));
+        }
+        let survey = &mut self.survey;
+        if let Some(links) = links {
+            let spread = |ranks| {
+                Spread::of(&Vec::from_iter(ranks), plan, (&links.rank_node, &links.switches))
+            };
+            survey.comms = members.into_iter().map(|(comm, ranks)| (comm, spread(ranks))).collect();
+        }
+        let (mut chain, mut known, mut runs) =
+            (Chain::new(editor.calls.len(), plan.ranks()), FxHashMap::default(), 0);
+        for (window, kind) in (0..).zip(kinds) {
+            let counters = chain.counters();
+            let at = known.get(&counters).copied().or_else(|| {
+                (runs < DENSE_RUNS || window % SPARSE_WINDOWS == 0).then_some(())?;
+                runs += counters.iter().map(Runs::len).sum::<usize>();
+                survey.counters.push(counters.clone());
+                Some(*known.entry(counters).or_insert(survey.counters.len() as u32 - 1))
+            });
+            survey.counters_of.push(at);
+            if counts {
+                chain.add(editor, (window, reshaper.next_base_by(window)), &sums[kind]);
+            }
+        }
+        survey.last_windows = chain.last_windows();
+        Ok(())
+    }
+
+    /// Edits all parts side by side. One that did not begin as the part before it ends looks further back.
+    fn edit(&mut self, editor: &Editor) -> Result<(), SimError> {
+        let (mut depths, mut all) = (vec![0; self.parts.len()], BTreeMap::<usize, Steps>::new());
+        let mut due = Vec::from_iter(0..self.parts.len());
+        while !due.is_empty() {
+            let asks =
+                due.iter().map(|&at| (at, Question::Steps(self.parts[at].clone(), depths[at])));
+            for (&at, answer) in due.iter().zip(self.ask(asks)?) {
+                let Answer::Steps(own) = answer else { return Err(MISFIT) };
+                all.insert(at, own);
+            }
+            due.clear();
+            for (&at, own) in &all {
+                let before = at
+                    .checked_sub(1)
+                    .map(|before| &all[&before])
+                    .filter(|it| it.findings.deadlock.is_none());
+                if before.is_some_and(|before| before.after != own.windows[0].0) {
+                    due.push(at);
+                } else if let Some(deadlock) =
+                    own.findings.deadlock.as_ref().filter(|_| due.is_empty())
+                {
+                    let window = self.parts[at].start + own.windows.len() as u32 - 1;
+                    refuse(deadlock.in_words(&self.reshaper.recorded, self.reshaper.base(window)))?;
+                }
+            }
+            if due.first().is_some_and(|&at| depths[at] >= self.parts[at].start) {
+                return Err(SimError::Inconsistent("two servers edited a window differently"));
+            }
+            due.iter().for_each(|&at| depths[at] = (4 * depths[at]).clamp(1, self.parts[at].start));
+        }
+        for own in all.into_values() {
+            self.survey.windows.extend(own.windows);
+            self.survey.findings.merge(own.findings);
+        }
+        let is_idle = |&(at, _): &(usize, _)| self.survey.findings.selected >> at & 1 == 0;
+        // An end of the range may read a call otherwise.
+        if let Some((_, calls)) =
+            editor.calls.iter().enumerate().find(is_idle).filter(|_| editor.end.is_none())
+        {
+            let (text, calls) = (&calls.text, calls.change.calls_in_words());
+            refuse(format!(
+                "{text} selects no {calls}; `ripplecast waits` lists the regions in which ranks wait"
+            ))?;
+        }
+        Ok(())
+    }
+}
