@@ -34,10 +34,9 @@ use clap::Args;
 use ripplecast_agent::spool::{self, SendOptions, Spool, SpoolError};
 use ripplecast_agent::variable;
 use ripplecast_api::upload::Uploader;
-use ripplecast_api::watch::JobStatus;
 use ripplecast_api::{
     ApiError, Client, ClientConfig, Deleted, ErrorKind, Provenance, TraceInfo, TraceList,
-    TraceState, check_trace_name, segment,
+    check_trace_name, segment,
 };
 use ripplecast_trace::{ChunkSink, StepChoice};
 
@@ -286,7 +285,7 @@ impl Record {
         };
         let client = session.client.clone().with_patience(START_PATIENCE);
         if imported.is_err() && listing.is_some() {
-            self.free_name(&client, &recordings[0]);
+            self.drop_refused(&client, &recordings[0]);
         }
         let trace = imported.inspect_err(|_| say_kept(Kept { client: Some(&client), ..kept }))?;
         if self.spool.is_none() {
@@ -298,20 +297,16 @@ impl Record {
         show_diagnosed(&session, &trace, output)
     }
 
-    /// Deletes the home's unfinished or refused trace of a recording. Its spool has all of it.
+    /// Deletes the home's trace of a recording if it was refused, so that the spool can be imported in its place.
     ///
-    /// That of a job that hung stays, since `watch` shows the hang from it.
-    fn free_name(&self, client: &Client, folder: &Path) {
+    /// A refused trace answers nothing. An unfinished one stays, since `watch` and `snapshot` work on it.
+    fn drop_refused(&self, client: &Client, folder: &Path) {
         let (Ok(spool), Ok(trace)) = (Spool::open(folder), client.trace(&self.name)) else {
             return;
         };
-        let is_refused = trace.error.as_ref().is_some_and(|error| error.kind == ErrorKind::Invalid);
-        let has_hung = || {
-            let path = format!("/v1/traces/{}/watch", segment(&self.name));
-            client.get::<JobStatus>(&path, &()).is_ok_and(|status| status.has_hung)
-        };
         if trace.source == spool.header().source
-            && (is_refused || trace.state == TraceState::Uploading && !has_hung())
+            && trace.error.as_ref().is_some_and(|error| error.kind == ErrorKind::Invalid)
+            && matches!(spool.has_dropped(), Ok(false))
         {
             let _ = client.delete::<Deleted>(&format!(
                 "/v1/traces/{}?id={}",

@@ -121,6 +121,19 @@ fn a_hang_outlasts_its_job() {
 }
 
 #[test]
+fn an_interrupt_keeps_the_trace_of_a_job_whose_hang_is_not_yet_known() {
+    let site = Site::embedded();
+    let Some(mut job) = record(&site) else { return };
+    let id = watched(&site, "it has steps", |look| look["step"].is_i64())["id"].clone();
+    fs::write(site.path("hang"), "").unwrap();
+    kill_process(Pid::from_child(&job), Signal::TERM).unwrap();
+    job.wait().unwrap();
+    assert_eq!(site.json("traces t")["id"], id);
+    assert!(int(&site.json("snapshot t")["steps"]) > 0);
+    assert!(site.error("record --name t -- true").contains("ripplecast delete t"));
+}
+
+#[test]
 fn a_paced_job_is_followed_to_its_end_and_has_the_digest_of_one_at_once() {
     let (site, job) =
         (Site::embedded(), "ocean --ranks 64 --steps 300 --stall rank=7,step=270,for=1s");
