@@ -138,7 +138,7 @@ def follow(site: Cluster, options: argparse.Namespace, job: int, ranks: int) -> 
 def judge(ranks: int, looks: list[Look], ends: list[float], why_at: float) -> Seen:
     """`ends` has the time of day at which each step ended."""
     slow_at, hang_at = ends[-1 - LAST_STEPS - SLOW_STEPS], ends[-1 - LAST_STEPS]
-    firsts = {look.reply["snapshot"]: look for look in reversed(looks) if look.reply["step"]}
+    firsts = {look.reply["step"]: look for look in reversed(looks) if look.reply["step"]}
     answers = sorted(firsts.values(), key=lambda look: look.at)
 
     def age_s(at: float) -> float:

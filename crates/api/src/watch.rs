@@ -29,11 +29,11 @@ pub struct StepSpan {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Trend {
-    /// The steps that the findings are about: those of the last half minute, or all once the job has ended.
+    /// The steps that the findings are about: the latest, of up to half a minute, or all once the job has ended.
     pub judged: StepSpan,
     /// The steps before those, if there are any.
     pub before: Option<StepSpan>,
-    /// All steps, in up to 120 spans of equally many.
+    /// All steps, in up to 120 spans of about equally many.
     pub history: Vec<StepSpan>,
 }
 
@@ -49,7 +49,7 @@ pub struct Standstill {
     pub waits: Hang,
 }
 
-/// One look at a job. `trend`, the losses and all findings but a hang come from the one run `run`.
+/// One look at a job. `trend`, the losses and all findings but a hang come from one analysis of its steps.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct JobStatus {
     pub trace: String,
@@ -59,15 +59,19 @@ pub struct JobStatus {
     pub state: JobState,
     /// The status in a few sentences.
     pub answer: String,
-    /// The last complete step of `snapshot`.
+    /// The last step that was judged.
     pub step: Option<Step>,
     /// Whether the steps are the rounds of a loop found so far, which may lie within the job's own steps.
     #[serde(default)]
     pub counts_rounds: bool,
-    /// The trace that the findings come from, which is the job's own once that is ready. Null before the first.
+    /// The trace that the findings come from, which is the job's own once that is ready. Null before the first
+    /// findings, and for those from an excerpt, which is not kept.
     pub snapshot: Option<String>,
     pub run: Option<RunId>,
-    /// How far `snapshot` lags behind the job. Without one, how long the trace has been open.
+    /// The first and last step that such an excerpt leaves out. The judged steps are compared with those before them.
+    #[serde(default)]
+    pub omitted: Option<[Step; 2]>,
+    /// How far the findings lag behind the job. Before the first, how long the trace has been open.
     pub age_ns: Nanos,
     /// Whether the first current findings, or those on the ended job, are still being worked out.
     pub is_preparing: bool,

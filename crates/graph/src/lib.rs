@@ -35,6 +35,7 @@ mod trim;
 mod window;
 mod windows;
 
+pub use clock::to_job_clock;
 pub use driver::{Accepted, Built, Input, Tuning, Workers, build};
 pub use error::BuildError;
 pub use forward::Progress;

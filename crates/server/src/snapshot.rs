@@ -9,6 +9,7 @@ use std::time::Duration;
 use ripplecast_api::upload::SealRequest;
 use ripplecast_api::{ApiError, ErrorKind, SnapshotRequest, TraceId, TraceState};
 use ripplecast_control::{Caller, Catalogue, Command, Maker, SnapshotOrder, Trace};
+use ripplecast_schedule::Backoff;
 
 use crate::{Server, collect};
 
@@ -17,6 +18,12 @@ const EXPIRY_PERIOD: Duration = Duration::from_secs(5);
 const LEAST_STAY_MS: u64 = 60_000;
 /// One that its maker has not filled by then would have steps from long after it was taken.
 const FILLED_WITHIN_MS: u64 = 60_000;
+
+/// A temporary snapshot spends much of its time on round trips, so one for every two cores may be under way, within these limits.
+const AT_ONCE: [u64; 2] = [8, 24];
+/// Beside a user's build or run, this part of them may.
+const YIELDING_PART: u64 = 4;
+const ADMISSION_RETRIES: Backoff = Backoff::from_millis(250, 2_000);
 
 pub(crate) fn register(server: &Arc<Server>) {
     server.spawn(keep_expiring(server.clone()));
@@ -59,6 +66,33 @@ pub async fn take(
         fill(server, &snapshot).await?;
     }
     Ok(id)
+}
+
+/// Waits until the cluster has room for one more temporary snapshot.
+///
+/// The queue would hold one back only after its seal, which costs a commit and a call to every server.
+/// Servers decide by their own catalogues, at random times, so a few more may start than there is room for.
+pub(crate) async fn admission(server: &Server) {
+    let mut retries = ADMISSION_RETRIES;
+    while !has_room(&server.control.catalogue(), server.control.time().earliest.unix_ms()) {
+        tokio::time::sleep(retries.next_pause().mul_f64(0.5 + fastrand::f64())).await;
+    }
+}
+
+fn has_room(catalogue: &Catalogue, unix_ms: u64) -> bool {
+    let (temporary, asked_for): (Vec<_>, Vec<_>) = (catalogue.jobs.values())
+        .filter(|job| !job.is_parked())
+        .partition(|job| catalogue.traces[&job.trace].is_temporary());
+    let is_being_filled =
+        |it: &&Arc<Trace>| it.is_unfilled() && unix_ms < it.created_unix_ms + FILLED_WITHIN_MS;
+    let under_way =
+        temporary.len() + catalogue.temporary_snapshots().filter(is_being_filled).count();
+    let cores: u64 = catalogue.workers().map(|member| u64::from(member.cores)).sum();
+    let is_yielding = asked_for.iter().any(|job| job.admitted);
+    let room =
+        (cores / 2).clamp(AT_ONCE[0], AT_ONCE[1]) / if is_yielding { YIELDING_PART } else { 1 };
+    // A large one uses every core, and two would take both of the slots that users' large jobs need.
+    (under_way as u64) < room && temporary.iter().all(|job| catalogue.is_small(job))
 }
 
 fn will_stay(server: &Server, catalogue: &Catalogue, id: TraceId) -> bool {
@@ -111,4 +145,22 @@ async fn keep_expiring(server: Arc<Server>) {
         }
         tokio::time::sleep(EXPIRY_PERIOD).await;
     }
+}
+
+#[test]
+fn only_a_few_temporary_snapshots_are_begun_at_once_and_an_abandoned_one_makes_room() {
+    use ripplecast_control::Change;
+
+    let mut catalogue = Catalogue::default();
+    for job in 0..AT_ONCE[0] {
+        assert!(has_room(&catalogue, 0));
+        let (by, name, header) = (Caller::admin(), format!("job{job}"), Default::default());
+        let command = Command::CreateTrace { by: by.clone(), name, header };
+        let source = catalogue.apply(&Change { unix_ms: 0, command }).unwrap().trace();
+        let order = SnapshotOrder { source, name: None, temporary: true, key: None };
+        catalogue
+            .apply(&Change { unix_ms: 0, command: Command::BeginSnapshot { by, order } })
+            .unwrap();
+    }
+    assert!(!has_room(&catalogue, 0) && has_room(&catalogue, FILLED_WITHIN_MS));
 }

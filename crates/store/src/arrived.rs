@@ -1,8 +1,10 @@
-//! The chunks that a group of an open trace has so far, also those beyond a gap.
+//! The chunks that an open trace has so far, also those beyond a gap.
 
+use bytes::Bytes;
 use ripplecast_trace::{Chunk, RankId};
 
 use crate::inventory::Selection;
+use crate::read::Wanted;
 use crate::record::{GROUP_RANKS, Group, Id, Key, Only};
 use crate::{Owner, Store, StoreError};
 
@@ -14,19 +16,16 @@ pub struct Arrived {
 }
 
 impl Store {
-    /// Of the group that `rank` is in, so many `last` ones of each rank.
+    /// Of the groups that ascending `ranks` are in, so many `last` ones of each rank.
     pub async fn arrived(
         &self,
         owner: Owner,
-        rank: RankId,
+        ranks: &[RankId],
         last: u32,
     ) -> Result<Arrived, StoreError> {
-        let seen = self
-            .list_holders(Selection::of(
-                Group { owner, number: rank.0 / GROUP_RANKS },
-                Only::Last(last),
-            ))
-            .await?;
+        let groups = ranks.chunk_by(|one, next| one.0 / GROUP_RANKS == next.0 / GROUP_RANKS);
+        let groups = groups.map(|ranks| (ranks[0].0 / GROUP_RANKS, Only::Last(last))).collect();
+        let seen = self.list_holders(Selection { owner, groups }).await?;
         let mut chunks = Vec::from_iter(seen.0.iter().filter_map(|(&id, sighting)| {
             let Key::Chunk { rank, number } = id.key else { return None };
             Some((rank, number, id, sighting.bytes as usize))
@@ -34,10 +33,39 @@ impl Store {
         chunks.sort_unstable();
         Ok(Arrived { store: self.clone(), owner, chunks })
     }
+
+    /// A chunk of an open trace, if this server has it in one variant. It blocks on the disk.
+    pub fn arrived_here(&self, owner: Owner, rank: RankId, number: u32) -> Option<Bytes> {
+        let group = Group { owner, number: rank.0 / GROUP_RANKS };
+        let listed = self.0.packs.list(group, &Some(Key::Chunk { rank, number }).into());
+        let [(entry, true)] = &listed[..] else { return None };
+        self.0.packs.log(owner)?.read(&[entry.id]).ok()?.pop()?
+    }
+
+    /// The same from any of its holders. That none has it proves nothing.
+    pub async fn arrived_chunk(
+        &self,
+        owner: Owner,
+        rank: RankId,
+        number: u32,
+    ) -> Result<Option<Bytes>, StoreError> {
+        let (key, group) =
+            (Key::Chunk { rank, number }, Group { owner, number: rank.0 / GROUP_RANKS });
+        let seen = self.list_holders(Selection::of(group, Some(key))).await?;
+        let Some(&(id, sighting)) = seen.variants(key).first() else { return Ok(None) };
+        let size_bytes = sighting.bytes as usize;
+        Ok(self.read_sighted(Wanted { owner, ids: &[id], size_bytes }).await?.pop())
+    }
 }
 
 impl Arrived {
-    /// For each of some ranks that has so many, the chunk that has `later` of its others after it.
+    /// One more than the number of the rank's last chunk.
+    pub fn count(&self, rank: RankId) -> u32 {
+        let last = self.chunks[..self.chunks.partition_point(|it| it.0 <= rank)].last();
+        last.filter(|it| it.0 == rank).map_or(0, |it| it.1.saturating_add(1))
+    }
+
+    /// For each of some ranks of one group that has so many, the chunk that has `later` of its others after it.
     pub async fn read_from_end(
         &self,
         ranks: &[RankId],

@@ -200,13 +200,13 @@ pub struct MoreWork {
 
 /// What is not lost time. In the replay of `lost_scenario`, no rank's compute in a region and step lies
 /// above its peers' median by more than this share and this time together, unless it has more pieces.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Bound {
     pub share: f64,
     pub least_ns: Nanos,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Diagnosis {
     /// The verdict in a sentence or two.
     pub answer: String,

@@ -7,7 +7,7 @@ use clap::Args;
 use ripplecast_api::queries::{Finding, FindingKind};
 use ripplecast_api::watch::{JobState, JobStatus, Standstill};
 use ripplecast_api::{ApiError, ErrorKind, TraceId, Wait, segment};
-use ripplecast_trace::RankId;
+use ripplecast_trace::{RankId, Step};
 
 use super::alerts::{AlertFlags, Alerts};
 use super::diagnose::{list_findings, say_exclude};
@@ -23,7 +23,7 @@ const FIRST_WAIT_MS: u64 = 20_000;
 /// Follow a running job: its step and trend, what it loses now, and whether it is stuck
 ///
 /// It prints each change until the job has ended, and exits with 0 in any state. With --json it
-/// prints one object a line. The findings are those of `diagnose` for the last half minute.
+/// prints one object a line. The findings are those of `diagnose` for its latest steps.
 #[derive(Debug, Args)]
 #[command(after_help = "Examples:
   ripplecast watch ocean
@@ -81,7 +81,7 @@ impl Watch {
                 next => next?,
             };
             // Another server has just taken over.
-            if next.is_preparing && next.snapshot.is_none() && next.state == status.state {
+            if next.is_preparing && next.trend.is_none() && next.state == status.state {
                 status.is_preparing = true;
                 continue;
             }
@@ -103,9 +103,16 @@ impl Watch {
 
 /// What is worth more than a line when it changes.
 fn outline(status: &JobStatus) -> impl PartialEq + use<> {
-    let is_final = status.snapshot.as_ref().map(|snapshot| *snapshot == status.trace);
+    let is_final = status.snapshot.as_ref() == Some(&status.trace);
     let has_faults = status.findings.iter().any(|finding| finding.kind.is_fault());
-    (status.state, is_final, status.pause.is_some(), status.notes.len(), has_faults)
+    (
+        status.state,
+        status.trend.is_some(),
+        is_final,
+        status.pause.is_some(),
+        status.notes.len(),
+        has_faults,
+    )
 }
 
 /// The faults that have been shown, each with when it was last seen. On a noisy machine they come and go.
@@ -156,6 +163,12 @@ fn describe(text: &mut Text, status: &JobStatus) {
         (Some(own), Some(run)) if *own == status.trace => text.source(run, own, None),
         (Some(snapshot), _) => {
             text.paragraph(&format!("From {snapshot}, {} old.", time(status.age_ns)))
+        }
+        (None, _) if status.trend.is_some() => {
+            let without = |[first, last]: [Step; 2]| format!(" without steps {first}..{last}");
+            let (without, age) =
+                (status.omitted.map(without).unwrap_or_default(), time(status.age_ns));
+            text.paragraph(&format!("From the job{without}, {age} ago."));
         }
         (None, _) => {}
     }

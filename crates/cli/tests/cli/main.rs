@@ -27,6 +27,7 @@ mod like_work;
 mod lists;
 mod local_cluster;
 mod lockstep;
+mod looks;
 mod manual;
 mod nodes;
 mod own_work;

@@ -174,8 +174,30 @@ fn a_job_in_its_start_up_has_finished_no_step() {
     uploader.begin(&trace.header()).unwrap();
     (0..2).flat_map(|rank| trace.chunks(RankId(rank))).for_each(|it| uploader.chunk(it).unwrap());
     uploader.flush().unwrap();
-    eventually("it is analysed", || site.json("watch job --once")["snapshot"].is_string());
-    assert_eq!(site.json("watch job --once")["step"], Value::Null);
+    let mut look = Value::Null;
+    eventually("it is analysed", || {
+        look = site.json("watch job --once");
+        look["is_preparing"] == false && look["notes"] == serde_json::json!([])
+    });
+    assert_eq!(look["step"], Value::Null);
+}
+
+#[test]
+fn the_findings_of_watch_on_a_narrow_job_are_those_of_its_snapshot() {
+    for steps in [None, Some(StepChoice::Region("momentum".into()))] {
+        let site = Site::cluster(2);
+        let job = Job::with_steps(&site, steps);
+        job.send(|_, number| number < 20);
+        let look = site.json("watch job --once");
+        site.json("snapshot job");
+        let steps = format!("{}..{}", look["trend"]["judged"]["first_step"], look["step"]);
+        let is_it = |it: &Value| it["kind"] == "stall" && it["ranks"][0] == 7;
+        assert!(look["findings"].as_array().unwrap().iter().any(is_it), "{look}");
+        assert_eq!(
+            site.json(&format!("diagnose job@1 --steps {steps}"))["findings"],
+            look["findings"]
+        );
+    }
 }
 
 /// Blocks of 50 sums, of which the first `exchanges` follow a long compute and an exchange.

@@ -212,6 +212,11 @@ impl Catalogue {
         }
     }
 
+    /// Oldest first.
+    pub fn temporary_snapshots(&self) -> impl Iterator<Item = &Arc<Trace>> {
+        self.traces.temporary()
+    }
+
     /// The temporary snapshots that are due to be removed.
     pub fn expired_snapshots(&self, unix_ms: u64) -> Vec<TraceId> {
         let built_ms = |trace: &Trace| trace.snapshot.as_ref()?.built_unix_ms;

@@ -219,6 +219,23 @@ impl Clock {
     }
 }
 
+/// Converts the times of a rank's events by its ascending `samples`. They stay in order, and after `earliest`.
+pub fn to_job_clock(
+    samples: &[ClockSample],
+    earliest: Option<Nanos>,
+    starts: &mut [Nanos],
+    ends: &mut [Nanos],
+) {
+    let clock = Clock { samples: samples.to_vec(), ..Clock::default() };
+    clock.convert(starts);
+    clock.convert(ends);
+    let mut last = earliest.unwrap_or(Nanos(i64::MIN));
+    for time in starts.iter_mut().zip(ends).flat_map(<[_; 2]>::from) {
+        last = last.max(*time);
+        *time = last;
+    }
+}
+
 /// Sorts a rank's samples and keeps a bounded number, the first and last among them.
 pub(crate) fn thin(samples: &mut Vec<ClockSample>, is_as_released: bool) {
     samples.sort_by_key(|sample| sample.local);

@@ -1,12 +1,13 @@
 //! Prometheus metrics, read from this server alone, so that they work while its cluster does not.
 //!
-//! A token that can be revoked still needs the leader's word.
+//! A token that can be revoked still needs the leader's word. The gauges of running jobs come from
+//! their owners, and are left out for those that do not answer at once.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use prometheus_client::metrics::counter::ConstCounter;
@@ -19,6 +20,7 @@ use utoipa_axum::routes;
 use super::{Failure, Routes};
 use crate::Server;
 use crate::auth::{Auth, Caller};
+use crate::watch::gauges::{self, Jobs};
 
 const FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -26,20 +28,29 @@ pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(metrics))
 }
 
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Scope {
+    /// Which running jobs get gauges. They are then followed, as if they were watched.
+    #[param(inline)]
+    jobs: Option<Jobs>,
+}
+
 /// This server's metrics, for Prometheus.
 #[utoipa::path(
-    get, path = "/metrics", tag = "cluster",
+    get, path = "/metrics", tag = "cluster", params(Scope),
     responses((status = OK, description = "OpenMetrics text", body = String,
         content_type = "application/openmetrics-text"))
 )]
 async fn metrics(
     State(server): State<Arc<Server>>,
     Auth(caller): Auth,
+    Query(Scope { jobs }): Query<Scope>,
 ) -> Result<impl IntoResponse, Failure> {
     caller.may_read()?;
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &gather(&server, &caller).await)
-        .map_err(ApiError::internal)?;
+    let (mut text, mut registry) = (String::new(), gather(&server, &caller).await);
+    gauges::add(&server, &caller, jobs.unwrap_or_default(), &mut registry).await;
+    prometheus_client::encoding::text::encode(&mut text, &registry).map_err(ApiError::internal)?;
     Ok(([(CONTENT_TYPE, FORMAT)], text))
 }
 

@@ -1,23 +1,21 @@
-//! What one published run says about its job's latest steps.
+//! What one run or one excerpt says about its job's latest steps.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use ripplecast_api::queries::{Diagnosis, DiagnosisQuery, Interval, StepTime};
+use ripplecast_api::queries::{Diagnosis, DiagnosisQuery, StepTime};
 use ripplecast_api::watch::{StepSpan, Trend};
 use ripplecast_api::{ApiError, RunId};
-use ripplecast_blame::Summary;
 use ripplecast_control::Trace;
-use ripplecast_trace::Nanos;
+use ripplecast_excerpt::{Examination, Pilot};
+use ripplecast_tile::GraphPlan;
+use ripplecast_trace::{Nanos, Step};
 
 use super::pulse::time_of;
 use super::reports;
 use crate::query::{self, Opened};
 use crate::{Server, upgrade};
 
-/// A fault fills the judged steps well within a minute, and one that is over leaves them.
-const JUDGED: Nanos = Nanos(30_000_000_000);
-/// In fewer, a slow rank cannot be told from a stall.
-const FEWEST_JUDGED_STEPS: usize = 8;
 const MOST_SPANS: usize = 120;
 
 /// How far a job has come.
@@ -31,56 +29,90 @@ pub(super) enum Stage {
     Sealed,
 }
 
+pub(super) enum Source {
+    /// Of a snapshot, or of the job's own trace.
+    Run {
+        trace: String,
+        run: RunId,
+    },
+    Excerpt {
+        omitted: Option<Range<Step>>,
+    },
+}
+
 pub(super) struct Analysis {
-    pub trace: Arc<Trace>,
-    pub run: RunId,
+    pub source: Source,
     pub stage: Stage,
-    pub summary: Arc<Summary>,
+    /// As in an [`Examination`].
+    pub plan: GraphPlan,
+    /// The server's time of day at which it had all that had arrived.
+    pub begun: Nanos,
     /// The time on the job's clock up to which it has all running ranks.
     pub reached: Option<Nanos>,
     pub trend: Option<Trend>,
     pub diagnosis: Diagnosis,
 }
 
+/// The time of day at which a trace was made.
+pub(super) fn created(trace: &Trace) -> Nanos {
+    Nanos(trace.created_unix_ms as i64 * 1_000_000)
+}
+
 impl Analysis {
     /// Judges the last steps of a running job, or all of one that has ended.
-    pub async fn of(
+    pub async fn of_run(
         server: &Arc<Server>,
-        trace: Arc<Trace>,
+        trace: &Trace,
         stage: Stage,
     ) -> Result<Self, ApiError> {
-        let run = upgrade::recorded_run(&server.control.catalogue(), &trace);
+        let run = upgrade::recorded_run(&server.control.catalogue(), trace);
         let run = run.ok_or_else(|| trace.error.clone().unwrap_or_else(|| trace.not_ready()))?;
         let summary = Opened::new(server, run).await?.summary;
-        let mut steps = summary.steps(None).map_or(Vec::new(), |steps| steps.steps);
-        let ends = summary.outline.job_step_ends(&summary.plan, summary.group_index);
-        for (step, pair) in steps.iter_mut().zip(ends.windows(2)) {
-            (step.start_ns, step.duration_ns) = (pair[0], pair[1] - pair[0]);
-        }
-        // A start-up in which nothing repeats counts as one step, which the job has not finished.
         let is_whole = matches!(stage, Stage::Sealed | Stage::Ended { is_whole: true });
-        if !is_whole && summary.plan.steps_are_found && steps.len() == 1 {
-            steps.clear();
-        }
-        let trend = trend(&steps, if stage == Stage::Running { first_judged(&steps) } else { 0 });
-        let judged = trend.as_ref().filter(|_| !is_whole).map(|trend| trend.judged);
-        let steps =
-            judged.map(|span| Interval { first: span.first_step.0, last: span.last_step.0 });
-        let diagnosis = query::ask(server, run, DiagnosisQuery { steps }).await?.body;
+        let steps = Examination::steps_of(&summary, is_whole);
+        let first = if stage == Stage::Running { Examination::first_recent(&steps) } else { 0 };
+        let judged = Examination::interval(&steps[first..]).filter(|_| !is_whole);
+        let diagnosis = query::ask(server, run, DiagnosisQuery { steps: judged }).await?.body;
         let mut reached = None;
         if stage != Stage::Sealed {
-            let reports = reports::latest(server, &trace).await?;
+            let reports = reports::latest(server, trace).await?;
             let running = reports.iter().flatten().filter(|report| report.next_by.is_some());
             reached = running.map(time_of).min();
         }
-        Ok(Self { trace, run, stage, summary, reached, trend, diagnosis })
+        Ok(Self {
+            source: Source::Run { trace: trace.name.clone(), run },
+            stage,
+            plan: Examination::places_of(&summary.plan),
+            begun: created(trace),
+            reached,
+            trend: trend(&steps, first),
+            diagnosis,
+        })
     }
-}
 
-fn first_judged(steps: &[StepTime]) -> usize {
-    let end = steps.last().map_or(Nanos::ZERO, |step| step.start_ns + step.duration_ns);
-    let recent = steps.partition_point(|step| step.start_ns + step.duration_ns <= end - JUDGED);
-    recent.min(steps.len().saturating_sub(FEWEST_JUDGED_STEPS))
+    /// The lengths of omitted steps are those on rank 0, which the `pilot` has.
+    pub fn of_excerpt(
+        Examination { steps, first_judged, plan, diagnosis }: Examination,
+        (omitted, pilot): (Option<Range<Step>>, &Pilot),
+        (begun, reached): (Nanos, Option<Nanos>),
+    ) -> Self {
+        let mut trend = trend(&steps, first_judged);
+        if let Some(Trend { judged, before, history }) =
+            trend.as_mut().filter(|_| omitted.is_some())
+        {
+            let spans = |end, most| {
+                pilot.spans(end, most).into_iter().map(|(steps, length)| StepSpan {
+                    first_step: steps.start,
+                    last_step: Step(steps.end.0 - 1),
+                    mean_step_ns: Nanos(length.0 / i64::from(steps.end.0 - steps.start.0)),
+                })
+            };
+            *before = spans(judged.first_step, 1).next();
+            *history = spans(Step(judged.last_step.0 + 1), MOST_SPANS as u32).collect();
+        }
+        let (source, stage) = (Source::Excerpt { omitted }, Stage::Running);
+        Self { source, stage, plan, begun, reached, trend, diagnosis }
+    }
 }
 
 fn span(steps: &[StepTime]) -> Option<StepSpan> {

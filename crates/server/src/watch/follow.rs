@@ -1,7 +1,8 @@
 //! Follows a job for as long as somebody asks about it.
 //!
-//! Two loops run side by side, so that a build which lags never delays the news of a hang. One reads
-//! the ranks' reports. The other takes a snapshot, waits for its run, and diagnoses its last steps.
+//! Two loops run side by side, so that an analysis which lags never delays the news of a hang. One reads
+//! the ranks' reports. The other has examiners [look](super::looks) at its latest steps. For a job that does not
+//! suit that, and for one that has ended, it takes a snapshot, waits for its run, and diagnoses that.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,18 +15,24 @@ use ripplecast_control::{Caller, Trace};
 use ripplecast_net::claim;
 use ripplecast_schedule::{Backoff, Claim};
 use ripplecast_store::Owner;
-use ripplecast_trace::{Nanos, RankId};
+use ripplecast_trace::Nanos;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::analysis::{Analysis, Stage};
+use super::analysis::{Analysis, Source, Stage};
+use super::looks::Looks;
 use super::pulse::{Pulse, Sighting};
 use super::reports;
 use super::saves::Saves;
 use super::status::Known;
 use crate::{Server, snapshot, upgrade};
 
-const LISTEN_EVERY: Duration = Duration::from_secs(5);
+/// Reports are read so far apart, or up to the second time, so as to follow the ranks' next save.
+const LISTEN_EVERY: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(6)];
+/// If it has long been silent, and only gauges are asked for. A job that was killed stays open for ever.
+const UNWANTED_LISTEN_EVERY: Duration = Duration::from_secs(60);
+/// A whole job's trace is sealed by then, unless its last client has died.
+const SEALED_WITHIN: Duration = Duration::from_secs(10);
 /// Snapshots are begun eight times as far apart as one takes, within these limits.
 const SNAPSHOT_EVERY: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(8)];
 /// Or up to this far, so as to follow the ranks' next save.
@@ -40,14 +47,21 @@ const IDLE: Duration = Duration::from_secs(70);
 /// Every call waits this long for a new follower to read the reports.
 const LEAST_WAIT: Duration = Duration::from_secs(3);
 
-/// The jobs that this server follows, each with when it was last asked about.
+/// The jobs that this server follows.
 #[derive(Default)]
-pub(crate) struct Followers(Mutex<BTreeMap<TraceId, (watch::Receiver<Known>, Instant)>>);
+pub(crate) struct Followers(Mutex<BTreeMap<TraceId, Interest>>);
 
-struct Follower {
-    server: Arc<Server>,
-    trace: TraceId,
-    known: watch::Sender<Known>,
+struct Interest {
+    known: watch::Receiver<Known>,
+    /// When it was last asked about at all, and by `watch`.
+    asked: Instant,
+    watched: Option<Instant>,
+}
+
+pub(super) struct Follower {
+    pub server: Arc<Server>,
+    pub trace: TraceId,
+    pub known: watch::Sender<Known>,
     saves: Mutex<Saves>,
 }
 
@@ -61,7 +75,7 @@ pub(super) async fn status(
     id: TraceId,
     wait: Duration,
 ) -> Result<JobStatus, ApiError> {
-    let mut known = join(server, id);
+    let mut known = join(server, id, true);
     let status =
         |known: &Known| Ok(known.status(server.control.catalogue().trace(id)?, time_of_day()));
     let is_prepared = |status: JobStatus| !status.is_preparing || status.state == JobState::Stuck;
@@ -70,17 +84,31 @@ pub(super) async fn status(
     status(&known.borrow())
 }
 
-fn join(server: &Arc<Server>, trace: TraceId) -> watch::Receiver<Known> {
+/// The status as far as it is known, after waiting up to `wait` for the first reports. None for a job without any.
+pub(super) async fn glimpse(
+    server: &Arc<Server>,
+    id: TraceId,
+    wait: Duration,
+) -> Option<JobStatus> {
+    let mut known = join(server, id, false);
+    let _ = timeout(wait, known.wait_for(|known| known.pulse.is_some())).await;
+    let known = known.borrow();
+    known.pulse.as_ref()?.sighting.newest?;
+    Some(known.status(server.control.catalogue().trace(id).ok()?, time_of_day()))
+}
+
+fn join(server: &Arc<Server>, trace: TraceId, is_watched: bool) -> watch::Receiver<Known> {
     let mut followers = server.followers.0.lock();
-    let (known, asked) = followers.entry(trace).or_insert_with(|| {
+    let interest = followers.entry(trace).or_insert_with(|| {
         let (known, receiver) = watch::channel(Known::default());
         let saves = Mutex::new(Saves::new(0, Instant::now()));
         let follower = Follower { server: server.clone(), trace, known, saves };
         server.spawn(claim::scope(Claim::BACKGROUND, follower.run()));
-        (receiver, Instant::now())
+        Interest { known: receiver, asked: Instant::now(), watched: None }
     });
-    *asked = Instant::now();
-    known.clone()
+    interest.asked = Instant::now();
+    interest.watched = is_watched.then(Instant::now).or(interest.watched);
+    interest.known.clone()
 }
 
 impl Follower {
@@ -95,9 +123,9 @@ impl Follower {
 
     async fn leave_when_idle(&self) {
         loop {
-            sleep(LISTEN_EVERY).await;
+            sleep(LISTEN_EVERY[0]).await;
             let mut followers = self.server.followers.0.lock();
-            if self.job().is_err() || followers[&self.trace].1.elapsed() > IDLE {
+            if self.job().is_err() || followers[&self.trace].asked.elapsed() > IDLE {
                 followers.remove(&self.trace);
                 return;
             }
@@ -112,7 +140,7 @@ impl Follower {
         }
     }
 
-    fn job(&self) -> Result<Arc<Trace>, ApiError> {
+    pub fn job(&self) -> Result<Arc<Trace>, ApiError> {
         self.server.control.catalogue().trace(self.trace).cloned()
     }
 
@@ -128,7 +156,7 @@ impl Follower {
         let mut retries = RETRIES;
         loop {
             let (began, heard) = (time_of_day(), self.sight().await);
-            let pause = if heard.is_ok() { LISTEN_EVERY } else { retries.next_pause() };
+            let retry = heard.is_err().then(|| retries.next_pause());
             retries = if heard.is_ok() { RETRIES } else { retries };
             self.known.send_modify(|known| {
                 known.listening_error = heard.as_ref().err().cloned();
@@ -136,8 +164,20 @@ impl Follower {
                 let pulse = known.pulse.get_or_insert_with(|| Pulse::new(began));
                 pulse.take(sighting, began..time_of_day());
             });
-            sleep(pause).await;
+            let ended = Instant::now();
+            let is_under_way = || self.saves.lock().is_worth_waiting(Instant::now());
+            let apart = || match retry {
+                Some(pause) => pause,
+                None if !self.is_wanted() && self.has_long_been_silent() => UNWANTED_LISTEN_EVERY,
+                None => LISTEN_EVERY[usize::from(is_under_way())],
+            };
+            self.until(|| ended.elapsed() >= apart()).await;
         }
+    }
+
+    fn has_long_been_silent(&self) -> bool {
+        let silence = self.known.borrow().pulse.as_ref().map(|pulse| pulse.silence(time_of_day()));
+        silence.is_some_and(|silence| silence.0 > IDLE.as_nanos() as i64)
     }
 
     async fn sight(&self) -> Result<Sighting, ApiError> {
@@ -152,44 +192,75 @@ impl Follower {
     }
 
     async fn analyse(&self) {
-        // Another server's follower may have left one.
-        let left = snapshot::latest_ready(&self.server.control.catalogue(), self.trace).cloned();
-        if let Some(snapshot) = left.filter(|_| self.is_open())
-            && let Ok(analysis) = Analysis::of(&self.server, snapshot, Stage::Running).await
-        {
-            self.known.send_modify(|known| known.analysis = Some(analysis));
-        }
-        let mut retries = RETRIES;
+        let (mut looks, mut retries) = (Looks::new(self), RETRIES);
         loop {
-            let (began, stage) = (Instant::now(), self.stage());
-            let outcome = self.next_analysis(stage).await;
-            let may_rest = !outcome.as_ref().is_err_and(ApiError::is_transient);
-            let usual = match may_rest {
-                true => (8 * began.elapsed()).clamp(SNAPSHOT_EVERY[0], SNAPSHOT_EVERY[1]),
-                false => began.elapsed() + retries.next_pause(),
+            self.until(|| self.is_wanted()).await;
+            let stage = self.stage();
+            let work = async {
+                if stage == Stage::Running {
+                    looks.keep_looking().await;
+                }
+                self.take_turn(stage, &mut retries).await;
             };
-            retries = if may_rest { RETRIES } else { retries };
-            self.known.send_modify(|known| known.take(outcome, stage));
-            let is_stuck =
-                || may_rest && self.known.borrow().pulse.as_ref().is_some_and(Pulse::shows_hang);
-            let apart = || match may_rest && self.saves.lock().is_worth_waiting(Instant::now()) {
-                _ if is_stuck() => STUCK_SNAPSHOT_EVERY,
-                true => MOST_APART,
-                false => usual,
-            };
-            while began.elapsed() < apart() && self.stage() == stage {
-                sleep(TICK).await;
+            tokio::select! {
+                () = work => {}
+                () = self.until(|| self.stage() != stage || !self.is_wanted()) => {}
             }
         }
     }
 
-    /// A snapshot would find the same, after several commits and a call to every server.
-    async fn check_has_begun(&self) -> Result<(), ApiError> {
-        let arrived = self.server.store.arrived(Owner::Trace(self.trace.0), RankId(0), 1).await?;
-        match arrived.read_from_end(&[RankId(0)], 0).await?.is_empty() {
-            true => Err(ApiError::invalid("rank 0 is yet to send a first chunk")),
-            false => Ok(()),
+    /// Gauges alone start no analysis of an import, or of a job that has died.
+    fn is_wanted(&self) -> bool {
+        let is_watched = |it: &Interest| it.watched.is_some_and(|at| at.elapsed() < IDLE);
+        let is_alive = |pulse: &Pulse| {
+            pulse.sighting.newest.is_some()
+                && matches!(pulse.state(time_of_day()), JobState::Running | JobState::Stuck)
+        };
+        let is_watched = self.server.followers.0.lock().get(&self.trace).is_some_and(is_watched);
+        is_watched || self.is_open() && self.known.borrow().pulse.as_ref().is_some_and(is_alive)
+    }
+
+    async fn until(&self, holds: impl Fn() -> bool) {
+        while !holds() {
+            sleep(TICK).await;
         }
+    }
+
+    /// Says in the status for how long `room` is waited for.
+    pub async fn held_up<T>(&self, room: impl Future<Output = T>) -> T {
+        self.known.send_modify(|known| known.held_up = Some(time_of_day()));
+        let room = room.await;
+        self.known.send_modify(|known| known.held_up = None);
+        room
+    }
+
+    /// Analyses a snapshot or the sealed trace, and waits until the next one is due.
+    async fn take_turn(&self, stage: Stage, retries: &mut Backoff) {
+        // Another server's follower may have left one.
+        let left = snapshot::latest_ready(&self.server.control.catalogue(), self.trace).cloned();
+        let has_none = self.known.borrow().analysis.is_none();
+        if let Some(snapshot) = left.filter(|_| has_none && stage == Stage::Running)
+            && let Ok(analysis) = Analysis::of_run(&self.server, &snapshot, stage).await
+        {
+            self.known.send_modify(|known| known.analysis = Some(analysis));
+        }
+        let began = Instant::now();
+        let outcome = self.next_analysis(stage).await;
+        let may_rest = !outcome.as_ref().is_err_and(ApiError::is_transient);
+        let usual = match may_rest {
+            true => (8 * began.elapsed()).clamp(SNAPSHOT_EVERY[0], SNAPSHOT_EVERY[1]),
+            false => began.elapsed() + retries.next_pause(),
+        };
+        *retries = if may_rest { RETRIES } else { *retries };
+        self.known.send_modify(|known| known.take(outcome, stage));
+        let is_stuck =
+            || may_rest && self.known.borrow().pulse.as_ref().is_some_and(Pulse::shows_hang);
+        let apart = || match may_rest && self.saves.lock().is_worth_waiting(Instant::now()) {
+            _ if is_stuck() => STUCK_SNAPSHOT_EVERY,
+            true => MOST_APART,
+            false => usual,
+        };
+        self.until(|| began.elapsed() >= apart()).await;
     }
 
     async fn built(&self, id: TraceId) -> Result<TraceId, ApiError> {
@@ -198,6 +269,7 @@ impl Follower {
     }
 
     async fn snapshot(&self, job: &Trace) -> Result<TraceId, ApiError> {
+        self.held_up(snapshot::admission(&self.server)).await;
         let request = SnapshotRequest { temporary: true, ..SnapshotRequest::default() };
         self.built(snapshot::take(&self.server, Caller::admin(), job, request).await?).await
     }
@@ -206,13 +278,12 @@ impl Follower {
     async fn next_analysis(&self, stage: Stage) -> Result<Option<Analysis>, ApiError> {
         let (server, job) = (&self.server, self.job()?);
         let id = match stage {
-            Stage::Running => {
-                if self.known.borrow().analysis.is_none() {
-                    self.check_has_begun().await?;
+            Stage::Running => self.snapshot(&job).await?,
+            Stage::Ended { is_whole } => {
+                // The seal makes a snapshot needless. A home's comes only when the job's script ends.
+                if is_whole && !server.config.embedded {
+                    sleep(SEALED_WITHIN).await;
                 }
-                self.snapshot(&job).await?
-            }
-            Stage::Ended { .. } => {
                 // This may be one that somebody else began before the end.
                 self.snapshot(&job).await.ok();
                 self.snapshot(&job).await?
@@ -223,10 +294,13 @@ impl Follower {
             }
         };
         let trace = server.control.catalogue().trace(id)?.clone();
-        let latest = self.known.borrow().analysis.as_ref().map(|latest| (latest.run, latest.stage));
-        if latest.is_some() && latest == trace.recorded_run.map(|run| (run, stage)) {
+        let is_of_it = |latest: &Analysis| {
+            matches!(latest.source, Source::Run { run, .. } if Some(run) == trace.recorded_run)
+                && latest.stage == stage
+        };
+        if self.known.borrow().analysis.as_ref().is_some_and(is_of_it) {
             return Ok(None);
         }
-        Analysis::of(server, trace, stage).await.map(Some)
+        Analysis::of_run(server, &trace, stage).await.map(Some)
     }
 }

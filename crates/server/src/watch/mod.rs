@@ -1,13 +1,18 @@
 //! Watching a running job.
 //!
-//! Any server takes the call and forwards it to the trace's steward, so all watchers of a job share
+//! Any server takes the call and forwards it to the job's *owner*, a holder of its first ranks, so all watchers of a job share
 //! one [follower](follow), and many jobs spread over the cluster. A follower starts with the first
 //! call and ends soon after the last. It holds nothing that the chunks and the catalogue do not
 //! give again, so after a failure the next holder simply starts one.
 
 mod ahead;
 mod analysis;
+mod crew;
+mod examiners;
+mod excerpts;
 mod follow;
+pub(crate) mod gauges;
+mod looks;
 mod pulse;
 pub(crate) mod reports;
 mod saves;
@@ -22,8 +27,6 @@ use axum::response::{IntoResponse, Response};
 use ripplecast_api::watch::JobStatus;
 use ripplecast_api::{ApiError, TraceId, Wait};
 use ripplecast_net::{Lane, Payload, Request};
-use ripplecast_store::Owner;
-use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 use utoipa_axum::routes;
 
@@ -32,7 +35,7 @@ use crate::Server;
 use crate::auth::Auth;
 use crate::calls::NO_TIMEOUT;
 use crate::http::{Failure, Routes};
-use crate::query::route::{ask_in_turn, is_fit, silence};
+use crate::query::route::{ask_in_turn, silence};
 
 const MAX_WAIT_MS: u64 = 60_000;
 
@@ -54,6 +57,9 @@ impl Request for Look {
 
 pub(crate) fn register(server: &Arc<Server>) {
     reports::register(server);
+    excerpts::register(server);
+    examiners::register(server);
+    gauges::register(server);
     // A home shares its cores with the job, or with others on a login node.
     if !server.config.embedded {
         server.spawn(ahead::keep_building(server.clone()));
@@ -67,7 +73,7 @@ pub(crate) fn routes() -> Routes {
 
 /// Says how a job is doing: its step and trend, what it loses now, and whether it is stuck.
 ///
-/// Snapshots are made for as long as it is called at least once a minute. With `wait_ms`, it first
+/// Its steps are analysed for as long as it is called at least once a minute. With `wait_ms`, it first
 /// waits until `is_preparing` is false or the job is stuck.
 #[utoipa::path(
     get, path = "/v1/traces/{name}/watch", tag = "traces",
@@ -90,15 +96,13 @@ async fn watch(
     }
     let wait_ms = wait_ms.unwrap_or(0).min(MAX_WAIT_MS);
     let request = Look { trace: trace.id, version: catalogue.version, wait_ms };
-    let mut stewards = server.store.holders(Owner::Trace(trace.chunks_of.0), RankId(0));
-    stewards.retain(|&id| is_fit(&server, id));
-    stewards.extend((!stewards.contains(&server.id)).then_some(server.id));
+    let owners = crew::owners(&server, trace);
     let ask = async |id| match id == server.id {
         true => look(&server, request).await,
         false => server.net.call(id, &request, NO_TIMEOUT).await?,
     };
     let (is_silent, is_slow) = (|id| silence(&server, id), |_| std::future::pending());
-    let Payload(json) = ask_in_turn((&stewards, 0), server.id, &ask, is_silent, is_slow).await?;
+    let Payload(json) = ask_in_turn((&owners, 0), server.id, &ask, is_silent, is_slow).await?;
     Ok(([(CONTENT_TYPE, "application/json")], json).into_response())
 }
 

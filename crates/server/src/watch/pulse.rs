@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use ripplecast_api::watch::JobState;
 use ripplecast_hang::{Life, Verdict};
-use ripplecast_trace::{Doing, Nanos, RankReport};
+use ripplecast_trace::{Doing, Nanos, RankReport, Step};
 
 const SECOND: i64 = 1_000_000_000;
 /// Agents that have lost a server have found another by then.
@@ -22,7 +22,10 @@ const LONGEST_READ: Nanos = Nanos(15 * SECOND);
 #[derive(Clone, Debug, Default)]
 pub(super) struct Sighting {
     /// On the job's clock. None if there is no report.
-    newest: Option<Nanos>,
+    pub newest: Option<Nanos>,
+    /// Of the ranks that go on, the earliest report's time on that clock, and the earliest step.
+    pub oldest: Option<Nanos>,
+    pub slowest: Option<Step>,
     pub verdict: Verdict,
     /// If the process of every rank has ended, whether all reached `MPI_Finalize`.
     pub ended_whole: Option<bool>,
@@ -31,8 +34,11 @@ pub(super) struct Sighting {
 impl Sighting {
     pub fn of(reports: &[Option<RankReport>]) -> Self {
         let (life, all) = (Life::of(reports), || reports.iter().flatten());
+        let running = || all().filter(|report| report.next_by.is_some());
         Self {
             newest: all().map(time_of).max(),
+            oldest: running().map(time_of).min(),
+            slowest: running().map(|report| report.step).min(),
             verdict: ripplecast_hang::judge(reports, life),
             ended_whole: (life == Life::Ended)
                 .then(|| all().all(|it| it.doing == Doing::Finalized)),
@@ -71,6 +77,11 @@ impl Pulse {
         }
         self.offset = sighting.newest.map_or(self.offset, |at| self.offset.min(read.end - at));
         (self.sighting, self.read) = (sighting, read);
+    }
+
+    /// When the reports were last read.
+    pub fn read_at(&self) -> Nanos {
+        self.read.end
     }
 
     /// How long ago the job's clock read `at`.

@@ -8,13 +8,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ripplecast_api::{ApiError, TraceId};
 use ripplecast_control::Trace;
 use ripplecast_net::{Lane, Request};
-use ripplecast_store::{GROUP_RANKS, Owner, SealedTrace};
-use ripplecast_trace::{Chunk, RankId, RankReport, ServerId};
+use ripplecast_store::{Arrived, GROUP_RANKS, Owner, SealedTrace};
+use ripplecast_trace::{Chunk, RankId, RankReport};
 use serde::{Deserialize, Serialize};
 
+use super::crew;
 use crate::Server;
 use crate::memory::{self, Holder, Holding};
-use crate::query::route::{is_fit, silence};
+use crate::query::route::silence;
 
 /// More than a rank fills between two reports, at ten million events a second.
 const MOST_CHUNKS_BACK: u32 = 8192;
@@ -60,22 +61,24 @@ async fn hold(server: &Arc<Server>, holder: Holder, ranks: u64) -> Result<Holdin
 
 /// A rank whose thread is blocked beside another that goes on has a gap in its chunks, and its
 /// reports lie beyond that.
-pub(super) async fn last_reports_of_open_group(
+async fn last_reports_of_open_group(
     server: &Server,
-    trace: &Trace,
+    (trace, last): (&Trace, &Arrived),
     ranks: Vec<RankId>,
     most_chunks: u32,
 ) -> Result<Reports, ApiError> {
-    let (owner, mut listed) = (Owner::Trace(trace.chunks_of.0), FEW_CHUNKS_BACK);
-    let mut arrived = server.store.arrived(owner, ranks[0], listed).await?;
+    let (owner, mut listed) = (Owner::Trace(trace.chunks_of.0), 1);
+    let mut longer = None;
     let (mut reports, mut left) = (BTreeMap::new(), ranks.clone());
     for later in 0..most_chunks {
-        let Some(&first) = left.first() else { break };
-        if later == listed {
-            listed *= MOST_CHUNKS_AT_ONCE;
-            arrived = server.store.arrived(owner, first, listed).await?;
+        if left.is_empty() {
+            break;
         }
-        let chunks = arrived.read_from_end(&left, later as usize).await?;
+        if later == listed {
+            listed = (listed * MOST_CHUNKS_AT_ONCE).min(most_chunks);
+            longer = Some(server.store.arrived(owner, &left, listed).await?);
+        }
+        let chunks = longer.as_ref().unwrap_or(last).read_from_end(&left, later as usize).await?;
         reports.extend(reports_in(&chunks)?);
         left = chunks.iter().map(|it| it.rank).filter(|rank| !reports.contains_key(rank)).collect();
     }
@@ -127,8 +130,11 @@ impl FindReports {
     async fn find(&self, server: &Server, trace: &Trace) -> Result<Reports, ApiError> {
         let groups = Vec::from_iter(self.ranks.chunks(GROUP_RANKS as usize).map(<[_]>::to_vec));
         if trace.is_open() {
-            let each = stream::iter(groups)
-                .map(|ranks| last_reports_of_open_group(server, trace, ranks, self.most_chunks));
+            let last =
+                &server.store.arrived(Owner::Trace(trace.chunks_of.0), &self.ranks, 1).await?;
+            let each = stream::iter(groups).map(|ranks| {
+                last_reports_of_open_group(server, (trace, last), ranks, self.most_chunks)
+            });
             return each.buffered(READS_AT_ONCE).try_concat().await;
         }
         let trace = &server.open_trace(trace).await?;
@@ -138,24 +144,25 @@ impl FindReports {
     }
 }
 
+/// The latest of one rank, among so many of its last chunks.
+pub(super) async fn of_rank(
+    server: &Server,
+    trace: &Trace,
+    rank: RankId,
+    most_chunks: u32,
+) -> Result<Option<RankReport>, ApiError> {
+    let request = FindReports { trace: trace.id, most_chunks, ranks: vec![rank] };
+    Ok(request.find(server, trace).await?.pop().flatten())
+}
+
 /// `trace` may still be open.
 pub(crate) async fn latest(server: &Arc<Server>, trace: &Trace) -> Result<Reports, ApiError> {
     let (id, ranks) = (trace.id, trace.header.ranks);
     let _holding = hold(server, Holder::Listener, ranks.into()).await?;
     let probed = if trace.header.is_recording() { MOST_CHUNKS_BACK } else { MOST_CHUNKS_PROBED };
-    let probe = FindReports { trace: id, most_chunks: probed, ranks: vec![RankId(0)] };
-    let has_reports = probe.find(server, trace).await?[0].is_some();
+    let has_reports = of_rank(server, trace, RankId(0), probed).await?.is_some();
     let most_chunks = if has_reports { MOST_CHUNKS_BACK } else { FEW_CHUNKS_BACK };
-    let mut shares = BTreeMap::<ServerId, Vec<RankId>>::new();
-    for first in (0..ranks).step_by(GROUP_RANKS as usize) {
-        let holder = server
-            .store
-            .holders(Owner::Trace(trace.chunks_of.0), RankId(first))
-            .into_iter()
-            .find(|&id| is_fit(server, id));
-        let group = (first..ranks).take(GROUP_RANKS as usize).map(RankId);
-        shares.entry(holder.unwrap_or(server.id)).or_default().extend(group);
-    }
+    let shares = crew::readers(server, trace);
     let ask = |(holder, ranks)| async move {
         let request = FindReports { trace: id, most_chunks, ranks };
         if holder != server.id {

@@ -1,6 +1,6 @@
-//! When a snapshot would have a job's latest chunks. It reads no clock.
+//! When a read of a job would have its latest chunks. It reads no clock.
 //!
-//! Ranks that began together save together, every few seconds. A snapshot that is taken just before
+//! Ranks that began together save together, every few seconds. A read just before
 //! they do is that much out of date from the start, and costs as much as one just after.
 
 use std::time::Duration;

@@ -1,18 +1,23 @@
 //! Words what a follower knows as a job's status.
 
+use std::ops::Range;
+
 use ripplecast_api::watch::{JobState, JobStatus, Standstill, Trend};
 use ripplecast_api::{ApiError, TraceState};
 use ripplecast_control::Trace;
+use ripplecast_excerpt::JUDGED;
 use ripplecast_hang::{Pause, Verdict};
 use ripplecast_trace::words::time;
-use ripplecast_trace::{Nanos, StepChoice};
+use ripplecast_trace::{Nanos, Step, StepChoice};
 
-use super::analysis::{Analysis, Stage};
+use super::analysis::{Analysis, Source, Stage, created};
 use super::pulse::Pulse;
 use crate::query::hang;
 
 /// Answers that are older lag, and say so.
 const CURRENT: Nanos = Nanos(20_000_000_000);
+/// A shorter wait for room is not worth a word.
+const HELD_UP: Nanos = Nanos(5_000_000_000);
 const ONE_LAUNCH: &str = "A trace holds one launch. Either the job has ended with it, or its script \
                           goes on, and any later launch is not followed here.";
 
@@ -24,6 +29,10 @@ pub(super) struct Known {
     analysis_error: Option<ApiError>,
     /// Once an analysis has succeeded or failed for good, how far the job was when that began.
     concluded: Option<Stage>,
+    /// Since when the next analysis has waited for the cluster to have room.
+    pub held_up: Option<Nanos>,
+    /// The latest steps that no analysis has judged, and when the one after them ended.
+    pub passed_over: Option<(Range<Step>, Nanos)>,
 }
 
 impl Known {
@@ -43,14 +52,19 @@ impl Known {
         self.analysis = outcome.ok().flatten().or(self.analysis.take());
     }
 
+    /// Once the job has ended, only one that began after that is about it.
+    fn current(&self, stage: Stage) -> Option<&Analysis> {
+        let has_all = |it: &Analysis| it.stage == Stage::Ended { is_whole: true };
+        self.analysis.as_ref().filter(|it| it.stage == stage || has_all(it))
+    }
+
     fn age(&self, job: &Trace, now: Nanos) -> Nanos {
-        let since_made = |trace: &Trace| now - Nanos(trace.created_unix_ms as i64 * 1_000_000);
         let age = match &self.analysis {
-            None => since_made(job),
-            Some(analysis) if analysis.trace.id == job.id => Nanos::ZERO,
-            Some(Analysis { trace, reached, .. }) => {
+            None => now - created(job),
+            Some(analysis) if analysis.stage == Stage::Sealed => Nanos::ZERO,
+            Some(Analysis { begun, reached, .. }) => {
                 let lag = self.pulse.as_ref().zip(*reached).map(|(pulse, at)| pulse.since(at, now));
-                since_made(trace).max(lag.unwrap_or_default())
+                (now - *begun).max(lag.unwrap_or_default())
             }
         };
         age.max(Nanos::ZERO)
@@ -83,12 +97,19 @@ impl Known {
                 .then(|| pulse.map_or(Nanos::ZERO, |it| it.silence(now))),
             ..JobStatus::default()
         };
-        if let Some(Analysis { trace, run, summary, trend, diagnosis, .. }) = &self.analysis {
-            (status.snapshot, status.run) = (Some(trace.name.clone()), Some(*run));
+        if let Some(Analysis { source, plan, trend, diagnosis, .. }) = self.current(stage) {
+            match source {
+                Source::Run { trace, run } => {
+                    (status.snapshot, status.run) = (Some(trace.clone()), Some(*run));
+                }
+                Source::Excerpt { omitted } => {
+                    status.omitted = omitted.as_ref().map(|it| [it.start, Step(it.end.0 - 1)]);
+                }
+            }
             status.step = trend.as_ref().map(|trend| trend.judged.last_step);
-            status.counts_rounds = trace.id != job.id
-                && summary.plan.steps_are_found
-                && !matches!(trace.steps, Some(StepChoice::Region(_)));
+            status.counts_rounds = status.snapshot.as_ref() != Some(&job.name)
+                && plan.steps_are_found
+                && !matches!(job.steps, Some(StepChoice::Region(_)));
             (status.judged_ns, status.lost_ns) = (diagnosis.judged_ns, diagnosis.lost_ns);
             (status.trend, status.exclude) = (trend.clone(), diagnosis.exclude.clone());
             status.findings = diagnosis.findings.clone();
@@ -97,21 +118,27 @@ impl Known {
             if is_open && diagnosis.hang.is_some() {
                 status.findings.clear();
             }
-            if let Some(hang) = &verdict.hang {
-                hang::put_first(hang, &summary.plan, &mut status.findings);
-            }
+        }
+        if let Some((hang, analysis)) = verdict.hang.as_ref().zip(self.analysis.as_ref()) {
+            hang::put_first(hang, &analysis.plan, &mut status.findings);
         }
         // A job's script may go on after the launch, and start another.
         let is_launch = job.header.is_recording();
         let subject = if is_launch { "The recorded MPI launch" } else { "The job" };
-        status.answer = self.answer(&status, verdict, subject);
+        status.answer = self.answer(&status, verdict, (subject, stage));
         status.notes = self.notes(&status, is_open, ended_whole);
+        status.notes.extend(self.notes_on_load(now).filter(|_| stage == Stage::Running));
         status.notes.extend((is_launch && state == JobState::Ended).then(|| ONE_LAUNCH.into()));
         status
     }
 
     /// `subject` is what has ended, if the state says so.
-    fn answer(&self, status: &JobStatus, verdict: &Verdict, subject: &str) -> String {
+    fn answer(
+        &self,
+        status: &JobStatus,
+        verdict: &Verdict,
+        (subject, stage): (&str, Stage),
+    ) -> String {
         let step = status.step.map_or(String::new(), |step| format!(" after step {step}"));
         let ending = hang::ending(verdict).map(|ending| match &verdict.hang {
             Some(hang) => format!(" {ending} {}.", hang.text),
@@ -144,9 +171,9 @@ impl Known {
         };
         // Without judged steps, the diagnosis of a snapshot tells of its own last reports.
         let is_told = |it: &&Analysis| {
-            verdict.hang.is_none() && (it.trend.is_some() || it.trace.snapshot.is_none())
+            verdict.hang.is_none() && (it.trend.is_some() || it.stage == Stage::Sealed)
         };
-        let Some(analysis) = self.analysis.as_ref().filter(is_told) else { return state };
+        let Some(analysis) = self.current(stage).filter(is_told) else { return state };
         let is_past = match status.state {
             JobState::Running => status.pause.as_ref().is_some_and(|it| !it.is_partial),
             state => is_amiss || state == JobState::Silent,
@@ -165,17 +192,33 @@ impl Known {
                 status.trace
             ));
         }
-        if status.state == JobState::Running && status.snapshot.is_some() && status.age_ns > CURRENT
-        {
+        if status.state == JobState::Running && self.analysis.is_some() && status.age_ns > CURRENT {
             notes.push(format!("These findings lag {} behind the job.", time(status.age_ns)));
         }
         let what =
-            if is_open { "There is no new snapshot" } else { "The whole job is not analysed" };
+            if is_open { "There are no new findings" } else { "The whole job is not analysed" };
         notes.extend(self.analysis_error.iter().map(|error| format!("{what}: {}.", error.cause)));
         let unheard = self.listening_error.iter().filter(|_| is_open);
         notes
             .extend(unheard.map(|error| format!("A hang would not be seen now: {}.", error.cause)));
         notes
+    }
+
+    fn notes_on_load(&self, now: Nanos) -> impl Iterator<Item = String> {
+        let held_up = self.held_up.map(|since| now - since).filter(|&lasted| lasted >= HELD_UP);
+        let held_up = held_up.map(|lasted| {
+            format!(
+                "The cluster is busy, so the next look at the job's steps has waited for {}. A hang \
+                 would be seen all the same.",
+                time(lasted)
+            )
+        });
+        let passed_over = self.passed_over.as_ref().filter(|(_, at)| now - *at < JUDGED);
+        let passed_over = passed_over.map(|(steps, _)| {
+            let (first, last) = (steps.start, steps.end.0 - 1);
+            format!("Steps {first}..{last} lay between two looks, and were not judged. A snapshot has them.")
+        });
+        held_up.into_iter().chain(passed_over)
     }
 }
 
@@ -218,13 +261,20 @@ fn the_findings_on_an_ended_job_are_not_ready_before_an_analysis_that_began_afte
     let (job, now) = (catalogue.find_trace(&Caller::admin(), "job").unwrap(), Nanos::ZERO);
     for doing in [Doing::Finalized, Doing::OutsideMpi] {
         let mut known = Known::default();
-        known.take(Ok(None), known.stage(true));
+        let (source, diagnosis) = (Source::Excerpt { omitted: None }, Default::default());
+        let (stage, plan, reached, trend) = (known.stage(true), Default::default(), None, None);
+        let diagnosis = ripplecast_api::queries::Diagnosis { lost_ns: Nanos(7), ..diagnosis };
+        let running = Analysis { source, stage, plan, begun: now, reached, trend, diagnosis };
+        known.take(Ok(Some(running)), stage);
+        assert_eq!(known.status(job, now).lost_ns, Nanos(7));
         let last = RankReport { doing, next_by: None, ..RankReport::new(now) };
         let sighting = super::pulse::Sighting::of(&[Some(last)]);
         known.pulse.insert(Pulse::new(now)).take(sighting, now..now);
         let status = known.status(job, now);
         assert!(status.state == JobState::Ended && status.is_preparing);
-        known.take(Ok(None), known.stage(true));
-        assert!(!known.status(job, now).is_preparing);
+        assert_eq!(status.lost_ns, Nanos::ZERO);
+        known.take(Err(ApiError::invalid("it is refused")), known.stage(true));
+        let status = known.status(job, now);
+        assert_eq!((status.is_preparing, status.lost_ns), (false, Nanos::ZERO));
     }
 }

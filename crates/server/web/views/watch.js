@@ -1,4 +1,4 @@
-// A running job: whether it moves, and what has slowed it lately. Asking keeps its snapshots coming.
+// A running job: whether it moves, and what has slowed it lately. Asking keeps its findings coming.
 
 import { go, runAddress, traceAddress } from '../address.js';
 import { newKey, post } from '../api.js';
@@ -32,18 +32,19 @@ function figures({ state, step, counts_rounds, age_ns, trend, lost_ns, judged_ns
 
 /** @param {Visit} visit @param {string} name As it stands in the address. */
 export function watchView(visit, name) {
-  // The snapshots that findings come from last a minute, so a closer look takes one that stays.
+  // What the findings come from is not kept, so a closer look takes a snapshot.
   const keep = actionButton('Keep a snapshot to look closer', async () => go(traceAddress((await post(visit, `traces/${name}/snapshots`, { key: newKey() })).trace)));
   /** The chart outlasts a refresh that brings no step, and so does its cursor. @type {{ of: string | null, drawn: AbortController, card: Child }} */
   let chart = { of: null, drawn: new AbortController(), card: null };
   return live(visit, () => getOfJob(visit, `traces/${name}/watch`), (/** @type {JobStatus} */ status) => {
     const { trace, state, run, trend } = status;
-    if (run !== chart.of) {
+    const of = `${run} ${status.step}`;
+    if (of !== chart.of) {
       chart.drawn.abort();
       const drawn = new AbortController();
-      chart = { of: run, drawn, card: trend && historyChart({ ...visit, signal: AbortSignal.any([visit.signal, drawn.signal]) }, trend.history) };
+      chart = { of, drawn, card: trend && historyChart({ ...visit, signal: AbortSignal.any([visit.signal, drawn.signal]) }, trend.history) };
     }
-    const further = run && (status.snapshot === trace ? h('a', { class: 'button primary', href: runAddress(run) }, 'Open the recording') : keep);
+    const further = run && status.snapshot === trace ? h('a', { class: 'button primary', href: runAddress(run) }, 'Open the recording') : trend && keep;
     return [
       h('div', { class: 'row' }, h('h1', {}, trace), badge(state, LOOKS[state]), h('div', { class: 'row end' }, link(traceAddress(trace), 'About the trace'), further)),
       card('Diagnosis', null, h('p', { class: 'answer' }, unbroken(status.answer)), findingList(status.findings, status.judged_ns, () => null),

@@ -57,14 +57,6 @@ fn a_rank_that_turns_slow_is_named_on_a_home_that_others_use_meanwhile() {
         look["findings"].as_array().unwrap().iter().any(is_it)
     });
     assert_eq!((&look["state"], &look["stuck"]), (&json!("running"), &Value::Null));
-    let [snapshot, judged] = [&look["snapshot"], &look["trend"]["judged"]];
-    let same = format!(
-        "diagnose {} --steps {}..{}",
-        snapshot.as_str().unwrap(),
-        judged["first_step"],
-        look["step"]
-    );
-    assert_eq!(site.json(&same)["findings"], look["findings"]);
 
     fs::remove_file(site.path("run")).unwrap();
     let (trace, last) = (finish(job), site.json("watch t"));

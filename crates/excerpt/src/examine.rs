@@ -1,0 +1,159 @@
+//! Joins the ranks of an excerpt, builds its graph in memory, and diagnoses its judged steps.
+
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use ripplecast_blame::answer::{Diagnosis, Interval, StepTime};
+use ripplecast_blame::{Run, Summary};
+use ripplecast_graph::{BuildError, MemoryGraph, Tuning, build_snapshot};
+use ripplecast_sim::{Protocol, Scenario};
+use ripplecast_tile::GraphPlan;
+use ripplecast_trace::{Chunk, ChunkBody, ChunkSink, MemoryTrace, Nanos, TraceHeader};
+use serde::{Deserialize, Serialize};
+
+use crate::originals::Originals;
+use crate::pilot::FEWEST_JUDGED_STEPS;
+use crate::{Error, JUDGED, Job, RankExcerpt, Result, Selection};
+
+/// Ranks that are further apart at the seam or at the end than so many steps do not step together.
+const MOST_STEPS_APART: i64 = 4;
+
+/// What a graph says of a job's latest steps.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Examination {
+    /// Those of the main group. From `first_judged` on, they are the ones that `diagnosis` is about.
+    pub steps: Vec<StepTime>,
+    pub first_judged: usize,
+    /// It has only the ranks' nodes and step groups, and whether the steps were found.
+    pub plan: GraphPlan,
+    pub diagnosis: Diagnosis,
+}
+
+impl Examination {
+    /// The steps of a job's main group, each up to when the whole job had left it.
+    pub fn steps_of(summary: &Arc<Summary>, is_whole: bool) -> Vec<StepTime> {
+        let mut steps = summary.steps(None).map_or(Vec::new(), |steps| steps.steps);
+        let ends = summary.outline.job_step_ends(&summary.plan, summary.group_index);
+        for (step, [start, end]) in steps.iter_mut().zip(ends.array_windows()) {
+            (step.start_ns, step.duration_ns) = (*start, *end - *start);
+        }
+        // A start-up in which nothing repeats counts as one step, which the job has not finished.
+        if !is_whole && summary.plan.steps_are_found && steps.len() == 1 {
+            steps.clear();
+        }
+        steps
+    }
+
+    /// The index of the first step of the last half minute, unless that has too few.
+    pub fn first_recent(steps: &[StepTime]) -> usize {
+        let end = |step: &StepTime| step.start_ns + step.duration_ns;
+        let latest = steps.last().map_or(Nanos::ZERO, end);
+        let recent = steps.partition_point(|step| end(step) <= latest - JUDGED);
+        recent.min(steps.len().saturating_sub(FEWEST_JUDGED_STEPS as usize))
+    }
+
+    pub fn interval(steps: &[StepTime]) -> Option<Interval> {
+        Some(Interval { first: steps.first()?.step.0, last: steps.last()?.step.0 })
+    }
+
+    pub fn places_of(plan: &GraphPlan) -> GraphPlan {
+        GraphPlan {
+            nodes: plan.nodes.clone(),
+            rank_node: plan.rank_node.clone(),
+            rank_group: plan.rank_group.clone(),
+            steps_are_found: plan.steps_are_found,
+            ..GraphPlan::default()
+        }
+    }
+}
+
+/// `ranks` are all the job's, in order. It blocks, and works on rayon's current pool.
+pub fn examine(
+    job: Arc<dyn Job>,
+    header: &TraceHeader,
+    selection: &Selection,
+    ranks: Vec<RankExcerpt>,
+) -> Result<Examination> {
+    assert_eq!(ranks.len(), header.ranks as usize, "an excerpt has all ranks");
+    // Nothing would show it if such a message had been received in the omitted steps.
+    if ranks.iter().flat_map(|rank| &rank.seam).fold(0, |sum, it| it.balance.wrapping_add(sum)) != 0
+    {
+        return Err(Error::Unsuited("its messages cross from step to step".into()));
+    }
+    let omitted = ranks.iter().map(|rank| rank.seam.as_ref().map_or(0..0, |it| it.events.clone()));
+    let omitted = omitted.collect();
+    let left = || ranks.iter().filter_map(|rank| rank.left);
+    let end_spread =
+        left().max().zip(left().min()).map_or(Nanos::ZERO, |(last, first)| last - first);
+    let (trace, widest_gap) = join(header, ranks)?;
+    let is_spliced = selection.omitted.is_some();
+    let graph = build_snapshot(&trace, Tuning::default()).map_err(|error| match error {
+        BuildError::Refused { cause, cure } if !is_spliced => Error::Refused { cause, cure },
+        error => Error::Unsuited(error.to_string()),
+    })?;
+    drop(trace);
+    if is_spliced {
+        check_seam(&graph)?;
+    }
+    let graph = ripplecast_sim::MemoryGraph::encoded(graph.plan, graph.tiles);
+    let recorded = graph.run(&Scenario::default(), 1, Protocol::Ahead).map_err(unavailable)?;
+    let originals = Originals { job, has_cpu_times: header.is_recording(), omitted };
+    let run = Run::alone(recorded.replayer).of_trace(Arc::new(originals));
+    let steps = Examination::steps_of(&run.summary, false);
+    let first_judged = match &selection.judged {
+        Some(judged) => steps.partition_point(|it| it.step < judged.start),
+        None => Examination::first_recent(&steps),
+    };
+    let judged = &steps[first_judged..];
+    let is_seam = |it: &StepTime| selection.omitted.as_ref().is_some_and(|own| own.end == it.step);
+    let longest =
+        steps.iter().filter(|it| !is_seam(it)).map(|it| it.duration_ns).max().unwrap_or_default();
+    if widest_gap.max(end_spread).0 / MOST_STEPS_APART > longest.0 {
+        return Err(Error::Unsuited("its ranks do not step together".into()));
+    }
+    if selection.judged.is_some() && judged.is_empty() {
+        return Err(Error::Unavailable("some ranks have not saved their latest steps yet".into()));
+    }
+    let diagnosis = run.diagnose_steps(Examination::interval(judged)).map_err(unavailable)?;
+    let plan = Examination::places_of(&graph.plan);
+    Ok(Examination { steps, first_judged, plan, diagnosis })
+}
+
+fn unavailable(error: impl ToString) -> Error {
+    Error::Unavailable(error.to_string())
+}
+
+/// Moves the first steps to just before the latest ones. Gives the longest time that this leaves between them on a rank.
+fn join(header: &TraceHeader, ranks: Vec<RankExcerpt>) -> Result<(MemoryTrace, Nanos)> {
+    let seams = || ranks.iter().filter_map(|rank| Some(&rank.seam.as_ref()?.time));
+    // All that comes before the seam then ends before all that follows it, so no cause comes after its effect.
+    let ends = seams().map(|time| time.start).max().zip(seams().map(|time| time.end).min());
+    let shift = ends.map_or(Nanos::ZERO, |(left, resumed)| (resumed - left).max(Nanos::ZERO));
+    let widest_gap = seams().map(|time| time.end - time.start - shift).max().unwrap_or_default();
+    let trace = MemoryTrace::default();
+    trace.begin(header).map_err(unavailable)?;
+    ranks.into_par_iter().try_for_each_init(ChunkBody::default, |body, own| {
+        let mut chunks = own.first;
+        for bytes in &mut chunks {
+            body.decode_from(bytes).map_err(unavailable)?;
+            body.start.iter_mut().chain(&mut body.end).for_each(|time| *time += shift);
+            body.notes.report = None;
+            *bytes = body.encode();
+        }
+        let mut all = (0..).zip(chunks.into_iter().chain(own.latest));
+        all.try_for_each(|(number, bytes)| trace.chunk(Chunk { rank: own.rank, number, bytes }))
+            .map_err(unavailable)
+    })?;
+    Ok((trace, widest_gap))
+}
+
+/// Messages match by their order. If some were under way where the omitted steps end,
+/// the later ones lack partners or seem to arrive before they were sent.
+fn check_seam(MemoryGraph { plan, report, .. }: &MemoryGraph) -> Result<()> {
+    let is_shifted =
+        report.findings.iter().any(|it| it.name == "calls_shifted" && it.affects_answers);
+    match report.unmatched > 0 || is_shifted || plan.clocks_are_estimated {
+        true => Err(Error::Unsuited("its messages do not line up without its middle steps".into())),
+        false => Ok(()),
+    }
+}

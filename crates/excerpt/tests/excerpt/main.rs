@@ -1,0 +1,183 @@
+//! An excerpt finds what `diagnose` finds in the same steps of a snapshot, or says that it does not suit the job.
+
+mod support;
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use ripplecast_excerpt::{Error, Pilot};
+use ripplecast_synth::{Pattern, Ring, Spec};
+use ripplecast_trace::{
+    CallPath, CallSite, ClockSample, MemoryTrace, Nanos, RankBuilder, Step, TraceBuilder,
+    TraceHeader,
+};
+
+use self::support::{Saved, faults, spliced};
+
+const MS: i64 = 1_000_000;
+
+/// Four ranks. Each does `work` and then an allreduce, which ends `step_ns(step)` after the step began.
+fn stepping(
+    steps: u32,
+    step_ns: impl Fn(u32) -> i64,
+    work: impl Fn(&mut RankBuilder, u32, u32),
+) -> MemoryTrace {
+    let mut job = TraceBuilder::new(4).ranks_per_node(2);
+    for (rank, step) in (0..4).flat_map(|rank| (0..steps).map(move |step| (rank, step))) {
+        let own = job.rank(rank).step(step).region("work");
+        let end_ns = own.now_ns() + step_ns(step);
+        work(own, rank, step);
+        own.region("sum").allreduce(end_ns);
+    }
+    job.finish().saved_every(Nanos(5000 * MS))
+}
+
+#[test]
+fn the_patterns_have_the_faults_of_their_snapshots() {
+    let ring = Pattern::Ring(Ring { rendezvous: true, both_ways: true });
+    for pattern in [Pattern::Ocean, Pattern::Coupled, Pattern::Hotspot, ring] {
+        let healthy = Spec::new(pattern, 32, 60, 5);
+        let step_ns = Saved::of(&healthy.in_memory(), |_, _| {})
+            .examine(&spliced(46..58))
+            .unwrap()
+            .diagnosis
+            .judged_ns
+            .0
+            / 12;
+        let slow =
+            (30..60).fold(healthy.clone(), |spec, step| spec.with_stall(7, step, step_ns / 2));
+        let stalled = healthy.clone().with_stall(3, 25, 3 * step_ns).with_stall(9, 50, 2 * step_ns);
+        for (spec, named) in
+            [(healthy, None), (slow, Some("Slow [7]")), (stalled, Some("Stall [9]"))]
+        {
+            let job = Saved::of(&spec.in_memory().saved_every(Nanos(5 * step_ns)), |_, _| {});
+            let found = job
+                .examine(&spliced(46..58))
+                .unwrap_or_else(|it| panic!("{pattern} {named:?}: {it}"));
+            let (own, snapshot) = (faults(&found.diagnosis), job.diagnose_snapshot(&found));
+            assert_eq!(own, faults(&snapshot), "{pattern}");
+            assert!(
+                named.is_none_or(|named| own.iter().any(|it| it.starts_with(named))),
+                "{pattern}: {own:?}"
+            );
+            assert_eq!(found.diagnosis.judged_ns, snapshot.judged_ns, "{pattern}");
+        }
+    }
+}
+
+#[test]
+fn models_with_paces_of_their_own_do_not_suit_it() {
+    let mut job = TraceBuilder::new(4);
+    for (rank, step) in (0..4).flat_map(|rank| (0..60).map(move |step| (rank, step))) {
+        let (own, model) = (job.rank(rank).step(step), i64::from(rank / 2 + 1));
+        let now_ns = own.comm(model as u64).compute(model * 100 * MS).now_ns();
+        own.allreduce(now_ns + MS);
+    }
+    let examined = Saved::of(&job.finish(), |_, _| {}).examine(&spliced(40..52));
+    assert!(matches!(examined, Err(Error::Unsuited(_))));
+}
+
+#[test]
+fn requests_may_cross_the_seam_but_messages_may_not() {
+    let examine = |is_received_later: fn(u32) -> bool| {
+        let work = |own: &mut RankBuilder, rank, step: u32| {
+            let (begun_ns, before) = (own.now_ns(), step.checked_sub(1));
+            if rank == 1 && before.is_some_and(is_received_later) {
+                own.recv(0, begun_ns + 500);
+            }
+            let now_ns = own.compute_until(begun_ns + 90 * MS).now_ns();
+            if rank == 0 {
+                own.wait(&Vec::from_iter(before.map(u64::from)), now_ns + 500);
+                own.isend(1, step.into(), now_ns + 1000);
+            }
+            if rank == 1 && !is_received_later(step) {
+                own.recv(0, now_ns + 5000);
+            }
+        };
+        let job = Saved::of(&stepping(60, |_| 100 * MS, work), |_, _| {});
+        job.examine(&spliced(46..58)).map(|found| faults(&found.diagnosis))
+    };
+    assert_eq!(examine(|_| false), Ok(Vec::new()));
+    assert!(matches!(examine(|step| step >= 20), Err(Error::Unsuited(_))));
+    assert!(matches!(examine(|step| step < 20), Err(Error::Unsuited(_))));
+}
+
+#[test]
+fn omitted_steps_still_give_their_names_call_paths_and_comparisons_of_clocks() {
+    let work = |own: &mut RankBuilder, rank, step| {
+        own.compute(500 * MS);
+        if step >= 100 {
+            own.region("late").compute(if (rank, step) == (2, 290) { 1400 * MS } else { 400 * MS });
+        }
+    };
+    let trace = stepping(300, |step| if step == 290 { 2000 * MS } else { 1000 * MS }, work);
+    let site = CallSite { function: "late".into(), file: Some("job.c".into()), line: Some(7) };
+    // The second host's clock is ahead, and its drift turns round among the omitted steps.
+    let ahead = |time: Nanos| Nanos(9000 * MS + (time.0 - 150_000 * MS).abs() / 5000);
+    let job = Saved::of(&trace, |rank, body| {
+        for index in 0..body.len() {
+            let path = match (body.first_event + index as u64, body.step[index].0) {
+                (201, _) => CallPath::Frames(vec![site.clone()]),
+                (event, 101..) if event % 3 == 0 => CallPath::SameAs(201),
+                _ => continue,
+            };
+            body.notes.paths.push((index as u32, path));
+        }
+        if rank.0 >= 2 {
+            let compared = body.start.iter().filter(|time| time.0 % (5000 * MS) == 0);
+            let sample = |&time: &Nanos| ClockSample {
+                local: time + ahead(time),
+                offset: Nanos::ZERO - ahead(time),
+            };
+            body.notes.clock = compared.map(sample).collect();
+            body.start.iter_mut().chain(&mut body.end).for_each(|time| *time += ahead(*time));
+        }
+    });
+    let source = format!("recorded under a test{}1", TraceHeader::BEFORE_IDENTITY);
+    let (header, chunks) = (TraceHeader { source, ..job.header.clone() }, job.chunks.clone());
+    let job = std::sync::Arc::new(Saved { header, chunks, reads: 0.into() });
+    let diagnosis = job.examine(&spliced(286..298)).unwrap().diagnosis;
+    assert_eq!(faults(&diagnosis), ["Stall [2] late"]);
+    assert!(diagnosis.findings.iter().any(|it| it.call_path == [site.clone()]), "{diagnosis:?}");
+    assert!((diagnosis.lost_ns.0 - 1000 * MS).abs() < MS, "{diagnosis:?}");
+}
+
+#[test]
+fn a_look_at_an_old_job_reads_no_more_than_one_at_a_younger() {
+    let reads = [4_000, 40_000].map(|steps| {
+        let trace = stepping(steps, |_| 1000 * MS, |own, _, _| _ = own.compute(900 * MS));
+        let (job, mut pilot) = (Saved::of(&trace, |_, _| {}), Pilot::default());
+        pilot.follow(&*job).unwrap();
+        assert!(job.reads.swap(0, Relaxed) < 300);
+        let spans = pilot.spans(Step::NONE, 120);
+        assert_eq!((spans[0].0.start.0, spans[spans.len() - 1].0.end.0), (0, steps - 1));
+        let is_exact = |(steps, length): &(std::ops::Range<Step>, Nanos)| {
+            length.0 == i64::from(steps.end.0 - steps.start.0) * 1000 * MS
+        };
+        assert!((60..=120).contains(&spans.len()) && spans.iter().all(is_exact));
+        // As if it had a million ranks.
+        let selection = pilot.select(1 << 20, None, Some(Step(steps - 21))).unwrap();
+        assert_eq!(selection.judged, Some(Step(steps - 21)..Step(steps - 1)));
+        assert_eq!(selection.omitted, Some(Step(10)..Step(steps - 22)));
+        assert_eq!(faults(&job.examine(&selection).unwrap().diagnosis), [""; 0]);
+        job.reads.load(Relaxed)
+    });
+    assert_eq!(reads[0], reads[1]);
+}
+
+#[test]
+fn the_judged_steps_are_the_new_ones_within_limits_and_end_with_the_slowest_rank() {
+    let trace = stepping(400, |_| 1000 * MS, |own, _, _| _ = own.compute(900 * MS));
+    let mut pilot = Pilot::default();
+    pilot.follow(&*Saved::of(&trace, |_, _| {})).unwrap();
+    let judged = |ranks, slowest: Option<u32>, unjudged| {
+        let selection = pilot.select(ranks, slowest.map(Step), Some(Step(unjudged))).unwrap();
+        selection.judged.map(|steps| steps.start.0..steps.end.0)
+    };
+    assert_eq!(judged(4, None, 398), None);
+    assert_eq!(judged(8192, None, 398), Some(369..399));
+    assert_eq!(judged(1 << 18, None, 398), Some(391..399));
+    assert_eq!(judged(1 << 18, None, 380), Some(380..399));
+    assert_eq!(judged(1 << 18, None, 100), Some(369..399));
+    assert_eq!(judged(1 << 18, Some(390), 380), Some(380..390));
+    assert!(matches!(pilot.select(1 << 22, None, None), Err(Error::Unsuited(_))));
+}

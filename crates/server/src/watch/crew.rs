@@ -1,0 +1,58 @@
+//! Which of the servers that hold a running job's chunks owns it, and which read its ranks.
+//!
+//! Both follow from the job's id and the members, so nothing about them is stored.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+
+use ripplecast_control::Trace;
+use ripplecast_net::Request;
+use ripplecast_store::{GROUP_RANKS, Owner};
+use ripplecast_trace::{RankId, ServerId};
+use rustc_hash::FxBuildHasher;
+
+use crate::Server;
+use crate::calls::NO_TIMEOUT;
+use crate::query::route::{is_fit, silence};
+
+/// Orders servers differently for each job.
+pub(super) fn lot(job: &Trace, server: ServerId) -> u64 {
+    FxBuildHasher.hash_one((FxBuildHasher.hash_one((job.id, server)), server))
+}
+
+/// None if the server fails or falls silent. One that is only slow is waited for.
+pub(super) async fn call<R: Request>(
+    server: &Server,
+    to: ServerId,
+    request: &R,
+) -> Option<R::Reply> {
+    tokio::select! {
+        reply = server.net.call(to, request, NO_TIMEOUT) => reply.ok(),
+        () = silence(server, to) => None,
+    }
+}
+
+/// The job's owner, and those that stand in for it. This server is among them.
+pub(super) fn owners(server: &Server, job: &Trace) -> Vec<ServerId> {
+    let mut owners = server.store.holders(Owner::Trace(job.chunks_of.0), RankId(0));
+    owners.retain(|&id| is_fit(server, id));
+    owners.extend((!owners.contains(&server.id)).then_some(server.id));
+    owners
+}
+
+/// The ranks that each server reads for this one. Groups with the same holders have the same reader.
+pub(super) fn readers(server: &Server, job: &Trace) -> BTreeMap<ServerId, Vec<RankId>> {
+    let (mut shares, ranks) = (BTreeMap::<_, Vec<_>>::new(), job.header.ranks);
+    let (mut readers, leader) = (BTreeMap::new(), server.control.leader().map(|(id, _)| id));
+    for first in (0..ranks).step_by(GROUP_RANKS as usize) {
+        let holders = server.store.holders(Owner::Trace(job.chunks_of.0), RankId(first));
+        let reader = readers.entry(holders).or_insert_with_key(|holders| {
+            let fit = holders.iter().copied().filter(|&id| is_fit(server, id));
+            let best = fit.min_by_key(|&id| (id != server.id, Some(id) == leader, lot(job, id)));
+            best.unwrap_or(server.id)
+        });
+        let group = (first..ranks).take(GROUP_RANKS as usize).map(RankId);
+        shares.entry(*reader).or_default().extend(group);
+    }
+    shares
+}
