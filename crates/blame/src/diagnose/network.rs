@@ -40,7 +40,13 @@ fn phases_of(range: &RangeInclusive<u32>) -> RangeInclusive<Phase> {
 impl Case<'_> {
     /// Whether the flights leave open that calls lost so much in each of a span's phases.
     pub fn may_be_slower(&self, span: &Span) -> bool {
-        !self.flights.clear(phases_of(&span.phases), span.step_ns * i64::from(span.steps()))
+        let mut slowdowns = span.phases.clone().flat_map(|at| self.table.slowdowns_in(Phase(at)));
+        let is_of_most = slowdowns.any(|slowdown| slowdown.column.kind.is_call());
+        !self.flights.clear(
+            phases_of(&span.phases),
+            span.step_ns * i64::from(span.steps()),
+            is_of_most,
+        )
     }
 
     pub fn are_slower(&self, span: &Span) -> bool {

@@ -16,7 +16,7 @@ const SCATTER_NS: i64 = 1_000;
 const UNLIKE_TIMES: i64 = 4;
 const UNLIKE_NS: i64 = 20_000;
 /// The build gives a wait for a third rank, or for a partner's next call, an edge only from this length on.
-const UNSEEN_WAIT_NS: i64 = 50_000;
+pub(super) const UNSEEN_WAIT_NS: i64 = 50_000;
 
 fn with_scatter(ns: i64) -> i64 {
     ns + ns / SCATTER_PARTS + SCATTER_NS

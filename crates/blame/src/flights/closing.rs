@@ -52,14 +52,16 @@ impl Class {
             || self.bytes == 0 && kind != Barrier as u8
     }
 
+    /// Whether it is a collective that other members pass on. How many do after the last entry depends on whose that is.
+    fn is_relayed(&self) -> bool {
+        use Collective::{Bcast, Gather, Reduce, Scan, Scatter};
+        let FlightKind::Collective { kind, .. } = self.kind else { return false };
+        [Bcast, Scatter, Scan, Reduce, Gather].map(|it| it as u8).contains(&kind)
+    }
+
     /// Whether its call may also wait for an inner rank of a tree, or for its receiver to be in MPI.
     fn may_wait_unseen(&self) -> bool {
-        let rooted = [Collective::Bcast, Collective::Scatter, Collective::Scan].map(|it| it as u8);
-        match self.kind {
-            FlightKind::Message | FlightKind::Probe | FlightKind::Unlinked => false,
-            FlightKind::Reply | FlightKind::Block => true,
-            FlightKind::Collective { kind, .. } => rooted.contains(&kind),
-        }
+        self.is_relayed() || matches!(self.kind, FlightKind::Reply | FlightKind::Block)
     }
 
     /// `None` for an edge that is no flight. An all-to-all of the whole job is a collective, since it may be a cut, whose
@@ -120,6 +122,8 @@ pub(super) struct Closing<'a> {
     pub end_ns: i64,
     /// One of its flights was still under way then, if that is after `ready_ns`.
     pub blocked_until_ns: i64,
+    /// Whether it may be a place in a tree: it completes only such collectives, or by its meaning needs no partner.
+    pub may_relay: bool,
 }
 
 /// With `priced`, the run's noise is kept out of the lower bounds.
@@ -190,6 +194,7 @@ pub(super) fn each(
             flights
                 .iter_mut()
                 .for_each(|flight| flight.latest_ns = flight.latest_ns.max(others_ns));
+            let may_relay = !action.unlinked && flights.iter().all(|it| it.path.class.is_relayed());
             if flights.is_empty() || action.unlinked {
                 let class = Class {
                     region: action.region,
@@ -208,7 +213,15 @@ pub(super) fn each(
             }
             let quiet_ns = priced.map_or(end_ns, |it| end_ns.min(ready_ns + it.body_ns[entry]));
             let blocked_until_ns = quiet_ns - i64::from(action.last_pause_us) * 1_000;
-            take(&Closing { track, phase, flights: &flights, ready_ns, end_ns, blocked_until_ns });
+            take(&Closing {
+                track,
+                phase,
+                flights: &flights,
+                ready_ns,
+                end_ns,
+                blocked_until_ns,
+                may_relay,
+            });
         }
     }
 }

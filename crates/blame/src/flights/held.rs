@@ -9,7 +9,7 @@ use ripplecast_tile::{GraphPlan, Phase, RegionId, Shard, WindowId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
-use super::bounds::{Limit, Limits};
+use super::bounds::{Limit, Limits, UNSEEN_WAIT_NS};
 use super::closing::{Closing, FlightKind, Path};
 use super::{Flights, Slower};
 use crate::Summary;
@@ -20,6 +20,7 @@ pub(super) struct Cell {
     ns: i64,
     most_ns: i64,
     unlinked_ns: i64,
+    relaying_ns: i64,
     excess_ns: i64,
     since_ns: i64,
     spent_ns: i64,
@@ -33,6 +34,7 @@ impl Cell {
         self.ns += other.ns;
         self.most_ns += other.most_ns;
         self.unlinked_ns += other.unlinked_ns;
+        self.relaying_ns += other.relaying_ns;
         self.excess_ns += other.excess_ns;
         self.since_ns += other.since_ns;
         self.spent_ns += other.spent_ns;
@@ -86,11 +88,21 @@ impl<'a> Holding<'a> {
         let [excess_ns, spent_ns] =
             if ns > 0 { [most_ns, call.end_ns - call.ready_ns] } else { [0; 2] };
         let (path, worst) = (call.flights[0].path, (ns, soonest.1));
+        let relaying_ns = if call.may_relay && most_ns < UNSEEN_WAIT_NS { most_ns } else { 0 };
         let [most_ns, unlinked_ns] =
             if path.class.kind == FlightKind::Unlinked { [0, most_ns] } else { [most_ns, 0] };
         let may_be_larger = ns > 0 && path.class.may_grow_unseen();
-        let cell =
-            Cell { ns, most_ns, unlinked_ns, excess_ns, since_ns, spent_ns, worst, may_be_larger };
+        let cell = Cell {
+            ns,
+            most_ns,
+            unlinked_ns,
+            relaying_ns,
+            excess_ns,
+            since_ns,
+            spent_ns,
+            worst,
+            may_be_larger,
+        };
         let key = (call.phase, path.class.region, path.rank);
         match self.cells.last_mut().filter(|last| last.0 == key) {
             Some((_, last)) => last.add(cell),
@@ -176,6 +188,10 @@ impl Held {
                 ns: cell.ns,
                 most_ns: cells.iter().map(|(_, cell)| cell.most_ns).fold(0, i64::max),
                 unlinked_ns: cells.iter().map(|(_, cell)| cell.unlinked_ns).fold(0, i64::max),
+                unrelayed_ns: cells
+                    .iter()
+                    .map(|(_, it)| it.most_ns + it.unlinked_ns - it.relaying_ns)
+                    .fold(0, i64::max),
                 excess_ns: cell.excess_ns,
                 may_be_larger: cell.may_be_larger,
                 since_ns: cell.since_ns,

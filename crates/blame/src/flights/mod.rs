@@ -33,7 +33,7 @@ use crate::tasks::MOST_AT_ONCE;
 use crate::{Result, Run};
 
 /// Goes up whenever the same run would give other [`Flights`], or those get another layout.
-pub const FLIGHTS_VERSION: u32 = 1;
+pub const FLIGHTS_VERSION: u32 = 2;
 
 /// The time by which slower flights held up the calls of one region and phase.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +52,8 @@ pub struct Slower {
     pub most_ns: i64,
     /// The most that any rank spent in long calls that have no edges.
     pub unlinked_ns: i64,
+    /// The most that any rank has of those two, without the calls that may only have waited briefly in a tree.
+    pub unrelayed_ns: i64,
     /// The part of `ns` which its paths did without at other times. Only like paths show the rest.
     pub since_ns: i64,
     /// That rank's time in its held calls after their last causes, and the part of that beyond the quickest like flights.
@@ -107,13 +109,20 @@ impl Flights {
     }
 
     /// Whether the calls of some phases cannot have lost so much to the network. They then only waited for a transfer
-    /// that work usually hides, or overslept.
-    pub(crate) fn clear(&self, phases: RangeInclusive<Phase>, lost_ns: i64) -> bool {
+    /// that work usually hides, or overslept. Unless the median rank lost it too, it may also be the waits of a tree's
+    /// inner ranks, which the build links only from some length on.
+    pub(crate) fn clear(
+        &self,
+        phases: RangeInclusive<Phase>,
+        lost_ns: i64,
+        is_of_most: bool,
+    ) -> bool {
+        let open_ns = |it: &Slower| if is_of_most { it.open_ns() } else { it.unrelayed_ns };
         let has = |own: &RangeInclusive<Phase>| {
             own.contains(phases.start()) && own.contains(phases.end())
         };
         self.only.as_ref().is_none_or(|only| only.iter().any(has))
-            && !explains(self.in_phases(phases).iter().map(Slower::open_ns).sum(), lost_ns)
+            && !explains(self.in_phases(phases).iter().map(open_ns).sum(), lost_ns)
     }
 
     /// Whether slower flights are proven to be most of a loss in calls.

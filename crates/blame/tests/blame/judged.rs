@@ -358,12 +358,13 @@ fn a_stall_early_in_a_coupled_job_and_a_slow_small_model_are_named() {
     assert_outcomes("132002930,132004050", |all| all.iter().all(|it| it.1 == Outcome::Right));
 }
 
-/// See journal/bug-sound-reduce-is-a-fault.md.
+/// The inner ranks of its tree wait for their children, too briefly for an edge.
 #[test]
-#[should_panic(expected = "a clean job has a fault")]
 fn a_sound_non_blocking_reduce_is_no_fault() {
-    let marks = diagnosed(&Mixed::draw(140000064)).1;
-    assert!(marks.iter().all(|marked| marked.mark != Mark::FalseAlarm), "a clean job has a fault");
+    for_each_seed("140000064,140000436,140000928", |seed| {
+        let marks = diagnosed(&Mixed::draw(seed)).1;
+        assert!(marks.iter().all(|marked| marked.mark != Mark::FalseAlarm), "seed {seed}");
+    });
 }
 
 /// One of the misses in fresh-programs-are-misread.
