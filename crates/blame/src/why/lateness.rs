@@ -1,8 +1,8 @@
 //! Compares one window of a shard with the same in a run without a delay.
 //!
-//! A shard that the delay reaches only at the window's last cut need not run again. Otherwise a rank's
-//! lateness changes only in its waits, so programs are enough, unless it has noise or the removal shortens
-//! its work. Only those shards are compared event by event.
+//! A shard that the delay reaches only at the window's last cut need not run again. In any other, lateness is measured
+//! where calls stop waiting, for which programs are enough. Without noise it changes nowhere else. Only the ranks whose
+//! work the removal shortens are compared event by event.
 
 use std::cmp::Reverse;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -90,7 +90,6 @@ pub(super) struct Lateness {
     pub late_phase: Option<Phase>,
     pub slowest_phase: Option<Phase>,
     pub ends: Spread,
-    pub is_by_events: bool,
 }
 
 pub(super) struct Comparison<'a> {
@@ -125,35 +124,32 @@ impl<'a> Comparison<'a> {
     pub fn of_shard(
         &self,
         shard: ShardId,
-        [is_mended, is_noisy]: [bool; 2],
+        by_events: impl Fn(RankId) -> bool,
         latest_ns: &[i64],
         tiles: &mut [Alone; 2],
     ) -> Result<Lateness> {
         self.run.go_on()?;
-        let [with, without] = self.views.map(|view| &view.detail);
-        let latest_ns = self.ranks(shard).iter().map(|rank| latest_ns[rank.index()]).collect();
+        let ([with, without], ranks) = (self.views.map(|view| &view.detail), self.ranks(shard));
+        let latest_ns = ranks.iter().map(|rank| latest_ns[rank.index()]).collect();
         let mut own = Lateness { latest_ns, ..Lateness::default() };
-        if let Some(unreached) = with.unreached(without, shard).filter(|_| !is_mended) {
+        let by_events = Vec::from_iter(ranks.iter().map(|&rank| by_events(rank)));
+        let needs_events = by_events.contains(&true);
+        if let Some(unreached) = with.unreached(without, shard).filter(|_| !needs_events) {
             self.compare_cut(&mut own, shard, unreached);
         } else {
             with.pass(shard, &mut tiles[0])?;
             without.pass(shard, &mut tiles[1])?;
             self.compare_ends(&mut own, tiles);
-            let ends_at_cut = self.run.summary.ends_at_cut(with.window.0);
-            own.is_by_events = is_mended
-                || is_noisy
-                    && !(with.begins_alike(without, shard) && is_untouched(tiles, ends_at_cut));
-            match own.is_by_events {
-                true => self.compare_events(&mut own, shard, &tiles[1])?,
-                false => self.compare_waits(&mut own, shard, tiles),
+            if !by_events.contains(&false) {
+                own.late_phase = None;
+            }
+            self.compare_waits(&mut own, (shard, &by_events), tiles);
+            if needs_events {
+                self.compare_events(&mut own, (shard, &by_events), &tiles[1])?;
             }
         }
         own.hits.sort_unstable_by_key(|hit| hit.rank);
         Ok(own)
-    }
-
-    pub fn by_events(&self, shard: ShardId, latest_ns: &[i64]) -> Result<Lateness> {
-        self.of_shard(shard, [true; 2], latest_ns, &mut self.tiles())
     }
 
     fn ranks(&self, shard: ShardId) -> &'a [RankId] {
@@ -193,9 +189,15 @@ impl<'a> Comparison<'a> {
         }
     }
 
-    fn compare_waits(&self, own: &mut Lateness, shard: ShardId, [with, without]: &[Alone; 2]) {
+    fn compare_waits(
+        &self,
+        own: &mut Lateness,
+        (shard, by_events): (ShardId, &[bool]),
+        [with, without]: &[Alone; 2],
+    ) {
         let (by_ns, mut passed) = ((with.base() - without.base()).0, vec![0; own.latest_ns.len()]);
-        for (wait, other) in with.passages().iter().zip(without.passages()) {
+        let both = with.passages().iter().zip(without.passages());
+        for (wait, other) in both.filter(|(wait, _)| !by_events[wait.track as usize]) {
             let late_ns = [wait.start_ns - other.start_ns, wait.ready_ns - other.ready_ns];
             let (late_ns, track) = (late_ns.map(|ns| by_ns + ns), wait.track as usize);
             if late_ns[0].max(late_ns[1]) >= self.least_ns && Some(wait.phase) > own.late_phase {
@@ -210,7 +212,12 @@ impl<'a> Comparison<'a> {
     }
 
     /// `without` has just run the shard without the delay.
-    fn compare_events(&self, own: &mut Lateness, shard: ShardId, without: &Alone) -> Result<()> {
+    fn compare_events(
+        &self,
+        own: &mut Lateness,
+        (shard, by_events): (ShardId, &[bool]),
+        without: &Alone,
+    ) -> Result<()> {
         let is_kept = self.views[0].detail.expanded(shard).is_some()
             || self.expanded.fetch_add(1, Relaxed) < KEPT_SHARDS;
         let fresh = (!is_kept).then(|| self.views[0].afresh());
@@ -218,8 +225,9 @@ impl<'a> Comparison<'a> {
         view.detail.expand(shard.0..shard.0 + 1)?;
         let (with, window) = (view.detail.shard(shard)?, view.window());
         let [starts, ends] = self.views[1].detail.times(shard, &with.tile, without)?;
-        own.late_phase = None;
-        for (track, (spans, mut entries)) in with.tile.track_spans().enumerate() {
+        for (track, (spans, mut entries)) in
+            with.tile.track_spans().enumerate().filter(|it| by_events[it.0])
+        {
             for span in spans {
                 let (rank, phase, mut is_late) = (self.ranks(shard)[track], span.phase, false);
                 for entry in entries.by_ref().take(span.entries as usize) {
@@ -294,12 +302,4 @@ impl<'a> Comparison<'a> {
             own.victim = Some((rating, hit));
         }
     }
-}
-
-/// Whether the delay reaches a tile only by the cut that ends it, if at all. Its noise then falls alike
-/// in both runs. A cut within the window is joined to its call, whose passage is not `is_cut`.
-fn is_untouched([with, without]: &[Alone; 2], ends_at_cut: bool) -> bool {
-    with.passages().iter().zip(without.passages()).all(|(a, b)| {
-        a.start_ns == b.start_ns && (a.ready_ns == b.ready_ns || ends_at_cut && a.is_cut)
-    })
 }

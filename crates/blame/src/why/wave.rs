@@ -5,7 +5,7 @@
 use rayon::prelude::*;
 use ripplecast_sim::{Model, SimError};
 use ripplecast_tile::{Phase, ShardId, WindowId};
-use ripplecast_trace::Nanos;
+use ripplecast_trace::{Nanos, RankId};
 
 use super::finding::Finding;
 use super::lateness::{Comparison, Hit, Lateness, Number, Rating, Spread};
@@ -29,9 +29,9 @@ pub(super) struct Wave<'a> {
     latest_ns: Vec<i64>,
     /// The first of each rank.
     hits: Vec<Hit>,
-    /// By shard, whether the removal shortens its work, and whether it has noise.
+    /// By rank, whether the removal shortens its work.
     is_mended: Vec<bool>,
-    is_noisy: Vec<bool>,
+    has_noise: bool,
     stalled: usize,
     victim: Option<(Rating, Hit)>,
     /// The last of the group's phases in which any rank was late, and the slowest rank's.
@@ -54,8 +54,8 @@ impl<'a> Wave<'a> {
             least_ns: (origin.excess_ns / 10).min(origin.gain_ns / 2).max(1),
             latest_ns: vec![0; summary.plan.ranks() as usize],
             hits: Vec::new(),
-            is_mended: mended_shards(run, origin)?,
-            is_noisy: noisy_shards(run),
+            is_mended: mended_ranks(run, origin)?,
+            has_noise: !run.replayer.scenario().jitter.is_empty(),
             stalled: 1 + origin.companions.len(),
             victim: None,
             late_phase: own_phase,
@@ -79,8 +79,7 @@ impl<'a> Wave<'a> {
             let ends = wave.compare([&*with?, &*without?])?;
             wave.died = ends.most_ns < wave.least_ns;
             // Once everything is equally late it stays so, unless noise falls otherwise for that.
-            let is_settled =
-                planned.cut || ends.least_ns == ends.most_ns && !wave.is_noisy.contains(&true);
+            let is_settled = planned.cut || ends.least_ns == ends.most_ns && !wave.has_noise;
             if window + 1 >= origin.windows.end && (wave.died || is_settled) {
                 break;
             }
@@ -146,8 +145,8 @@ impl<'a> Wave<'a> {
         let (plan, Self { run, target, origin, least_ns, .. }) = (&self.run.summary.plan, &*self);
         let comparison = Comparison::new((run, target, origin), views, *least_ns);
         let of_shard = |tiles: &mut _, at: usize| {
-            let changes = [self.is_mended[at], self.is_noisy[at]];
-            comparison.of_shard(ShardId(at as u32), changes, &self.latest_ns, tiles)
+            let is_mended = |rank: RankId| self.is_mended[rank.index()];
+            comparison.of_shard(ShardId(at as u32), is_mended, &self.latest_ns, tiles)
         };
         let each = (0..plan.shards.len()).into_par_iter().map_init(|| comparison.tiles(), of_shard);
         let (each, mut slowest) = (each.collect::<Result<Vec<_>>>()?, None);
@@ -155,10 +154,15 @@ impl<'a> Wave<'a> {
         let mut all_ends = Spread::default();
         for ((shard, mut own), planned) in (0..).map(ShardId).zip(each).zip(&plan.shards) {
             // Only single events tell in which phase a rank is late between two waits.
-            if !own.is_by_events && own.late_phase > Some(self.late_phase) {
-                own = comparison.by_events(shard, &self.latest_ns)?;
+            if !self.has_noise && own.late_phase > Some(self.late_phase) {
+                own = comparison.of_shard(
+                    shard,
+                    |_| true,
+                    &self.latest_ns,
+                    &mut comparison.tiles(),
+                )?;
             }
-            let Lateness { hits, victim, latest_ns, late_phase, slowest_phase, ends, .. } = own;
+            let Lateness { hits, victim, latest_ns, late_phase, slowest_phase, ends } = own;
             self.hits.extend(hits);
             if victim.map(|it| it.0) > self.victim.map(|it| it.0) {
                 self.victim = victim;
@@ -224,20 +228,10 @@ impl<'a> Wave<'a> {
     }
 }
 
-fn marked(run: &Run, shards: impl Iterator<Item = ShardId>) -> Vec<bool> {
-    let mut all = vec![false; run.summary.plan.shards.len()];
-    shards.for_each(|shard| all[shard.index()] = true);
-    all
-}
-
-fn mended_shards(run: &Run, origin: &Finding) -> Result<Vec<bool>> {
-    let scenario = Removal::scenario(&origin.removal);
-    let mends = Model::new(run.summary.plan.clone(), &scenario).map_err(SimError::from)?;
-    let held = origin.held.iter().map(|own| run.summary.place_of(own.rank()).0);
-    Ok(marked(run, mends.selected_shards().chain(held)))
-}
-
-fn noisy_shards(run: &Run) -> Vec<bool> {
-    let has_noise = !run.replayer.scenario().jitter.is_empty();
-    marked(run, run.replayer.model().selected_shards().filter(|_| has_noise))
+fn mended_ranks(run: &Run, origin: &Finding) -> Result<Vec<bool>> {
+    let (plan, scenario) = (&run.summary.plan, Removal::scenario(&origin.removal));
+    let mends = Model::new(plan.clone(), &scenario).map_err(SimError::from)?;
+    let mut all = Vec::from_iter((0..plan.ranks()).map(|rank| mends.selects(RankId(rank))));
+    origin.held.iter().for_each(|held| all[held.rank().index()] = true);
+    Ok(all)
 }

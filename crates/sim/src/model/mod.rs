@@ -548,6 +548,10 @@ impl Model {
         all.filter(|&shard| self.variants.iter().any(|own| own.in_shard(shard).next().is_some()))
     }
 
+    pub fn selects(&self, rank: RankId) -> bool {
+        self.variants.iter().flat_map(|own| &own.rules).any(|rule| rule.selection.has_rank(rank))
+    }
+
     /// Whether it selects so few shards that simulating only what differs may pay.
     pub fn is_local(&self) -> bool {
         let selected = self.selected_shards().count();
