@@ -39,8 +39,8 @@ pub(crate) fn runs_of(ranks: &[RankId]) -> Vec<[u32; 2]> {
     pairs(runs(ranks.iter().map(|rank| rank.0)))
 }
 
-fn new(plan: &GraphPlan, peers: &PeerGroup, column: Column, reference: Reference) -> Evidence {
-    let time = match column.kind {
+fn time_of(kind: TimeKind) -> TimeSpent {
+    match kind {
         TimeKind::Compute => TimeSpent::Compute,
         TimeKind::Polling => TimeSpent::Polling,
         TimeKind::Calls => TimeSpent::Calls,
@@ -48,11 +48,18 @@ fn new(plan: &GraphPlan, peers: &PeerGroup, column: Column, reference: Reference
         TimeKind::Files => TimeSpent::Files,
         TimeKind::OffCpu => TimeSpent::OffCpu,
         TimeKind::Tracer => TimeSpent::Tracer,
-    };
+    }
+}
+
+pub(crate) fn kind_of(time: TimeSpent) -> TimeKind {
+    TimeKind::ALL.into_iter().find(|&kind| time_of(kind) == time).expect("each has its kind")
+}
+
+fn new(plan: &GraphPlan, peers: &PeerGroup, column: Column, reference: Reference) -> Evidence {
     Evidence {
         rank: None,
         region_path: plan.regions[column.region.index()].path.clone(),
-        time,
+        time: time_of(column.kind),
         steps: Vec::new(),
         outside: None,
         spent_ns: Nanos::ZERO,

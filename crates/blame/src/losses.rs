@@ -10,6 +10,7 @@ use ripplecast_sim::loss::{
 use ripplecast_sim::{SimError, Source};
 
 use crate::read_ahead::ReadAhead;
+use crate::run::TableOf;
 use crate::{BlameError, Result, Run};
 
 impl Elsewhere for Run {
@@ -52,35 +53,60 @@ impl Run {
         self.cluster.as_ref().map(|cluster| cluster.homes()).unwrap_or_default()
     }
 
+    /// Lets `make` read the run, on the servers that hold its tiles.
+    pub(crate) fn maker<T>(&self, make: impl FnOnce(Maker<'_, BlameError>) -> T) -> T {
+        let read = &|pass: &Pass, parts| self.gather_losses(pass, parts);
+        make(Maker { plan: &self.summary.plan, homes: self.homes(), read })
+    }
+
     /// A table that went on from a snapshot's has not brought the recording's cells to the cohorts, where
     /// what-ifs need them if they are to send only differences. This does.
     pub fn spread_recorded_cells(&self) -> Result<()> {
-        let (homes, read) = (self.homes(), &|pass: &Pass, parts| self.gather_losses(pass, parts));
-        Maker { plan: &self.summary.plan, homes, read }.of_recording().map(drop)
+        self.maker(|maker| maker.of_recording().map(drop))
+    }
+
+    /// That of the recording, whatever the run's scenario.
+    pub fn recorded_table(&self) -> Result<Arc<LossTable>> {
+        self.table(true, || self.make_recorded_table())
+    }
+
+    fn make_recorded_table(&self) -> Result<LossTable> {
+        let job = self.tables.as_ref().and_then(|tables| tables.growing_job());
+        self.maker(|maker| Maker { homes: Homes { job, ..self.homes() }, ..maker }.of_recording())
+    }
+
+    /// What stands for a what-if's table where it is only to show `why` where to look. Only this server keeps it.
+    pub(crate) fn sketch(&self) -> Result<Option<Arc<LossTable>>> {
+        let model = self.replayer.model();
+        self.replayer.measure_mends()?;
+        if model.has_recorded_table() || !Changes::of(model).may_be_sketched() {
+            return Ok(None);
+        }
+        // The error is `None` if there is no sketch.
+        let sketch = self.cache.losses.get(&TableOf::Sketch(self.key), || {
+            let recorded = self.recorded_table()?;
+            let sketch = self.maker(|maker| maker.sketch(&recorded, model))?.ok_or(None)?;
+            let bytes = sketch.bytes();
+            Ok::<_, Option<BlameError>>((Arc::new(sketch), bytes))
+        });
+        sketch.map(Some).or_else(|error| error.map_or(Ok(None), Err))
     }
 
     /// Reads the run for its loss table, or only what it changes in the recording's.
     pub(crate) fn make_losses(&self, with_sums: bool) -> Result<LossTable> {
-        let read = &|pass: &Pass, parts| self.gather_losses(pass, parts);
-        let maker = Maker { plan: &self.summary.plan, homes: self.homes(), read };
-        let of_recording = || {
-            let homes =
-                Homes { job: self.tables.as_ref().and_then(|it| it.growing_job()), ..self.homes() };
-            Maker { homes, ..maker }.of_recording()
-        };
         self.replayer.measure_mends()?;
         let changes = Changes::of(self.replayer.model());
         let recorded = match changes.need_recorded_table() {
-            _ if self.replayer.model().has_recorded_table() => return of_recording(),
+            _ if self.replayer.model().has_recorded_table() => return self.make_recorded_table(),
             _ if self.summary.plan.reshaping.is_some() => None,
-            true => Some(self.table(true, of_recording)?),
+            true => Some(self.recorded_table()?),
             false => self.table(true, || Err(BlameError::Abandoned)).ok(),
         };
-        match recorded {
+        self.maker(|maker| match recorded {
             None => maker.of_run(),
             Some(recorded) if with_sums => maker.of_what_if(&recorded, &changes),
             Some(recorded) => maker.entries_of_what_if(&recorded, &changes),
-        }
+        })
     }
 
     pub(crate) fn read_losses(&self, pass: &Pass, parts: &[Part]) -> Result<Reading> {

@@ -63,6 +63,8 @@ enum Part {
     Lost,
     /// Those of a step group.
     Bounds(usize),
+    /// The same by the [sketch](Run::sketch).
+    SketchedBounds(usize),
 }
 
 type Kept = Arc<dyn Any + Send + Sync>;
@@ -78,6 +80,7 @@ pub(crate) enum TableOf {
     Run(u64),
     /// The same with the sums that it lacks.
     Summed(u64),
+    Sketch(u64),
     /// Of a run that has no server to name its trace. The run's own table may be made from this one.
     RecordingOf(u64),
 }
@@ -124,9 +127,10 @@ impl Cache {
         self.cells.retain(|key| keys.contains(&key));
         let is_kept = |of: &TableOf| match of {
             TableOf::Trace(_) | TableOf::Mends(_) | TableOf::Unmended(_) => !keys.is_empty(),
-            TableOf::Run(key) | TableOf::Summed(key) | TableOf::RecordingOf(key) => {
-                keys.contains(key)
-            }
+            TableOf::Run(key)
+            | TableOf::Summed(key)
+            | TableOf::Sketch(key)
+            | TableOf::RecordingOf(key) => keys.contains(key),
         };
         self.losses.retain(is_kept);
         self.flights.retain(is_kept);
@@ -428,6 +432,11 @@ impl Run {
     pub(crate) fn bounds(&self, table: &LossTable) -> Result<Bounds> {
         let make = || Ok((Bounds::new(&self.summary, table), size_of::<Bounds>()));
         Ok(*self.kept(WindowId(0), Part::Bounds(self.summary.group_index), make)?)
+    }
+
+    pub(crate) fn bounds_of_sketch(&self, sketch: &LossTable) -> Result<Bounds> {
+        let make = || Ok((Bounds::new(&self.summary, sketch), size_of::<Bounds>()));
+        Ok(*self.kept(WindowId(0), Part::SketchedBounds(self.summary.group_index), make)?)
     }
 
     /// By phase: how much shorter it is in a replay without the table's delays and slowdowns.

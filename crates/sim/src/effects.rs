@@ -32,7 +32,7 @@ pub(crate) struct Effect {
     /// Of no use past [`MAX_KERNEL_FACTOR`].
     pub work: i64,
     /// The same as a number.
-    factor: f64,
+    pub factor: f64,
     /// The factors of point-to-point edges, and of those of collectives.
     pub edge: [i64; 2],
     /// A bit for each source of noise that applies.
@@ -40,6 +40,10 @@ pub(crate) struct Effect {
 }
 
 impl Effect {
+    pub fn most_edge_factor(&self) -> f64 {
+        self.edge[0].max(self.edge[1]) as f64 / ONE as f64
+    }
+
     /// The factor of work, however large.
     #[inline]
     pub fn any_work(&self) -> i128 {
@@ -177,7 +181,7 @@ impl Effects {
     }
 }
 
-fn effect(rules: &Rules, holding: &[usize], class: Class, mut noise: u32) -> Effect {
+pub(crate) fn effect(rules: &Rules, holding: &[usize], class: Class, mut noise: u32) -> Effect {
     let (mut work, mut edge) = (1., [1.; 2]);
     for &index in holding {
         let rule = &rules.rules[index];

@@ -17,6 +17,7 @@ mod locate;
 mod notes;
 mod origin;
 mod search;
+mod sketched;
 mod target;
 mod transfers;
 mod trial;
@@ -48,6 +49,9 @@ const BACK_OFF_PARTS: i64 = 32;
 /// What all questions about one step group's losses read.
 pub(crate) type Losses<'a> = (&'a LossTable, Bounds);
 
+/// A step, and perhaps a rank whose wait is meant, and a time near that.
+type Asked = (Step, Option<RankId>, Option<Nanos>);
+
 impl Run {
     /// The whole answer, with all of its chain.
     pub fn why(&self, step: Step, rank: Option<RankId>) -> Result<Why> {
@@ -57,15 +61,21 @@ impl Run {
     /// The same for the rank's wait that is nearest to a time, if one is given.
     pub fn why_at(&self, step: Step, rank: Option<RankId>, at: Option<Nanos>) -> Result<Why> {
         self.summary.phase(step)?;
+        let asked = (step, rank, at);
+        self.why_from_sketch(asked)?.map_or_else(|| self.why_by_own_table(asked), Ok)
+    }
+
+    /// The same without a sketch, which reads all of a what-if that changes any work.
+    pub fn why_by_own_table(&self, asked: Asked) -> Result<Why> {
         let table = self.entries()?;
-        self.explain((&table, self.bounds(&table)?), (step, rank, at), true)
+        self.explain((&table, self.bounds(&table)?), asked, true)
     }
 
     /// Unless `whole`, it leaves out the chain and the reach, which cost one more simulation.
     pub(crate) fn explain(
         &self,
         losses: Losses,
-        (step, rank, at): (Step, Option<RankId>, Option<Nanos>),
+        (step, rank, at): Asked,
         whole: bool,
     ) -> Result<Why> {
         let phase = self.summary.phase(step)?;

@@ -8,7 +8,7 @@ use ripplecast_blame::{BlameError, Chunks, Run};
 use ripplecast_formats::Clocks;
 use ripplecast_graph::build_in_memory;
 use ripplecast_judge::{Answers, Rows, Table};
-use ripplecast_sim::{MemoryGraph, Scenario};
+use ripplecast_sim::{MemoryGraph, Model, Scenario};
 use ripplecast_trace::{ChunkBody, Nanos, RankId, Step};
 use serde_json::{Value, to_value};
 
@@ -59,7 +59,22 @@ impl<'a> InMemory<'a> {
         Self { table, rows, built }
     }
 
+    pub fn run(&self) -> &Run {
+        &self.built.run
+    }
+
+    /// The answers about a what-if, unless its flags are refused.
+    pub fn what_if(self, flags: &[String]) -> Option<Self> {
+        let mut scenario = Scenario::default();
+        flags.chunks(2).try_for_each(|it| scenario.add_flag(&it[0][2..], &it[1])).ok()?;
+        Model::new(self.built.run.summary.plan.clone(), &scenario).ok()?;
+        Some(Self { built: Built::of(self.built.graph, &scenario), ..self })
+    }
+
+    /// No flags at all stand for those of its own run.
     fn under(&self, scenario: &[String]) -> Built {
+        let own = self.built.local.replayer.scenario().words();
+        let scenario = if scenario.is_empty() { &own } else { scenario };
         self.built.under(&Vec::from_iter(scenario.chunks(2).map(|it| (&it[0][2..], &*it[1]))))
     }
 }

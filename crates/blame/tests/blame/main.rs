@@ -31,6 +31,7 @@ mod seeded;
 mod several;
 mod shapes;
 mod sizes;
+mod sketches;
 mod snapshot_flights;
 mod stages;
 mod start_up;

@@ -231,7 +231,7 @@ fn what_ifs_need_no_census_and_slower_halos_no_search_for_delays() {
 }
 
 /// Counts the tiles that are read.
-struct Counted(Arc<dyn Source>, Arc<AtomicUsize>);
+pub struct Counted(pub Arc<dyn Source>, pub Arc<AtomicUsize>);
 
 impl Source for Counted {
     fn read(&self, read: &Read) -> Result<Vec<Bytes>, SimError> {

@@ -10,6 +10,7 @@ use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
 use super::column::{Amount, Column, TimeKind};
+use super::levels::Scatters;
 use super::sinks::{ByColumn, Sink, read_into, widened};
 use crate::SimError;
 use crate::vector::prefetch;
@@ -184,6 +185,7 @@ pub(super) struct Hints {
     pub closing: BTreeSet<Column>,
     /// Those whose medians alone did not show them to be slight, as when some ranks make more calls.
     pub uneven: Vec<Column>,
+    pub scatters: Scatters,
 }
 
 /// Tables with other hints are the same.

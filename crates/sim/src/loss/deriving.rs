@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use ripplecast_tile::{RegionId, ShardId, WindowId};
+use ripplecast_trace::RankId;
 
 use super::column::{Column, TimeKind};
 use super::layout::Layout;
 use super::making::{Maker, Peers, judged_columns, measure_steps};
 use super::passes::{Pass, Reading, Sought};
+use super::peers::PeerGroup;
 use super::table::{LossTable, Shape};
 use crate::model::Rules;
 use crate::scenario::changes::Change;
@@ -69,6 +71,11 @@ impl Changes {
         self.calls.is_some()
     }
 
+    /// False if no recording's table would give a [sketch](Maker::sketch).
+    pub fn may_be_sketched(&self) -> bool {
+        self.has_only_rules
+    }
+
     /// One that reads some ascending columns.
     fn pass(&self, recorded: &LossTable, columns: Vec<Column>) -> Pass {
         let is_read = |column| columns.binary_search(column).is_ok();
@@ -78,7 +85,32 @@ impl Changes {
         Pass { shares_cells, skips_closing, columns: Some(columns), ..Pass::default() }
     }
 
-    fn keep(&self, column: Column) -> bool {
+    /// The same for only some ranks of a sketch. The others pass for ranks without steps, which no band has.
+    pub(super) fn pass_of_few(
+        &self,
+        sketch: &LossTable,
+        columns: Vec<Column>,
+        is_read: impl Fn(RankId) -> bool,
+    ) -> Pass {
+        let (unread, ranks) = (sketch.peers.len() as u32, (0..).map(RankId));
+        let index = |(rank, &index)| if is_read(rank) { index } else { unread };
+        let peers = sketch.peers.iter().map(PeerGroup::without_ranks);
+        Pass {
+            is_of_sketch: true,
+            shares_cells: false,
+            rank_peers: ranks.zip(&*sketch.rank_peers).map(index).collect(),
+            peers: peers.chain([PeerGroup::default()]).collect(),
+            ..self.pass(sketch, columns)
+        }
+    }
+
+    /// Those whose least delays it keeps, while its own are near them.
+    pub(super) fn kept_peers<'a>(&self, recorded: &'a LossTable) -> &'a [PeerGroup] {
+        if self.calls.is_some() { &recorded.peers } else { &[] }
+    }
+
+    /// Whether a column's cells are sure to be the recording's.
+    pub fn keep(&self, column: Column) -> bool {
         match &self.calls {
             Some(changed) => changed.binary_search(&column).is_err(),
             None => self.keeps_calls && column.kind.is_call(),
@@ -114,7 +146,7 @@ impl<E> Maker<'_, E> {
     }
 
     fn judging_cells(&self, recorded: &LossTable, changes: &Changes) -> Result<LossTable, E> {
-        let least = if changes.calls.is_some() { &recorded.peers[..] } else { &[] };
+        let least = changes.kept_peers(recorded);
         let judged = judged_columns(&recorded.peers, &recorded.medians, &recorded.most_over_ns);
         let Shape { has_polls, has_master, has_fixed_peers, .. } = recorded.shape;
         if !recorded.have_all_steps() {
@@ -182,7 +214,7 @@ impl<E> Maker<'_, E> {
         (pass.rank_peers, pass.is_last) = (recorded.rank_peers.clone(), !with_sums);
         pass.set_peers(&recorded.peers);
         let Reading { medians: changed, mut most_over_ns, .. } =
-            self.read_bands(&mut pass, &layout)?;
+            self.read_bands(&mut pass, &layout, None)?;
         let (mut groups, mut medians) = (recorded.peers.clone(), recorded.medians.clone());
         medians.extend(changed.clone());
         measure_steps(plan, &mut groups, &medians, &recorded.peers);

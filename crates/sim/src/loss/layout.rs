@@ -307,8 +307,13 @@ impl<'a> Layout<'a> {
         0..self.windows[0][0].as_ref().map_or(0, |windows| windows.end)
     }
 
-    /// Each lies with one holder, as far as its steps do.
-    pub fn bands(&self, homes: &Homes, has_steps: impl Fn(RankId) -> bool) -> Vec<Band> {
+    /// Each lies with one holder, as far as its steps do. They may have `only` some ascending rows.
+    pub fn bands(
+        &self,
+        homes: &Homes,
+        only: Option<&[Range<u32>]>,
+        has_steps: impl Fn(RankId) -> bool,
+    ) -> Vec<Band> {
         let plan = self.plan;
         let groups = Vec::from_iter(plan.shards.iter().map(|shard| {
             let ranks = shard.ranks.iter().filter(|&&rank| has_steps(rank));
@@ -360,7 +365,10 @@ impl<'a> Layout<'a> {
                         .collect(),
                     None => (0..count).map(|at| share(&held, at, count)).collect(),
                 };
-                bands.extend(each.into_iter().filter_map(|rows| {
+                let all = 0..rows;
+                let each = itertools::iproduct!(each, only.unwrap_or(std::slice::from_ref(&all)))
+                    .map(|(own, only)| own.start.max(only.start)..own.end.min(only.end));
+                bands.extend(each.filter(|rows| !rows.is_empty()).filter_map(|rows| {
                     let (windows, shards) = (windows(rows.clone())?, shards.clone());
                     let key = BandKey { place: (*wanted.first()?, rows.start), hash: None };
                     Some(Band { key, rows, steps, windows, shards, reader: None })
@@ -388,15 +396,38 @@ impl<'a> Layout<'a> {
         fringes.iter().map(part).sorted_by_key(|part| part.windows.start).collect()
     }
 
+    /// Each is a shard and one of its bundles.
+    fn bundles(&self) -> Vec<(u32, usize)> {
+        let of_shard = |(at, shard): (u32, &ripplecast_tile::Shard)| {
+            (0..shard.ranks.len().div_ceil(LANES)).map(move |bundle| (at, bundle))
+        };
+        (0..).zip(&self.plan.shards).flat_map(of_shard).collect()
+    }
+
+    /// A cohort for each of the bundles at some places.
+    pub fn by_bundles(&self, places: &[usize], medians: &Medians) -> Vec<Part> {
+        let (bundles, cells) = (self.bundles(), medians.values().flatten().count() * LANES);
+        let rows = self.plan.groups.iter().map(|group| group.steps.len() as u32 + 2).max();
+        let batches = (cells as u64).div_ceil(2 * COHORT_CELLS).max(1) as u32;
+        let batch_rows = rows.unwrap_or(1).div_ceil(batches).next_multiple_of(self.epoch_rows);
+        let part = |(nth, &at): (usize, &usize)| {
+            let cohort = Cohort { first: bundles[at], last: bundles[at] };
+            Part {
+                windows: 0..0,
+                events: cells as u64 * CELL_EVENTS,
+                home: share(&self.all_windows(), nth, places.len()),
+                extent: Extent::Cohort { cohort, batch_rows },
+            }
+        };
+        places.iter().enumerate().map(part).collect()
+    }
+
     /// Cohorts of all bundles, as many for each server.
     pub fn by_cohorts(&self, homes: &Homes, bands: &[Band], medians: &Medians) -> Vec<Part> {
         let Some(rows) = bands.iter().map(|band| band.rows.end).max() else {
             return Vec::new();
         };
-        let of_shard = |(at, shard): (u32, &ripplecast_tile::Shard)| {
-            (0..shard.ranks.len().div_ceil(LANES)).map(move |bundle| (at, bundle))
-        };
-        let bundles = (0..).zip(&self.plan.shards).flat_map(of_shard).collect_vec();
+        let bundles = self.bundles();
         let cells = medians.values().flatten().map(|it| u64::from(it.ranks).max(LANES as u64));
         let (cells, servers) = (cells.sum::<u64>(), homes.servers as u64);
         let count = cells.div_ceil(COHORT_CELLS).next_multiple_of(servers);

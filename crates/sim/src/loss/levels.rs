@@ -268,6 +268,12 @@ impl ScatterCounts {
 }
 
 impl Scatters {
+    /// With others in place of any of its own.
+    pub fn with(mut self, others: &Self) -> Self {
+        self.0.extend(&others.0);
+        self
+    }
+
     /// A little less than each.
     pub fn lowered(&self) -> Self {
         let lowered = |(&key, &scatter): (_, &u64)| (key, scatter - scatter.div_ceil(LEEWAY_PARTS));

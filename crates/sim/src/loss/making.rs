@@ -214,9 +214,14 @@ impl<E> Maker<'_, E> {
         }
     }
 
-    /// Reads the bands, and tells the pass who did.
-    pub(super) fn read_bands(&self, pass: &mut Pass, layout: &Layout) -> Result<Reading, E> {
-        let mut bands = layout.bands(&self.homes, |rank| pass.stepping_peers(rank).is_some());
+    /// Reads the bands, or only some ascending rows of them, and tells the pass who did.
+    pub(super) fn read_bands(
+        &self,
+        pass: &mut Pass,
+        layout: &Layout,
+        rows: Option<&[Range<u32>]>,
+    ) -> Result<Reading, E> {
+        let mut bands = layout.bands(&self.homes, rows, |rank| pass.stepping_peers(rank).is_some());
         // That window may well lie on the next server.
         for Band { rows, windows, .. } in bands.iter_mut().filter(|_| pass.skips_closing) {
             let row =
@@ -263,7 +268,7 @@ impl<E> Maker<'_, E> {
         pass.set_peers(&groups);
 
         let Reading { mut medians, most_over_ns, mut found, hints, .. } =
-            self.read_bands(&mut pass, &layout)?;
+            self.read_bands(&mut pass, &layout, None)?;
         let columns = pass.columns.clone();
         let is_kept =
             |column| columns.as_ref().is_some_and(|all| all.binary_search(&column).is_err());
@@ -321,11 +326,15 @@ impl<E> Maker<'_, E> {
         (table.polled, table.shape, table.most_over_ns) = (polled, shape, most_over_ns);
         table.unstepped_surpluses =
             super::quickest::without_steps(plan, (&table.peers, &whole), &table.delays);
-        table.hints = Hints { uneven: pass.judged, ..hints };
+        table.hints = Hints { uneven: pass.judged, scatters: pass.scatters, ..hints };
         Ok(Some(table))
     }
 
-    fn find_trims(&self, (pass, layout): (&Pass, &Layout), found: &mut Found) -> Result<(), E> {
+    pub(super) fn find_trims(
+        &self,
+        (pass, layout): (&Pass, &Layout),
+        found: &mut Found,
+    ) -> Result<(), E> {
         let places = std::cell::LazyCell::new(|| self.plan.rank_places());
         let uneven = found.uneven.drain(..).map(|(place, piece_ns)| {
             let delay = &found.delays[place];

@@ -14,6 +14,7 @@
 mod cell_cache;
 mod cells;
 mod census;
+mod citing;
 mod cohorts;
 mod column;
 mod counting;
@@ -43,6 +44,7 @@ mod screen;
 mod select;
 mod select_nth;
 mod sinks;
+mod sketch;
 mod sorted_ratios;
 mod spells;
 mod stats;
@@ -54,6 +56,7 @@ mod unstepped;
 mod usual;
 
 pub use cell_cache::{CellCache, CellsKey, CohortCells, Elsewhere, ReadAhead};
+pub use citing::Cited;
 pub use column::{Amount, Column, TimeKind};
 pub use cuts::Cuts;
 pub use deriving::Changes;

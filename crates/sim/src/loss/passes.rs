@@ -23,8 +23,9 @@ use serde::{Deserialize, Serialize};
 use super::cell_cache::{CellCache, CellsKey, Elsewhere};
 use super::cells::{self, Cells, Hints};
 use super::census::Census;
+use super::citing::{Cited, Picked};
 use super::cohorts::CohortReader;
-use super::column::Column;
+use super::column::{Amount, Column};
 use super::counting::Counting;
 use super::delays::Found;
 use super::entries::Trim;
@@ -81,6 +82,9 @@ pub struct Pass {
     pub(super) sends_differences: bool,
     /// Whether no later pass wants the cells.
     pub(super) is_last: bool,
+    /// Whether it reads only some ranks, for a [sketch](super::sketch). It gives their medians only for what is cited.
+    pub(super) is_of_sketch: bool,
+    pub(super) cited: Arc<[Cited]>,
     /// Those that bands read, ascending. `None` is all.
     pub(super) columns: Option<Vec<Column>>,
     /// Those of them in which delays are sought.
@@ -144,6 +148,8 @@ pub struct Reading {
     pub(super) found: Found,
     /// Each with the place of its delay.
     pub(super) trims: Vec<(usize, Trim)>,
+    /// For each that is cited, the rank's sum and that of the medians.
+    pub(super) cited: Vec<[Amount; 2]>,
 }
 
 impl Reading {
@@ -161,6 +167,9 @@ impl Reading {
         self.scatters.merge(later.scatters);
         self.found.merge(later.found);
         self.trims.extend(later.trims);
+        self.cited.resize(self.cited.len().max(later.cited.len()), Default::default());
+        let sums = self.cited.iter_mut().flatten().zip(later.cited.into_iter().flatten());
+        sums.for_each(|(sum, more)| *sum += more);
     }
 
     fn of_all(
@@ -175,8 +184,8 @@ impl Reading {
 }
 
 /// One shard's packed differences and cells in a band, its windows that begin in a pause, whether it took
-/// more windows, and its hints.
-type OfShard = (Bytes, Bytes, Vec<(RankId, Range<u32>)>, bool, Hints);
+/// more windows, its hints and its cells that are cited.
+type OfShard = (Bytes, Bytes, Vec<(RankId, Range<u32>)>, bool, Hints, Vec<Picked>);
 
 pub(super) fn is_as_recorded(source: &WorkSource<'_>, band: &Band, shards: Range<u32>) -> bool {
     let mut tiles = itertools::iproduct!(band.windows.clone(), shards);
@@ -271,7 +280,8 @@ impl Pass {
 
     /// The run and these settle all else that cells depend on.
     pub(super) fn cells_key(&self, store: CellStore<'_>) -> CellsKey {
-        let reading = hash(&(self.is_of_recording, self.is_plain, &self.columns));
+        let sketched = self.is_of_sketch.then_some(&self.cited);
+        let reading = hash(&(self.is_of_recording, self.is_plain, &self.columns, sketched));
         CellsKey { run: store.run, job: self.job, reading }
     }
 
@@ -321,7 +331,7 @@ impl Pass {
         };
         bundles.iter().for_each(|bundle| counting.add(bundle));
         let chunk = pack(if self.is_last { &[] } else { &bundles });
-        let mut differences = chunk.clone();
+        let (mut differences, picked) = (chunk.clone(), self.pick(source.plan(), &bundles));
         if self.sends_differences && !is_as_recorded(source, band, shard.0..shard.0 + 1) {
             let Some(recorded) = read(true)? else { return Ok(None) };
             bundles
@@ -330,7 +340,7 @@ impl Pass {
                 .for_each(|(own, recorded)| own.subtract(recorded));
             differences = pack(&bundles);
         }
-        Ok(Some((differences, chunk, paused, is_widened, hints)))
+        Ok(Some((differences, chunk, paused, is_widened, hints, picked)))
     }
 
     /// `None` if its fringes cannot be added.
@@ -368,14 +378,22 @@ impl Pass {
             Ok(all) => all,
             Err(error) => return error.map_or(Ok(None), Err),
         };
-        let (differences, chunks, paused, widened, each): (_, _, Vec<_>, Vec<_>, Vec<_>) =
-            shards.into_iter().collect();
-        let (medians, most_over_ns) = counting.finish();
+        let (differences, chunks, paused, widened, each, picked): (
+            _,
+            _,
+            Vec<_>,
+            Vec<_>,
+            Vec<_>,
+            Vec<_>,
+        ) = shards.into_iter().collect();
+        let (mut medians, most_over_ns) = counting.finish();
+        let cited = self.sum_picked(picked.concat(), &medians);
+        medians.retain(|_, _| !self.is_of_sketch || !cited.is_empty());
         let found = Found { paused: paused.concat(), ..Found::default() };
         let mut hints = Hints::default();
         each.into_iter().for_each(|own| hints.merge(own));
         let reading =
-            Reading { hints, medians, most_over_ns, found, readers, ..Reading::default() };
+            Reading { hints, medians, most_over_ns, found, readers, cited, ..Reading::default() };
         // Its hash has only its own windows.
         let lasting_key = lasting_key.filter(|_| !widened.contains(&true));
         store.cache.lasting.keep_reading(lasting_key, &reading);

@@ -1,6 +1,6 @@
 //! Each rank's sums in each column. They stay packed until a question wants them, since most want few.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use ripplecast_tile::GraphPlan;
@@ -13,6 +13,8 @@ use super::delays::Sums;
 use super::entries::InSteps;
 use super::layout::bundles;
 use super::packing::numbers;
+use super::references::SeriesKey;
+use super::sketch::scale;
 use super::totals::{BundleTotals, Totals};
 
 type SumsByRank = BTreeMap<(RankId, Column), Sums>;
@@ -28,14 +30,41 @@ pub(super) struct RankSums {
     apart: Arc<SumsByRank>,
     unstepped: Arc<SumsByRank>,
     #[serde(skip)]
+    scaling: Arc<Scaling>,
+    #[serde(skip)]
     unpacked: Unpacked,
+}
+
+/// What a [sketch](super::sketch) makes of the recording's sums.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Scaling {
+    rank_peers: Arc<[u32]>,
+    factors: BTreeMap<SeriesKey, f64>,
+    /// The sums of these ranks in these columns are the what-if's own.
+    ranks: BTreeSet<RankId>,
+    columns: Vec<Column>,
+}
+
+impl Scaling {
+    fn apply(&self, (rank, column): (RankId, Column), mut sums: Sums) -> Sums {
+        let peers = self.rank_peers.get(rank.index());
+        if let Some(&factor) = peers.and_then(|&peers| self.factors.get(&(peers, column)))
+            && !(self.ranks.contains(&rank) && self.columns.contains(&column))
+        {
+            let Sums { all, outside, spent, reference, expected_ns, squares, .. } = &mut sums;
+            scale([&mut all.ns, &mut outside.ns, &mut spent.ns, &mut reference.ns], factor);
+            scale([expected_ns], factor);
+            *squares = (*squares as f64 * factor * factor) as u128;
+        }
+        sums
+    }
 }
 
 /// By bundle and lane: the ranks, and their lines.
 type ByBundle = (Vec<[Option<RankId>; LANES]>, Vec<OnceLock<Vec<Lines>>>);
 
 #[derive(Clone, Default)]
-struct Unpacked(OnceLock<ByBundle>);
+struct Unpacked(Arc<OnceLock<ByBundle>>);
 
 impl PartialEq for Unpacked {
     fn eq(&self, _: &Self) -> bool {
@@ -58,7 +87,7 @@ impl RankSums {
         let apart = apart.into_iter().filter(|(_, sums)| sums.cells > 0);
         let apart = apart.map(|(key, it)| (key, Sums { over_level_ns: 0, over_peers_ns: 0, ..it }));
         let (apart, unstepped) = (Arc::new(apart.collect()), Arc::new(unstepped));
-        Self { places: places.into(), totals, apart, unstepped, unpacked: Unpacked::default() }
+        Self { places: places.into(), totals, apart, unstepped, ..Self::default() }
     }
 
     /// With other totals in some columns, none of whose cells lie apart.
@@ -67,7 +96,26 @@ impl RankSums {
             (self.places.clone(), self.apart.clone(), self.unstepped.clone());
         let totals =
             totals.map_or_else(|| self.totals.clone(), |own| own.with(&self.totals, |_| true));
-        Self { places, totals, apart, unstepped, unpacked: Unpacked::default() }
+        Self { places, totals, apart, unstepped, ..Self::default() }
+    }
+
+    pub fn scaled(&self, rank_peers: Arc<[u32]>, factors: BTreeMap<SeriesKey, f64>) -> Self {
+        let scaling = Arc::new(Scaling { rank_peers, factors, ..Scaling::default() });
+        Self { scaling, unpacked: Unpacked::default(), ..self.clone() }
+    }
+
+    /// With totals in which some ranks have other sums in some columns, and with their cells that lie apart.
+    pub fn replaced(
+        &self,
+        ranks: BTreeSet<RankId>,
+        (totals, mut apart): (Totals, SumsByRank),
+        columns: Vec<Column>,
+    ) -> Self {
+        apart.retain(|_, sums| sums.cells > 0);
+        apart.extend(self.apart.iter().filter(|(key, _)| !ranks.contains(&key.0)));
+        let scaling = Arc::new(Scaling { ranks, columns, ..Scaling::clone(&self.scaling) });
+        let (apart, unpacked) = (Arc::new(apart), Unpacked::default());
+        Self { totals, apart, scaling, unpacked, ..self.clone() }
     }
 
     pub fn totals(&self) -> &Totals {
@@ -94,7 +142,8 @@ impl RankSums {
         let stepped = totals.of_lane(self.place(rank).1).map(move |(column, sums)| {
             (column, apart.next_if(|own| own.0 == column).map_or(sums, |own| sums.without(&own.1)))
         });
-        stepped.chain(own(&self.unstepped))
+        let scaled = move |(column, sums)| (column, self.scaling.apply((rank, column), sums));
+        stepped.map(scaled).chain(own(&self.unstepped))
     }
 
     pub fn of(&self, rank: RankId) -> Vec<(Column, Sums)> {

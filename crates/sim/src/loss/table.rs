@@ -128,57 +128,79 @@ impl LossTable {
         plan: &GraphPlan,
         (peers, rank_peers): (Vec<PeerGroup>, Arc<[u32]>),
         (medians, scatters): (Medians, &Scatters),
-        (totals, found): (Totals, Found),
+        (totals, mut found): (Totals, Found),
     ) -> Self {
-        let over = found.apart.iter().filter(|(key, _)| key.1.kind == TimeKind::Compute);
-        let over_ns = over.map(|(&key, sums)| (key, [sums.over_level_ns, sums.over_peers_ns]));
-        let over_ns = FxHashMap::from_iter(over_ns);
         let mut table = Self {
             scatters: scatters.wide(&peers),
             other_groups: OtherGroup::all(plan, &peers),
             peers,
             paces: vec![Pace::default(); rank_peers.len()],
             rank_peers,
-            delays: found.delays,
-            paused: Paused::new(found.paused),
-            sums: RankSums::new(plan, totals, [found.apart, found.sums]),
+            paused: Paused::new(std::mem::take(&mut found.paused)),
+            sums: RankSums::new(
+                plan,
+                totals,
+                [found.apart.clone(), std::mem::take(&mut found.sums)],
+            ),
             medians,
             ..Self::default()
         };
+        table.add_ranks(plan, &Vec::from_iter(0..bundles(plan).count()), found, scatters);
+        table
+    }
+
+    /// Takes what was found in the bundles at some ascending places, whose sums it has and whose entries it lacks.
+    pub(super) fn add_ranks(
+        &mut self,
+        plan: &GraphPlan,
+        places: &[usize],
+        found: Found,
+        scatters: &Scatters,
+    ) {
+        let over = found.apart.iter().filter(|(key, _)| key.1.kind == TimeKind::Compute);
+        let over_ns = over.map(|(&key, sums)| (key, [sums.over_level_ns, sums.over_peers_ns]));
+        let over_ns = FxHashMap::from_iter(over_ns);
+        self.delays.extend(found.delays);
+        self.delays.sort_by_key(|delay| delay.rank);
         let (bundles, no_levels) = (bundles(plan).collect_vec(), BundleLevels::default());
-        let each = bundles.par_iter().enumerate().map(|(at, ranks)| {
-            let levels = found.levels.get(at).unwrap_or(&no_levels);
-            table.compare_sums((ranks, &table.sums.totals().of_bundle(at)), (levels, scatters))
+        let each = places.par_iter().enumerate().map(|(nth, &at)| {
+            let levels = found.levels.get(nth).unwrap_or(&no_levels);
+            self.compare_sums((bundles[at], &self.sums.totals().of_bundle(at)), (levels, scatters))
         });
         let (mut in_calls, mut slight, mut compute) = (Vec::new(), Vec::new(), Vec::new());
-        for (ranks, own) in bundles.iter().zip(each.collect::<Vec<_>>()) {
-            ranks.iter().zip(own.paces).for_each(|(rank, pace)| table.paces[rank.index()] = pace);
-            table.levels.extend(own.levels);
-            table.with_pauses.extend(own.with_pauses);
-            table.pieces += own.pieces;
+        for (&at, own) in places.iter().zip(each.collect::<Vec<_>>()) {
+            let paces = bundles[at].iter().zip(own.paces);
+            paces.for_each(|(rank, pace)| self.paces[rank.index()] = pace);
+            self.levels.extend(own.levels);
+            self.with_pauses.extend(own.with_pauses);
+            self.pieces += own.pieces;
             slight.extend(own.slight);
             in_calls.extend(own.in_calls);
             compute.push(own.compute);
         }
-        table.with_pauses.sort_unstable();
-        table.with_pauses.dedup();
-        table.slow = slow_ranks(plan, &table.peers, &table.paces);
+        self.with_pauses.sort_unstable();
+        self.with_pauses.dedup();
+        self.slow = slow_ranks(plan, &self.peers, &self.paces);
         // A rank that stands out as a whole has its levels, though none of them does by itself.
-        slight.retain(|level| table.slow.binary_search(&level.rank).is_ok());
-        table.levels.extend(slight);
-        let levelled = BTreeSet::from_iter(table.levels.iter().map(|level| level.rank));
-        let slow = table.slow.iter().copied().filter(|rank| levelled.contains(rank));
-        table.slow = table.without_crests(slow.collect());
-        table.add_levels_in_calls(in_calls);
+        slight.retain(|level| self.slow.binary_search(&level.rank).is_ok());
+        self.levels.extend(slight);
+        let levelled = BTreeSet::from_iter(self.levels.iter().map(|level| level.rank));
+        let slow = self.slow.iter().copied().filter(|rank| levelled.contains(rank));
+        self.slow = self.without_crests(slow.collect());
+        self.add_levels_in_calls(in_calls);
         let mut lulls = found.lulls.into_iter().into_group_map_by(|lull| (lull.rank, lull.column));
-        for level in &mut table.levels {
-            level.lulls = lulls.remove(&(level.rank, level.column)).unwrap_or_default();
+        for level in &mut self.levels {
+            level.lulls.extend(lulls.remove(&(level.rank, level.column)).unwrap_or_default());
         }
-        table.bound = table.measure_bound(scatters, compute.into_iter().flatten(), &over_ns);
-        table.index_delays();
-        table.free_stalls_of_levels(plan);
-        table.find_slowdowns(plan);
-        table
+        let Bound { share, least_ns } =
+            self.measure_bound(scatters, compute.into_iter().flatten(), &over_ns);
+        self.bound = Bound {
+            share: share.max(self.bound.share),
+            least_ns: least_ns.max(self.bound.least_ns),
+        };
+        self.index_delays();
+        self.free_stalls_of_levels(plan);
+        self.find_slowdowns(plan);
     }
 
     fn compare_sums(
@@ -372,7 +394,8 @@ impl LossTable {
         self.by_phase = places.into_iter().map(with_last).collect();
     }
 
-    fn find_slowdowns(&mut self, plan: &GraphPlan) {
+    pub(super) fn find_slowdowns(&mut self, plan: &GraphPlan) {
+        self.quick_paces.clear();
         let (mut slowdowns, mut lost_ns) = (Vec::new(), BTreeMap::<(u32, Phase), i64>::new());
         // By peers and phase, how far the compute that several of them have lies above the usual.
         let mut over_ns = FxHashMap::<(u32, Phase), i64>::default();

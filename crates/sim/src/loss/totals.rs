@@ -218,6 +218,14 @@ impl Totals {
         Self(self.0.iter().zip_eq(&others.0).map(join).collect())
     }
 
+    /// With others for the bundles at some places, which keep some of their columns.
+    pub fn replaced(&self, places: &[usize], new: Self, is_kept: impl Fn(Column) -> bool) -> Self {
+        let old = Self(places.iter().map(|&at| self.0[at].clone()).collect());
+        let mut all = self.clone();
+        places.iter().zip(new.with(&old, is_kept).0).for_each(|(&at, bundle)| all.0[at] = bundle);
+        all
+    }
+
     /// It has none if no rank has steps.
     pub fn of_bundle(&self, at: usize) -> BundleTotals {
         let Some(bytes) = self.0.get(at) else { return BundleTotals::default() };
