@@ -32,7 +32,7 @@ const PREFETCHED_SHARES: usize = 2;
 /// What the paths that one question follows side by side may take together.
 const SIDE_BY_SIDE_BYTES: u64 = 128 << 20;
 const PATH_SHARDS: usize = 16;
-const LOG_BYTES_PER_EVENT: u64 = 6;
+pub(crate) const LOG_BYTES_PER_EVENT: u64 = 6;
 
 const PLACES_BYTES: usize = 64 << 20;
 /// Keeps the parts few, since all are weighed again for each view.
@@ -311,15 +311,20 @@ impl Run {
     }
 
     pub(crate) fn view(&self, window: WindowId) -> Result<Arc<View>> {
-        self.view_without(window, &[])
+        self.view_without(window, &[], || self.walk(window))
     }
 
-    /// A window in a run where some work, none of it before the window, is shorter.
-    pub(crate) fn view_without(&self, window: WindowId, removed: &[Removal]) -> Result<Arc<View>> {
+    /// A window in a run where some work is shorter. `walk` gives that run just before it.
+    pub(crate) fn view_without(
+        &self,
+        window: WindowId,
+        removed: &[Removal],
+        walk: impl FnOnce() -> Result<Walk>,
+    ) -> Result<Arc<View>> {
         // A view grows as its shards are looked at.
         self.cache.parts.reweigh(|kept| Some(kept.downcast_ref::<View>()?.bytes()));
         self.kept(window, Part::View(removed.to_vec()), || {
-            let mut walk = self.walk_without(window, removed)?;
+            let mut walk = walk()?;
             let view = self.step_in_detail(&mut walk)?;
             if removed.is_empty() {
                 self.remember(&walk);

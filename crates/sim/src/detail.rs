@@ -8,8 +8,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use itertools::izip;
 use rayon::prelude::*;
-use ripplecast_tile::{Arrival, Lengths, Part, Phase, ShardId, Tile, WindowId};
+use ripplecast_memo::Bounded;
+use ripplecast_tile::{
+    Arrival, Detail, Lengths, Part, Phase, Program, ShardId, Structure, Tile, WindowId,
+};
 use ripplecast_trace::Nanos;
 
 use crate::engine::{Alone, Events, Log, Setting, Unreached};
@@ -23,6 +27,37 @@ pub const DETAIL_BYTES_PER_EVENT: u64 = 48;
 /// Whoever has asked for so many shards, and for so many threads' shares of them, gets them all.
 const FEW_SHARDS: usize = 10;
 const FEW_SHARES: usize = 4;
+
+const STRUCTURES_BYTES: usize = 32 << 20;
+/// What it takes to note that a structure has come once.
+const SEEN_BYTES: usize = 1 << 10;
+
+/// Those of tiles that have come twice, by the hash of their bytes. Most of a real program's never do.
+#[derive(Default)]
+pub(crate) struct Structures(Bounded<blake3::Hash, Option<Arc<Structure>>, STRUCTURES_BYTES>);
+
+impl std::fmt::Debug for Structures {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("..")
+    }
+}
+
+impl Structures {
+    fn detail(&self, program: Program, tile: &Bytes) -> Result<Detail, SimError> {
+        let [wiring, actions] = Structure::stored(tile)?;
+        let key = blake3::Hasher::new().update(wiring).update(actions).finalize();
+        let structure = match self.0.peek(&key) {
+            Some(Some(known)) => Structure::clone(&known),
+            seen => {
+                let new = program.structure(tile)?;
+                let bytes = if seen.is_some() { new.bytes() } else { SEEN_BYTES };
+                self.0.insert(&key, seen.map(|_| Arc::new(new.clone())), bytes);
+                new
+            }
+        };
+        Ok(program.with_structure(structure, tile)?)
+    }
+}
 
 #[derive(Clone, Debug, Default)]
 pub struct ShardDetail {
@@ -43,6 +78,7 @@ pub struct WindowDetail {
     pub window: WindowId,
     model: Arc<Model>,
     source: Arc<dyn Source>,
+    structures: Arc<Structures>,
     /// When the window's segment started.
     base: Nanos,
     logs: Arc<[Log]>,
@@ -59,19 +95,20 @@ impl std::fmt::Debug for WindowDetail {
 
 impl WindowDetail {
     pub(crate) fn new(
-        (model, source): (Arc<Model>, Arc<dyn Source>),
+        (model, source, structures): (Arc<Model>, Arc<dyn Source>, Arc<Structures>),
         (window, base): (WindowId, Nanos),
         logs: Arc<[Log]>,
     ) -> Self {
         let bytes = AtomicUsize::new(Log::bytes(&logs));
         let shards = logs.iter().map(|_| OnceLock::new()).collect();
-        Self { window, model, source, base, logs, shards, asked: AtomicUsize::new(0), bytes }
+        let asked = AtomicUsize::new(0);
+        Self { window, model, source, structures, base, logs, shards, asked, bytes }
     }
 
     /// The same window with no shard expanded, for a look at many that leaves nothing behind.
     #[must_use]
     pub fn afresh(&self) -> Self {
-        let run = (self.model.clone(), self.source.clone());
+        let run = (self.model.clone(), self.source.clone(), self.structures.clone());
         Self::new(run, (self.window, self.base), self.logs.clone())
     }
 
@@ -101,15 +138,13 @@ impl WindowDetail {
     pub fn expand(&self, shards: Range<u32>) -> Result<(), SimError> {
         let is_new = |&shard: &u32| self.shards[shard as usize].get().is_none();
         let Some(first) = shards.clone().find(is_new) else { return Ok(()) };
-        let read = Read { window: self.window, shards: first..shards.end, part: Part::Detail };
-        let tiles = self.source.read(&read)?;
-        let each = read.shards.into_par_iter().zip(tiles).filter(|own| is_new(&own.0));
+        let tiles = self.tiles(first..shards.end)?;
+        let each = (first..shards.end).into_par_iter().zip(tiles).filter(|own| is_new(&own.0));
         each.try_for_each_init(
             || Alone::new(self.model.plan()),
             |alone, (shard, tile)| {
-                let (shard, log) = (ShardId(shard), &self.logs[shard as usize]);
-                self.pass(shard, alone)?;
-                let own = expand(self.setting(shard), (log, &tile), alone)?;
+                let shard = ShardId(shard);
+                let own = self.expand_once((shard, &tile), alone)?;
                 // Open requests can take far more than the events.
                 let items =
                     own.tile.entries() + own.tile.tracks.len() + own.tile.carried as usize / 2;
@@ -119,6 +154,23 @@ impl WindowDetail {
                 Ok(())
             },
         )
+    }
+
+    /// Those of some shards, with their detail. It may block.
+    pub fn tiles(&self, shards: Range<u32>) -> Result<Vec<Bytes>, SimError> {
+        self.source.read(&Read { window: self.window, shards, part: Part::Detail })
+    }
+
+    /// Decodes and times the events of one of those, and keeps nothing.
+    pub fn expand_once(
+        &self,
+        (shard, tile): (ShardId, &Bytes),
+        alone: &mut Alone,
+    ) -> Result<ShardDetail, SimError> {
+        let log = &self.logs[shard.index()];
+        self.pass(shard, alone)?;
+        let detail = self.structures.detail(log.recorded_program(tile)?, tile)?;
+        expand(self.setting(shard), (log, detail), alone)
     }
 
     /// Runs a shard's program again, so that `alone` shows its waits. That needs no detail.
@@ -143,11 +195,17 @@ impl WindowDetail {
         log.unreached(&other.logs[shard.index()], self.base)
     }
 
-    /// Whether a shard's ranks begin the window at the same times in another run.
-    pub fn begins_alike(&self, other: &Self, shard: ShardId) -> bool {
-        let [own, others] =
-            [self, other].map(|it| (it.base, it.logs[shard.index()].began.clocks()));
-        own == others
+    /// By how much a shard is later here than in another run, if all its times were as the window began, and
+    /// all that it took in was. `is_even` takes the least and the most of those. The least is given.
+    pub fn shifted(
+        &self,
+        other: &Self,
+        shard: ShardId,
+        is_even: impl Fn([Nanos; 2]) -> bool,
+    ) -> Option<(Nanos, &[Phase])> {
+        let (log, by) = (&self.logs[shard.index()], self.base - other.base);
+        let late = log.lateness(&other.logs[shard.index()])?.map(|late| late + by);
+        is_even(late).then_some((late[0], log.end_phases()))
     }
 
     /// When the last entry of a phase ends in a shard.
@@ -171,16 +229,15 @@ impl WindowDetail {
 /// For each entry of a tile, its start and its end.
 pub type Times = [Vec<Nanos>; 2];
 
-/// Decodes and times the events of the tile that `alone` has just run.
+/// Times the events of the tile that `alone` has just run.
 fn expand(
     setting: Setting<'_>,
-    (log, tile): (&Log, &Bytes),
+    (log, detail): (&Log, Detail),
     alone: &Alone,
 ) -> Result<ShardDetail, SimError> {
-    let detail = log.recorded_program(tile)?.with_detail(tile)?;
     let Events { detail, pricing, .. } = Events::new(setting, detail, &log.began)?;
-    let own_slot = |slot| alone.slot(detail.program_slot(slot));
-    let slots: Vec<_> = (0..detail.tile.slots()).map(own_slot).collect();
+    let slots =
+        alone.slots(&Vec::from_iter((0..detail.tile.slots()).map(|it| detail.program_slot(it))));
     let (tile, Setting { model, rules, shard, .. }) = (detail.tile, setting);
     let [start, end] = time_entries(setting, (log, &tile), &pricing, alone)?;
     let mut cost_ns = pricing.lengths.cost_ns;
@@ -207,17 +264,41 @@ impl Clock<'_> {
     fn work(&mut self, work_ns: i64, active: u32, has_waited: bool) -> Nanos {
         match self.now_ns + work_ns <= self.quiet_ns || work_ns == 0 && !has_waited {
             true => self.now_ns += work_ns,
-            false => self.work_with_detours(work_ns, active),
+            false => {
+                let work = [self.now_ns, self.now_ns + work_ns];
+                [self.now_ns, self.quiet_ns] =
+                    with_detours((self.patterns, self.detours), active, work);
+            }
         }
         Nanos(self.now_ns)
     }
+}
 
-    #[inline(never)]
-    fn work_with_detours(&mut self, work_ns: i64, active: u32) {
-        let work = [Single(self.now_ns), Single(self.now_ns + work_ns)];
-        self.now_ns = noise::finish((self.patterns, self.detours, 0), active, work, 1).0;
-        self.quiet_ns = noise::quiet_ns::<Single>(self.detours, 1).0;
+/// The end of some work, and the next detour's start. It takes no clock, so that stays in registers.
+#[inline(never)]
+fn with_detours(
+    (patterns, detours): (&[Pattern], &mut [Detours]),
+    active: u32,
+    work: [i64; 2],
+) -> [i64; 2] {
+    let end_ns = noise::finish((patterns, detours, 0), active, work.map(Single), 1).0;
+    [end_ns, noise::quiet_ns::<Single>(detours, 1).0]
+}
+
+const NEVER_ENDED: SimError = SimError::Inconsistent("a wait never ended");
+
+/// When each wait ends, track after track, and where each track's begin. One more follows the last.
+fn readies_by_track(tracks: usize, alone: &Alone) -> (Vec<i64>, Vec<usize>) {
+    let mut next = vec![0; tracks + 2];
+    alone.passages().iter().for_each(|wait| next[wait.track as usize + 2] += 1);
+    (2..next.len()).for_each(|at| next[at] += next[at - 1]);
+    let mut readies_ns = vec![0; alone.passages().len()];
+    for wait in alone.passages() {
+        let next = &mut next[wait.track as usize + 1];
+        (readies_ns[*next], *next) = (wait.ready_ns, *next + 1);
     }
+    next.pop();
+    (readies_ns, next)
 }
 
 /// Fills in the events between the waits of the tile that `alone` has just run.
@@ -229,31 +310,34 @@ fn time_entries(
 ) -> Result<Times, SimError> {
     let (plan, base, began) = (model.plan(), alone.base(), log.began.clocks());
     let Lengths { gap_ns, residual_ns, .. } = &pricing.lengths;
-    let room = alone.passages().len() / tile.tracks.len().max(1) + 1;
-    let mut readies_ns = Vec::from_iter(tile.tracks.iter().map(|_| Vec::with_capacity(room)));
-    alone.passages().iter().for_each(|own| readies_ns[own.track as usize].push(own.ready_ns));
+    let waits = Vec::from_iter(tile.actions.iter().map(|action| action.edges > 0));
+    let (readies_ns, firsts) = readies_by_track(tile.tracks.len(), alone);
     let (mut start, mut end) =
-        (Vec::with_capacity(tile.entries()), Vec::with_capacity(tile.entries()));
+        (vec![Nanos::ZERO; tile.entries()], vec![Nanos::ZERO; tile.entries()]);
     let (segment, mut detours) = (model.recorded_start(window), Vec::<Detours>::new());
     let key = |source| (source, rules.source_key(source, segment));
     let keys: Vec<_> = (0..rules.patterns.len()).map(key).collect();
     let tracks = tile.track_spans().zip(&plan.shards[shard.index()].ranks).zip(began);
-    for ((((_, entries), &rank), clock), readies) in tracks.zip(readies_ns) {
+    for ((((_, entries), &rank), clock), own) in tracks.zip(firsts.windows(2)) {
         detours.clear();
         let keys = keys.iter().map(|&key| rules.noise_keys::<Single<i32>>((plan, &[rank]), key));
         detours.extend(keys.map(|(key, noisy)| Detours::new(key, noisy)));
         let quiet_ns = noise::quiet_ns::<Single>(&detours, 1).0;
         let mut clock =
             Clock { now_ns: clock.0, quiet_ns, patterns: &rules.patterns, detours: &mut detours };
-        let mut readies = readies.into_iter();
-        for entry in entries.clone() {
-            let (waits, active) = (tile.action_of(entry).edges > 0, pricing.noise[entry]);
-            start.push(base + clock.work(gap_ns[entry], active, false));
-            if waits {
-                clock.now_ns =
-                    readies.next().ok_or(SimError::Inconsistent("a wait never ended"))?;
+        let mut readies = readies_ns[own[0]..own[1]].iter();
+        let [gap_ns, residual_ns] = [gap_ns, residual_ns].map(|all| &all[entries.clone()]);
+        let (actions, noise) = (&tile.action[entries.clone()], &pricing.noise[entries.clone()]);
+        let times = izip!(&mut start[entries.clone()], &mut end[entries.clone()]);
+        for ((start, end), &action, &active, &gap_ns, &ns) in
+            izip!(times, actions, noise, gap_ns, residual_ns)
+        {
+            *start = base + clock.work(gap_ns, active, false);
+            if waits[action as usize] {
+                let Some(&ready_ns) = readies.next() else { return Err(NEVER_ENDED) };
+                clock.now_ns = ready_ns;
             }
-            end.push(base + clock.work(residual_ns[entry], active, waits));
+            *end = base + clock.work(ns, active, waits[action as usize]);
         }
         if plan.windows[window.index()].cut && !entries.is_empty() {
             end[entries.end - 1] = alone.carry().next().expect("a cut is carried").time;

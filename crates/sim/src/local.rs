@@ -7,6 +7,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use ripplecast_tile::{End, GraphPlan, WindowId};
 
+use crate::detail::Structures;
 use crate::reshape::{Cache, Plans, Recording, Reshape, Reshaped, Reshaper};
 use crate::{
     Calibration, Checkpoint, Frame, Model, Outline, Output, Partition, Poll, Protocol, Read,
@@ -21,11 +22,14 @@ type Kept = BTreeMap<WindowId, Checkpoint>;
 
 /// What finished tasks leave to later ones, so that those need not decode or allocate it again.
 #[derive(Debug, Default)]
-pub struct Workspaces(Mutex<Vec<Workspace>>);
+pub struct Workspaces {
+    all: Mutex<Vec<Workspace>>,
+    pub(crate) structures: Arc<Structures>,
+}
 
 impl Workspaces {
     fn lock(&self) -> MutexGuard<'_, Vec<Workspace>> {
-        self.0.lock().expect("nothing panics with it")
+        self.all.lock().expect("nothing panics with it")
     }
 }
 

@@ -91,16 +91,21 @@ impl Pricing {
         let modelled: Vec<_> = tile.actions.iter().map(modelled).collect();
         let (scales, keeps_stalls) = (effects.scales, by_model && model.plan().keeps_node_stalls);
         let (ranks, mut edge) = (&model.plan().shards[shard.index()].ranks, 0);
-        let keeps_lengths = !scales
-            && !by_model
-            && prices.iter().all(|&ns| ns == Some(0))
-            && fractions.iter().all(|&it| it == HALF);
+        let keeps_lengths = !scales && !by_model && fractions.iter().all(|&it| it == HALF);
+        if keeps_lengths && prices.iter().any(|&ns| ns != Some(0)) {
+            for (ns, &link) in cost_ns.iter_mut().zip(&tile.edge_link) {
+                *ns = prices[link as usize].map_or(LEFT_OUT, |more_ns| (*ns + more_ns).max(0));
+            }
+        }
         for (track, ((spans, entries), fraction)) in tile.track_spans().zip(fractions).enumerate() {
             let mut own = entries.start..entries.start;
             for span in spans {
                 own = own.end..own.end + span.entries as usize;
                 let profile = effects.profile(rules, ranks[track], span.phase, &classes);
-                if keeps_lengths {
+                if keeps_lengths && effects.is_plain() {
+                    all.noise.resize(own.end, effects.of(profile, 0).noise);
+                    continue;
+                } else if keeps_lengths {
                     let actions = tile.action[own.clone()].iter();
                     all.noise
                         .extend(actions.map(|action| effects.of(profile, 2 * action + 1).noise));

@@ -287,7 +287,7 @@ impl Walk {
         }
         let detail = detail.then(|| {
             WindowDetail::new(
-                (model.clone(), self.run.source.clone()),
+                (model.clone(), self.run.source.clone(), workspaces.structures.clone()),
                 (window, base),
                 output.detail.into(),
             )

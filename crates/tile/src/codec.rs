@@ -15,7 +15,7 @@ use zstd::bulk::{Compressor, Decompressor};
 use crate::column::take;
 use crate::ends::Contents;
 use crate::packed::{push_all, take_all};
-use crate::{Detail, Inlet, Inputs, Outlet, Program, ShardId, Tile, Wiring};
+use crate::{Detail, Inlet, Inputs, Outlet, Program, ShardId, Structure, Tile, Wiring};
 
 const VERSION: u8 = 6;
 pub(crate) const ENDS_AT: usize = 9;
@@ -139,7 +139,25 @@ impl Program {
 
     /// Takes the whole tile that it was decoded from.
     pub fn with_detail(self, tile: &Bytes) -> Result<Detail, TileError> {
-        Detail::read(self, Contents::of(tile)?.detail)
+        let structure = self.structure(tile)?;
+        self.with_structure(structure, tile)
+    }
+
+    pub fn structure(&self, tile: &Bytes) -> Result<Structure, TileError> {
+        Structure::read(&self.wiring, Contents::of(tile)?.detail)
+    }
+
+    /// The same as its detail, given the structure of any tile with the same [bytes for it](Structure::stored).
+    pub fn with_structure(self, structure: Structure, tile: &Bytes) -> Result<Detail, TileError> {
+        structure.timed(self, Contents::of(tile)?.detail)
+    }
+}
+
+impl Structure {
+    /// The bytes of a whole tile that its structure follows from.
+    pub fn stored(tile: &Bytes) -> Result<[&[u8]; 2], TileError> {
+        let wiring = frame(&mut Part::Program.own(tile)?.get(HEAD_BYTES..).ok_or(CUT_SHORT)?)?;
+        Ok([wiring.0, frame(&mut Contents::of(tile)?.detail)?.0])
     }
 }
 
@@ -203,7 +221,7 @@ fn push_frame(frame: &[u8], plain_size: usize, out: &mut Vec<u8>) {
 }
 
 /// Takes what [`push_frame`] wrote: the frame, and its size when plain.
-fn frame<'a>(bytes: &mut &'a [u8]) -> Result<(&'a [u8], usize), TileError> {
+pub(crate) fn frame<'a>(bytes: &mut &'a [u8]) -> Result<(&'a [u8], usize), TileError> {
     let sizes = take(bytes, 8)?.as_chunks().0;
     let [plain_size, size] = [0, 1].map(|index| u32::from_le_bytes(sizes[index]) as usize);
     Ok((take(bytes, size)?, plain_size))

@@ -3,17 +3,21 @@
 //! Nothing is stored twice. The program has the wiring and each piece's length, so this has the
 //! actions and how a piece divides among its events.
 
+use std::sync::Arc;
+
 use ripplecast_trace::with_newer_instructions;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{compress, decompress};
+use crate::codec::{compress, decompress, frame};
 use crate::column::{narrow, widen};
 use crate::edges::Edges;
 use crate::packed::{PADDING, push_all, take_all};
 use crate::program::Code;
 use crate::times::{Order, Pieces, Values};
 use crate::tracks::{self, FLAG_BITS, Start, each_lane};
-use crate::{Action, Durations, Phase, Program, Seen, Span, Tile, TileError, Track};
+use crate::{
+    Action, Durations, Inlet, Phase, Program, Seen, ShardId, Span, Tile, TileError, Track, Wiring,
+};
 
 /// No length in a tile is longer, so that sums of them cannot overflow.
 const MAX_NS: i64 = 1 << 62;
@@ -46,12 +50,27 @@ struct Tables {
 pub struct Detail {
     pub program: Program,
     pub tile: Tile,
-    /// For each of the tile's post slots, the program's.
-    posts: Vec<u32>,
-    pub(crate) pieces: Pieces,
-    pub(crate) order: Order,
+    pub(crate) places: Arc<Places>,
     /// As the order reads them.
     values: Vec<i64>,
+}
+
+/// Where a tile's posts and times lie in its program.
+#[derive(Debug)]
+pub(crate) struct Places {
+    /// For each of the tile's post slots, the program's.
+    posts: Vec<u32>,
+    pub pieces: Pieces,
+    pub order: Order,
+    lists: Vec<u32>,
+}
+
+/// A detail without its times, phases and peers. Decoding it takes most of the time, and the windows of a loop have
+/// the same, as do shards that play the same part.
+#[derive(Clone, Debug)]
+pub struct Structure {
+    tile: Tile,
+    places: Arc<Places>,
 }
 
 /// Where each action's list begins, and the last ends. Alike pieces share a list of how they divide,
@@ -114,48 +133,72 @@ impl Template {
     }
 }
 
-impl Detail {
-    pub(crate) fn read(program: Program, stream: &[u8]) -> Result<Self, TileError> {
+impl Structure {
+    pub(crate) fn read(wiring: &Wiring, stream: &[u8]) -> Result<Self, TileError> {
         with_newer_instructions(
             #[inline(always)]
-            || Self::parse(program, stream),
+            || Self::parse(wiring, stream),
         )
     }
 
     #[inline(always)]
-    fn parse(program: Program, mut stream: &[u8]) -> Result<Self, TileError> {
+    fn parse(wiring: &Wiring, mut stream: &[u8]) -> Result<Self, TileError> {
         let plain = decompress(&mut stream)?;
         let (tables, mut columns) = postcard::take_from_bytes::<Tables>(&plain).or(Err(DAMAGED))?;
-        let (wiring, columns) = (&*program.wiring, &mut columns);
+        let columns = &mut columns;
         let (seen, entries, flagged) = (widen(columns)?, widen(columns)?, widen(columns)?);
         let edges = wiring.edges()?;
         let starts = tracks::starts_of(&wiring.instructions, wiring.tracks as usize);
         let order = Order::of(&wiring.instructions, &starts);
-        let values = order.read(&program).ok_or(DAMAGED)?;
-        let preamble = program.preamble();
-        let first_events = take_all(&mut { preamble.rest }, wiring.tracks as usize);
 
         let spans = starts
             .windows(2)
             .map(|pair| pair[1][Code::Enter as usize] - pair[0][Code::Enter as usize]);
-        let tracks = (first_events.iter().zip(spans).zip(seen))
-            .map(|((&first, spans), seen)| Track { first_event: first as u64, spans, seen });
-        let spans = (order.list(&values, Code::Enter).iter().zip(entries))
-            .map(|(&phase, entries)| Span { phase: Phase(phase as u32), entries });
+        let tracks = spans.zip(seen).map(|(spans, seen)| Track { first_event: 0, spans, seen });
+        let inlet = |&values: &u32| Inlet { from: ShardId(0), values };
         let mut tile = Tile {
             actions: tables.actions,
             links: wiring.links.decode()?,
             seen: tables.seen,
             tracks: tracks.collect(),
-            spans: spans.collect(),
+            spans: entries.into_iter().map(|entries| Span { phase: Phase(0), entries }).collect(),
             action: flagged.iter().map(|word| word >> FLAG_BITS).collect(),
+            inlets: wiring.inlets.iter().map(inlet).collect(),
             ..Tile::default()
         };
-        let posts = rewire(&mut tile, (&program, edges), &starts);
+        let posts = rewire(&mut tile, (wiring, edges), &starts);
         tile.check()?;
+        if tile.tracks.len() != wiring.tracks as usize {
+            return Err(DAMAGED);
+        }
         let flags: Vec<u8> = flagged.iter().map(|&word| word as u8).collect();
         let pieces = Pieces::of(&tile, &flags);
-        let mut lengths = divide(&tile, &pieces, order.list(&values, Code::Work), &mut stream)?;
+        let lists = lists_of(&pieces, tile.actions.len());
+        Ok(Self { tile, places: Arc::new(Places { posts, pieces, order, lists }) })
+    }
+
+    /// Takes the program and the detail of a tile that has this structure.
+    pub(crate) fn timed(self, program: Program, stream: &[u8]) -> Result<Detail, TileError> {
+        with_newer_instructions(
+            #[inline(always)]
+            || self.with_times(program, stream),
+        )
+    }
+
+    #[inline(always)]
+    fn with_times(self, program: Program, mut stream: &[u8]) -> Result<Detail, TileError> {
+        let (Self { mut tile, places }, preamble) = (self, program.preamble());
+        let (order, values) = (&places.order, places.order.read(&program).ok_or(DAMAGED)?);
+        let first_events = take_all(&mut { preamble.rest }, tile.tracks.len());
+        tile.tracks
+            .iter_mut()
+            .zip(first_events)
+            .for_each(|(it, first)| it.first_event = first as u64);
+        let phases = order.list(&values, Code::Enter);
+        tile.spans.iter_mut().zip(phases).for_each(|(it, &phase)| it.phase = Phase(phase as u32));
+        (tile.inlets, tile.outlets) = (program.inlets.clone(), program.outlets.clone());
+        frame(&mut stream)?;
+        let mut lengths = divide(&places, order.list(&values, Code::Work), &mut stream)?;
         lengths.cost_ns = (tile.edge_link.iter().zip(order.list(&values, Code::Edge)))
             .map(|(&link, &less_ns)| preamble.link_cost_ns[link as usize].wrapping_sub(less_ns))
             .collect();
@@ -165,18 +208,31 @@ impl Detail {
         else {
             return Err(DAMAGED);
         };
-        if stream != PADDING || tile.tracks.len() != wiring.tracks as usize {
+        if stream != PADDING {
             return Err(DAMAGED);
         }
         let tile = Tile { gap, residual, edge_cost, ..tile };
-        Ok(Self { program, tile, posts, pieces, order, values })
+        Ok(Detail { program, tile, places, values })
     }
 
+    /// About what it takes in memory.
+    pub fn bytes(&self) -> usize {
+        let (tile, Places { posts, pieces, order, .. }) = (&self.tile, &*self.places);
+        4 * (tile.entries() + 2 * tile.edge_slot.len() + posts.len() + tile.carry.len())
+            + size_of_val(&*tile.actions)
+            + size_of_val(&*tile.links)
+            + pieces.bytes()
+            + order.bytes()
+    }
+}
+
+impl Detail {
     /// The program's number for one of the tile's slots.
     #[inline]
     pub fn program_slot(&self, slot: u32) -> u32 {
-        let post =
-            slot.checked_sub(self.tile.carried).and_then(|post| self.posts.get(post as usize));
+        let post = slot
+            .checked_sub(self.tile.carried)
+            .and_then(|post| self.places.posts.get(post as usize));
         post.copied().unwrap_or(slot)
     }
 
@@ -187,30 +243,30 @@ impl Detail {
         let each =
             posts.flat_map(|it| std::iter::repeat_n(it.operand, it.mask.count_ones() as usize));
         let regions = Vec::from_iter(each.map(crate::RegionId));
-        self.posts.iter().map(|post| regions[(post - wiring.carried) as usize]).collect()
+        self.places.posts.iter().map(|post| regions[(post - wiring.carried) as usize]).collect()
     }
 
     /// The same program with other lengths. A gap that is not in a piece of work must stay empty.
     pub fn retimed(&self, lengths: &Lengths) -> Program {
         let (wiring, tile) = (&self.program.wiring, &self.tile);
-        let list = |code| self.order.list(&self.values, code);
+        let Places { pieces, order, .. } = &*self.places;
+        let list = |code| order.list(&self.values, code);
         let values = Values {
             first_events: &Vec::from_iter(tile.tracks.iter().map(|it| it.first_event as i64)),
             phases: list(Code::Enter),
-            pieces: (&self.pieces, &self.pieces.sums_ns(&lengths.gap_ns, &lengths.residual_ns)),
+            pieces: (pieces, &pieces.sums_ns(&lengths.gap_ns, &lengths.residual_ns)),
             waits: list(Code::Wait),
             edges: (tile.links.len(), &tile.edge_link, &lengths.cost_ns),
         };
         let mut times = Vec::with_capacity(wiring.instructions.len() * 16 + 256);
-        self.order.write(values, &mut times);
+        order.write(values, &mut times);
         Program { times: times.into(), ..self.program.clone() }
     }
 }
 
 /// Gives a tile its program's wiring, with posts and edges back in the order of its entries.
 #[inline(always)]
-fn rewire(tile: &mut Tile, (program, all): (&Program, &Edges), starts: &[Start]) -> Vec<u32> {
-    let wiring = &*program.wiring;
+fn rewire(tile: &mut Tile, (wiring, all): (&Wiring, &Edges), starts: &[Start]) -> Vec<u32> {
     let edges = starts[starts.len() - 1][Code::Edge as usize] as usize;
     let mut posts = vec![0; wiring.posts as usize];
     let mut slot_of: Vec<u32> = (0..wiring.slots()).collect();
@@ -247,24 +303,23 @@ fn rewire(tile: &mut Tile, (program, all): (&Program, &Edges), starts: &[Start])
     tile.carry = renumber(&wiring.carry);
     tile.join_inputs = joins.map(|join| join.operand).collect();
     (tile.carried, tile.posts) = (wiring.carried, wiring.posts);
-    (tile.inlets, tile.outlets) = (program.inlets.clone(), program.outlets.clone());
     posts
 }
 
 /// Divides each piece of work among its entries' gaps and residuals.
+#[inline(always)]
 fn divide(
-    tile: &Tile,
-    pieces: &Pieces,
+    Places { pieces, lists, .. }: &Places,
     piece_ns: &[i64],
     stream: &mut &[u8],
 ) -> Result<Lengths, TileError> {
     if pieces.bounds.len() != piece_ns.len() + 1 {
         return Err(DAMAGED);
     }
-    let bounds = lists_of(pieces, tile.actions.len());
     let list = |bounds: &[u32]| take_all(stream, (bounds[1] - bounds[0]) as usize).into_iter();
-    let mut lists: Vec<_> = bounds.windows(2).map(list).collect();
-    let (mut parts_ns, mut actions) = (Vec::with_capacity(tile.entries()), pieces.divided.iter());
+    let mut lists: Vec<_> = lists.windows(2).map(list).collect();
+    let (mut parts_ns, mut actions) =
+        (Vec::with_capacity(pieces.bounds[piece_ns.len()] as usize + 1), pieces.divided.iter());
     for (bounds, &whole_ns) in pieces.bounds.windows(2).zip(piece_ns) {
         let (first, size) = (parts_ns.len(), bounds[1] - bounds[0]);
         parts_ns.push(whole_ns);
@@ -277,5 +332,5 @@ fn divide(
                 parts_ns[first + 1..].iter().fold(whole_ns, |a, &b| a.wrapping_sub(b));
         }
     }
-    Ok(pieces.lengths(&parts_ns))
+    Ok(pieces.lengths(parts_ns))
 }

@@ -115,16 +115,16 @@ pub struct Places {
 impl Places {
     pub fn of(detail: &Detail) -> Self {
         let (mut piece_of, mut parts) =
-            (vec![NONE; 2 * detail.tile.entries()], detail.pieces.parts());
+            (vec![NONE; 2 * detail.tile.entries()], detail.places.pieces.parts());
         let mut piece = |(number, place)| {
-            let count = detail.pieces.parts_of(number).len();
+            let count = detail.places.pieces.parts_of(number).len();
             parts.by_ref().take(count).for_each(|part| piece_of[part as usize] = number);
             [place, count as u32]
         };
-        let pieces = (0..).zip(detail.order.places(Code::Work)).map(&mut piece).collect();
-        let edges = detail.order.places(Code::Edge).into_iter().zip(&detail.tile.edge_link);
+        let pieces = (0..).zip(detail.places.order.places(Code::Work)).map(&mut piece).collect();
+        let edges = detail.places.order.places(Code::Edge).into_iter().zip(&detail.tile.edge_link);
         let edges = edges.map(|(place, &link)| [place, link]).collect();
-        let (wiring, packs) = (detail.program.wiring.clone(), detail.order.packs().to_vec());
+        let (wiring, packs) = (detail.program.wiring.clone(), detail.places.order.packs().to_vec());
         Self { wiring, packs, piece_of, pieces, edges }
     }
 

@@ -6,9 +6,9 @@ use std::ops::Range;
 
 use ripplecast_trace::with_newer_instructions;
 
-use crate::packed::{self, Pack, are_short, push_all, take_all};
+use crate::packed::{self, Pack, Short, are_short, push_all, take_all};
 use crate::packer::{BATCH, push_batch};
-use crate::program::{Code, Instruction, LANES};
+use crate::program::{Code, Instruction, LANES, Mask};
 use crate::tracks::{GAP_BEGINS, HAS_GAP, RESIDUAL_BEGINS, Start};
 use crate::tracks::{Lanes, each_lane};
 use crate::{Lengths, Program, Tile};
@@ -92,11 +92,20 @@ impl Pieces {
     }
 
     /// Without costs.
-    pub fn lengths(&self, parts_ns: &[i64]) -> Lengths {
-        let mut parts = parts_ns.iter().copied();
-        let mut next = |is_part: u8| if is_part == 0 { 0 } else { parts.next().unwrap_or(0) };
-        let both = self.has.iter().map(|has| (next(has & HAS_GAP), next(has & HAS_RESIDUAL)));
-        let (gap_ns, residual_ns) = both.unzip();
+    #[inline(always)]
+    pub fn lengths(&self, mut parts_ns: Vec<i64>) -> Lengths {
+        // An entry that lacks a part reads the next one, and takes none of it.
+        parts_ns.resize(self.bounds[self.bounds.len() - 1] as usize + 1, 0);
+        let (mut gap_ns, mut residual_ns) = (vec![0; self.has.len()], vec![0; self.has.len()]);
+        let mut next = 0;
+        for ((&has, gap_ns), residual_ns) in self.has.iter().zip(&mut gap_ns).zip(&mut residual_ns)
+        {
+            for (ns, is_part) in
+                [(gap_ns, has & HAS_GAP != 0), (residual_ns, has & HAS_RESIDUAL != 0)]
+            {
+                (*ns, next) = (parts_ns[next] & -i64::from(is_part), next + usize::from(is_part));
+            }
+        }
         Lengths { gap_ns, residual_ns, cost_ns: Vec::new() }
     }
 
@@ -274,14 +283,20 @@ impl Order {
     /// `None` if the times are not those of the instructions.
     #[inline(always)]
     pub fn read(&self, program: &Program) -> Option<Vec<i64>> {
-        let (mut stream, mut indices) = (program.preamble().rest, self.indices.iter());
+        let (mut stream, mut indices) = (program.preamble().rest, &self.indices[..]);
         take_all(&mut stream, program.wiring.tracks as usize);
         let mut values = vec![0; self.indices.len()];
         for &count in &self.packs {
-            let pack = Pack::take(&mut stream, count.into());
-            (0..count.into())
-                .zip(&mut indices)
-                .for_each(|(at, &index)| values[index as usize] = pack.get(at));
+            let own = (0..).zip(indices.split_off(..count.into())?);
+            if let Some(pack) = Short::take(&mut stream, !Mask::MAX.unbounded_shl(count.into())) {
+                let base = i64::from(pack.base);
+                own.for_each(|(at, &index)| {
+                    values[index as usize] = base + i64::from(pack.offset(at))
+                });
+            } else {
+                let pack = Pack::take(&mut stream, count.into());
+                own.for_each(|(at, &index)| values[index as usize] = pack.get(at));
+            }
         }
         (stream == packed::PADDING).then_some(values)
     }

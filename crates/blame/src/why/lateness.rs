@@ -1,6 +1,6 @@
 //! Compares one window of a shard with the same in a run without a delay.
 //!
-//! A shard that the delay reaches only at the window's last cut need not run again. In any other, lateness is measured
+//! A shard need not run again if the delay reaches it only at the window's last cut, or has passed over all of it. In any other, lateness is measured
 //! where calls stop waiting, for which programs are enough. Without noise it changes nowhere else. Only the ranks whose
 //! work the removal shortens are compared event by event.
 
@@ -78,6 +78,13 @@ impl Spread {
     }
 }
 
+/// Whether some ranks are all equally late, and so stay that way. Noise falls otherwise on ranks that are late, so
+/// under it they need only differ by less than counts as being late.
+pub(super) fn is_even(run: &Run, late: Spread, least_ns: i64) -> bool {
+    let has_noise = !run.replayer.scenario().jitter.is_empty();
+    late.most_ns - late.least_ns < if has_noise { least_ns } else { 1 }
+}
+
 /// What the delay did to one shard in one window. Phases are those of the question's group.
 #[derive(Default)]
 pub(super) struct Lateness {
@@ -100,6 +107,8 @@ pub(super) struct Comparison<'a> {
     views: [&'a View; 2],
     /// A rank counts as hit once it is this late.
     least_ns: i64,
+    /// Whether an earlier window has a wait with most of the delay.
+    has_victim: bool,
     expanded: AtomicUsize,
 }
 
@@ -110,9 +119,10 @@ impl<'a> Comparison<'a> {
     pub fn new(
         (run, target, origin): (&'a Run, &'a Target, &'a Finding<'a>),
         views: [&'a View; 2],
-        least_ns: i64,
+        (least_ns, best): (i64, Option<Rating>),
     ) -> Self {
-        Self { run, target, origin, views, least_ns, expanded: AtomicUsize::new(0) }
+        let has_victim = matches!(best, Some((Standing::Most { .. }, _)));
+        Self { run, target, origin, views, least_ns, has_victim, expanded: AtomicUsize::new(0) }
     }
 
     /// Room to run a shard in both views.
@@ -134,8 +144,16 @@ impl<'a> Comparison<'a> {
         let mut own = Lateness { latest_ns, ..Lateness::default() };
         let by_events = Vec::from_iter(ranks.iter().map(|&rank| by_events(rank)));
         let needs_events = by_events.contains(&true);
+        let is_even = |[least, most]: [Nanos; 2]| {
+            is_even(self.run, Spread { least_ns: least.0, most_ns: most.0 }, self.least_ns)
+        };
+        let has_passed = !needs_events && !own.latest_ns.contains(&0);
         if let Some(unreached) = with.unreached(without, shard).filter(|_| !needs_events) {
             self.compare_cut(&mut own, shard, unreached);
+        } else if has_passed && let Some((late, phases)) = with.shifted(without, shard, is_even) {
+            own.ends.add(late.0);
+            phases.iter().for_each(|&phase| self.add_end(&mut own, late.0, Some(phase)));
+            own.latest_ns.iter_mut().for_each(|ns| *ns = late.0.max(*ns));
         } else {
             with.pass(shard, &mut tiles[0])?;
             without.pass(shard, &mut tiles[1])?;
@@ -275,7 +293,10 @@ impl<'a> Comparison<'a> {
         }
         let latest_ns = &mut own.latest_ns[track];
         let is_first = std::mem::replace(latest_ns, late_ns.max(*latest_ns)) == 0;
-        (is_first || late_ns > start_late_ns).then_some((is_first, late_ns - start_late_ns))
+        let grown_ns = late_ns - start_late_ns;
+        let may_be_victim =
+            if self.has_victim { 2 * grown_ns >= self.origin.gain_ns } else { grown_ns > 0 };
+        (is_first || may_be_victim).then_some((is_first, grown_ns))
     }
 
     #[inline]

@@ -29,29 +29,26 @@ impl<'a> Trial<'a> {
         Self { run, removed: finding.removal.clone(), first, walk: None }
     }
 
-    /// Windows must be asked for in ascending order.
+    /// Windows must be asked for in ascending order. Its gain, its wave and questions about other victims share them.
     pub fn view(&mut self, window: WindowId) -> Result<Arc<View>> {
-        if window == self.first {
-            return self.first_view();
-        }
-        while self.walk.as_ref().is_none_or(|walk| walk.next_window() < window) {
-            self.step()?;
-        }
-        let walk = self.walk.as_mut().expect("it has passed the first window");
-        Ok(Arc::new(self.run.step_in_detail(walk)?))
-    }
-
-    /// Most trials need only this one. Their gain, their wave and questions about other victims share it.
-    fn first_view(&mut self) -> Result<Arc<View>> {
-        let view = self.run.view_without(self.first, &self.removed)?;
-        self.walk = Some(view.after().clone());
+        let (run, removed) = (self.run, self.removed.clone());
+        let view = run.view_without(window, &removed, || {
+            if window == self.first {
+                return run.walk_without(window, &removed);
+            }
+            while self.walk.as_ref().is_none_or(|walk| walk.next_window() < window) {
+                self.step()?;
+            }
+            Ok(self.walk.take().expect("it has passed the first window"))
+        })?;
+        self.walk = Some(view.after().in_replayer(&run.replayer));
         Ok(view)
     }
 
     fn step(&mut self) -> Result<Walked> {
         match &mut self.walk {
             Some(walk) => self.run.step(walk, false),
-            None => Ok(self.first_view()?.walked()),
+            None => Ok(self.view(self.first)?.walked()),
         }
     }
 }
@@ -120,8 +117,12 @@ fn step_gains_ns(run: &Run, phase: Phase, mut trial: Trial, last: u32) -> Result
     // before it.
     let lasts = [Phase(phase.0 - 1), phase];
     let mut ends_ns = [0; 2];
+    let near = summary.windows_of(&(phase..=phase));
     for window in first..windows.end {
-        let walked = trial.step()?;
+        let walked = match near.contains(&window) {
+            true => trial.view(WindowId(window))?.walked(),
+            false => trial.step()?,
+        };
         for (own, part) in walked.phases.iter().filter(|(own, _)| *own >= start_up) {
             let later = lasts.iter().zip(&mut ends_ns).filter(|(last, _)| own <= last);
             later.for_each(|(_, end_ns)| *end_ns = part.end.0.max(*end_ns));

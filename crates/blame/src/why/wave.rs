@@ -8,7 +8,7 @@ use ripplecast_tile::{Phase, ShardId, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 
 use super::finding::Finding;
-use super::lateness::{Comparison, Hit, Lateness, Number, Rating, Spread};
+use super::lateness::{Comparison, Hit, Lateness, Number, Rating, Spread, is_even};
 use super::target::Target;
 use super::trial::Trial;
 use super::words;
@@ -78,8 +78,7 @@ impl<'a> Wave<'a> {
             let (with, without) = rayon::join(|| run.view(window_id), || trial.view(window_id));
             let ends = wave.compare([&*with?, &*without?])?;
             wave.died = ends.most_ns < wave.least_ns;
-            // Once everything is equally late it stays so, unless noise falls otherwise for that.
-            let is_settled = planned.cut || ends.least_ns == ends.most_ns && !wave.has_noise;
+            let is_settled = planned.cut || is_even(run, ends, wave.least_ns);
             if window + 1 >= origin.windows.end && (wave.died || is_settled) {
                 break;
             }
@@ -143,7 +142,8 @@ impl<'a> Wave<'a> {
 
     fn compare(&mut self, views: [&View; 2]) -> Result<Spread> {
         let (plan, Self { run, target, origin, least_ns, .. }) = (&self.run.summary.plan, &*self);
-        let comparison = Comparison::new((run, target, origin), views, *least_ns);
+        let comparison =
+            Comparison::new((run, target, origin), views, (*least_ns, self.victim.map(|it| it.0)));
         let of_shard = |tiles: &mut _, at: usize| {
             let is_mended = |rank: RankId| self.is_mended[rank.index()];
             comparison.of_shard(ShardId(at as u32), is_mended, &self.latest_ns, tiles)

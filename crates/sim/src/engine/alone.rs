@@ -143,6 +143,20 @@ impl Log {
         })
     }
 
+    /// The least and the most by which all that the tile took in is later than in another log. `None` at a cut.
+    pub(crate) fn lateness(&self, other: &Self) -> Option<[Nanos; 2]> {
+        (self.cut.is_none() && self.began.fractions == other.began.fractions).then_some(())?;
+        let [own, others] = [self, other].map(|log| {
+            let arrivals = log.began.carried.iter().chain(&log.given);
+            log.began.clocks.iter().copied().chain(arrivals.map(|arrival| arrival.time))
+        });
+        own.zip(others).map(|(own, other)| own - other).minmax().into_option().map(Into::into)
+    }
+
+    pub(crate) fn end_phases(&self) -> &[Phase] {
+        &self.end_phases
+    }
+
     /// What some logs take together. Many may share one wiring.
     pub(crate) fn bytes(all: &[Self]) -> usize {
         let own = all.iter().map(|log| {
@@ -187,7 +201,7 @@ impl Alone {
         let program = log.recorded_program(&log.tile)?;
         let mut run = TileRun::of_tile(setting, (program, &log.tile), (log.began.clone(), spares))?;
         let first = run.program.wiring.first_join_slot() - log.given.len() as u32;
-        (first..).zip(&log.given).for_each(|(slot, &value)| run.memory.set(slot, value));
+        run.memory.set_all(first, &log.given);
         (run.state.posts_end, run.state.passages) = (first, Some(passages));
         let (mut cursor, until) = (run.start, run.program.wiring.instructions.len() as u32);
         run.execute(setting, &mut self.ledger, &mut cursor, until);
@@ -219,6 +233,13 @@ impl Alone {
     #[inline]
     pub(crate) fn slot(&self, slot: u32) -> Arrival {
         self.tile().memory.get(slot).later(self.base)
+    }
+
+    /// The same for many.
+    pub(crate) fn slots(&self, slots: &[u32]) -> Vec<Arrival> {
+        let mut all = self.tile().memory.get_all(slots);
+        all.iter_mut().for_each(|arrival| arrival.time += self.base);
+        all
     }
 
     /// What set a passage's end, on the run's clock, if its own start did not.

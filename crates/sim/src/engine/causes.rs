@@ -6,7 +6,7 @@
 
 use ripplecast_tile::edges::{Runs, Sources};
 use ripplecast_tile::packed::Short;
-use ripplecast_tile::program::{Code, Instruction, LANES, Mask, lanes_of};
+use ripplecast_tile::program::{Code, Instruction, LANES, Mask};
 
 use super::extras::WaitExtras;
 use super::memory::{Bundle, ByKind};
@@ -156,17 +156,13 @@ pub(super) fn bindings<V: Vector, const PART: bool>(
     mut tape: Tape<'_, PART>,
     tables @ ([times, link_ns, _], prices): ([&[V::Word]; 3], &Prices),
     (bundle, wait): (&Bundle<V::Word>, Instruction),
-    start: &Lanes<V::Word>,
-) -> [(i64, u32); LANES] {
-    let mut all = std::array::from_fn(|lane| (start.get(lane), 0));
-    let mut arrive = |lane: usize, slot: u32, cost_ns: i64| {
-        let ready_ns = row_of(times, slot)[0].into() + cost_ns;
-        all[lane] =
-            std::hint::select_unpredictable(ready_ns >= all[lane].0, (ready_ns, slot), all[lane]);
-    };
+    start: V,
+) -> (V, V::Narrow) {
+    let (mut ready, mut binding) = (start, V::Narrow::splat(0));
     if wait.code == Code::Cut {
         let slot = tape.edges(wait.mask).0.of_lane(1, 0);
-        lanes_of(wait.mask).for_each(|lane| arrive(lane, slot, 0));
+        ready = ready.max(V::splat(row_of(times, slot)[0].into()));
+        binding = V::Narrow::splat(slot.into());
     }
     let extras = WaitExtras::of::<V, PART>(tape, tables, (bundle, wait.mask));
     while tape.code() == Code::Edge {
@@ -179,10 +175,14 @@ pub(super) fn bindings<V: Vector, const PART: bool>(
         }
         let left_out =
             if prices.leaves_edges_out { link_ns.less(V::splat(0), edge.mask) } else { 0 };
-        let costs = costs.lanes();
-        for lane in lanes_of(edge.mask & !left_out) {
-            arrive(lane, sources.of_lane(edge.mask, lane as u32), costs.get(lane));
-        }
+        let slots = match sources {
+            Sources::One(slot) => V::Narrow::splat(slot.into()),
+            Sources::Runs(runs) => slots_of(runs, edge.mask),
+            Sources::Any(pack) => V::Narrow::unpack(pack, edge.mask),
+        };
+        let own = at_sources::<V>(times, sources, edge.mask) + costs;
+        let binds = edge.mask & !left_out & !own.less(ready, edge.mask);
+        (ready, binding) = (ready.with(own, binds), binding.with(slots, binds));
     }
-    all
+    (ready, binding)
 }

@@ -413,22 +413,24 @@ impl<'a, W: Word> Kernel<'a, W> {
         if let Some(log) = self.passages.as_mut().filter(|log| !PART && log.takes(wait.code)) {
             cold_path();
             let (edges, own, index, zero_ns) = (*tape, &*bundle, row.index, self.slots.zero_ns);
-            let (tables, start) = (
-                ([&self.slots.times, self.link_ns, &self.slots.origins], &*self.prices),
-                start.lanes(),
-            );
+            let tables = ([&self.slots.times, self.link_ns, &self.slots.origins], &*self.prices);
             V::apart(
                 #[inline(always)]
                 move || {
-                    let all = bindings::<V, PART>(edges, tables, (own, wait), &start);
-                    log.all.extend(lanes_of(mask).map(|lane| Passage {
+                    let (ready, binding) = bindings::<V, PART>(edges, tables, (own, wait), start);
+                    let (start, ready, binding) = (start.lanes(), ready.lanes(), binding.lanes());
+                    let passage = |lane: usize| Passage {
                         track: (index * LANES + lane) as u32,
-                        phase: Phase(own.phase.0[lane] as u32),
+                        phase: Phase(own.phase.get(lane) as u32),
                         start_ns: zero_ns + start.get(lane),
-                        ready_ns: zero_ns + all[lane].0,
-                        binding: all[lane].1,
+                        ready_ns: zero_ns + ready.get(lane),
+                        binding: binding.get(lane) as u32,
                         is_cut: wait.code == Code::Cut,
-                    }));
+                    };
+                    match mask {
+                        Mask::MAX => log.all.extend((0..LANES).map(passage)),
+                        _ => log.all.extend(lanes_of(mask).map(passage)),
+                    }
                 },
             );
         }
