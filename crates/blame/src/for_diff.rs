@@ -179,7 +179,6 @@ fn is_from_root(class: RouteClass) -> bool {
 
 fn flight_class(class: Class) -> FlightClass {
     let kind = match class.kind {
-        FlightKind::Unlinked => unreachable!("only paths with edges are listed"),
         FlightKind::Message | FlightKind::Block => RouteKind::Message,
         FlightKind::Probe => RouteKind::Envelope,
         FlightKind::Reply => RouteKind::Reply,

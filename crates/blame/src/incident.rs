@@ -12,13 +12,11 @@ use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
 
 use crate::answer::Evidence;
-use crate::flights::explains;
+use crate::flights::{UNLINKED_WAIT_NS, explains};
 use crate::{Result, Run, evidence};
 
 /// A call that lost under one part in so many of a stall did not wait for it.
 const HELD_PARTS: i64 = 16;
-/// Where a call is known to do without a partner, the build gives no shorter wait for it an edge.
-const UNLINKED_WAIT_NS: i64 = 500_000;
 
 /// One step's part of a delay or of a slowdown.
 #[derive(Clone, Copy, Debug)]

@@ -20,7 +20,7 @@ use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::account::{Account, Accountant, Delays, Overrun};
-use crate::flights::{Held, Limits, LinkBounds};
+use crate::flights::{Held, Limits, LinkBounds, pass_bytes, paths_bytes};
 use crate::heat::{HeatSums, Map};
 use crate::waits::{FreeReplay, PathSums};
 use crate::{BlameError, Result, Run, Stored};
@@ -173,6 +173,16 @@ impl Task {
         name.into()
     }
 
+    /// Whether an outcome has many lines for every rank, so that a server should send only one.
+    pub fn has_huge_outcomes(&self) -> bool {
+        matches!(self.job, Job::FlightBounds)
+    }
+
+    /// The memory that merging its outcomes takes, if they are huge.
+    pub fn merging_bytes(&self, plan: &GraphPlan) -> Option<u64> {
+        self.has_huge_outcomes().then(|| paths_bytes(plan))
+    }
+
     /// Whether an outcome has a line for every rank, so that each one more is dear to merge.
     pub fn has_large_outcomes(&self) -> bool {
         !matches!(
@@ -246,10 +256,13 @@ impl Task {
     /// About the most memory that doing it takes.
     pub fn bytes(&self, plan: &GraphPlan, threads: usize) -> u64 {
         let windows = self.parts.iter().cloned().flatten().map(|at| &plan.windows[at as usize]);
-        let window_bytes =
-            windows.map(|it| it.weight()).max().unwrap_or(0) * DETAIL_BYTES_PER_EVENT;
+        let weight = windows.map(|it| it.weight()).max().unwrap_or(0);
+        let window_bytes = weight * DETAIL_BYTES_PER_EVENT;
         match self.job {
             Job::Losses(..) => (self.events(plan) * TABLE_BYTES_PER_EVENT).min(MOST_TABLE_BYTES),
+            Job::FlightBounds | Job::Held(_) => {
+                pass_bytes(plan, weight, (threads, self.parts.len()))
+            }
             _ => window_bytes / 2 * threads.min(self.parts.len()).min(MOST_AT_ONCE) as u64,
         }
     }
@@ -400,8 +413,9 @@ impl Run {
         Ok(self.gather(Job::FlightBounds, self.parts_of(windows))?.flight_bounds)
     }
 
-    pub(crate) fn gather_held(&self, limits: Arc<Limits>, windows: Range<u32>) -> Result<Held> {
-        Ok(self.gather(Job::Held(limits), self.parts_of(windows))?.held)
+    pub(crate) fn gather_held(&self, limits: Arc<Limits>, windows: &[Range<u32>]) -> Result<Held> {
+        let parts = windows.iter().flat_map(|own| self.parts_of(own.clone())).collect();
+        Ok(self.gather(Job::Held(limits), parts)?.held)
     }
 
     fn parts_of(&self, windows: Range<u32>) -> Vec<Range<u32>> {

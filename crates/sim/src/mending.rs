@@ -74,6 +74,23 @@ impl Model {
         self.has_recorded_work(&self.variants[0]) && self.variants[0].cuts.is_empty()
     }
 
+    /// Whether the first variant slows no calls but on all ranks and in all steps.
+    pub fn slows_calls_alike(&self) -> bool {
+        let rules = self.variants[0].rules.iter();
+        let mut of_calls = rules.filter(|rule| matches!(rule.change, Change::SlowComm { .. }));
+        of_calls.all(|rule| matches!(rule.selection.limits(), [false, false, _]))
+    }
+
+    /// The least and the most by which it then scales the calls and transfers in a region.
+    pub fn call_factors(&self, region: RegionId) -> [f64; 2] {
+        let rules = self.variants[0].rules.iter().filter(|rule| rule.selection.has_region(region));
+        rules.fold([1.; 2], |all, rule| match rule.change {
+            Change::SlowComm { factor, kind: None } => all.map(|own| own * factor),
+            Change::SlowComm { .. } => [0, 1].map(|at| all[at] * rule.factors()[at]),
+            _ => all,
+        })
+    }
+
     /// The columns that some rules change, if those are all of calls.
     pub(crate) fn calls_changed_by(&self, rules: &Rules) -> Option<Vec<Column>> {
         let mut columns = BTreeSet::new();

@@ -1,12 +1,14 @@
 //! The first pass: how quick each path's flights are known to have been, and so from when on one is slower.
 
-use itertools::{EitherOrBoth, Itertools};
-use ripplecast_tile::{GraphPlan, Shard};
+use itertools::Itertools;
+use rayon::prelude::*;
+use ripplecast_tile::{GraphPlan, WindowId};
 use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::closing::{Class, Closing, FlightKind, Path};
+use super::closing::{Class, Closing, Path};
+use super::packing::{self, Figures};
 use crate::stats::median_ns;
 
 /// Flights on one path differ by one part in so many, and by this time, for no reason that anybody could mend.
@@ -16,56 +18,64 @@ const SCATTER_NS: i64 = 1_000;
 const UNLIKE_TIMES: i64 = 4;
 const UNLIKE_NS: i64 = 20_000;
 /// The build gives a wait for a third rank, or for a partner's next call, an edge only from this length on.
-pub(super) const UNSEEN_WAIT_NS: i64 = 50_000;
+const UNSEEN_WAIT_NS: i64 = 50_000;
 
 fn with_scatter(ns: i64) -> i64 {
     ns + ns / SCATTER_PARTS + SCATTER_NS
 }
 
-/// Whether a lower bound proves a flight slower than those of another run, which may differ by a quarter.
-pub fn is_slower(at_least_ns: i64, at_most_ns: i64) -> bool {
-    at_least_ns > at_most_ns + at_most_ns / 4 + SCATTER_NS
-}
-
 /// The lowest level that two times in a row keep. A single quick one may be luck.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Level {
     first_ns: i64,
     last_ns: i64,
-    lowest_ns: Option<i64>,
+    /// [`NONE`] of a single time.
+    lowest_ns: i64,
 }
+
+const NONE: i64 = i64::MAX;
+/// The longest times only spare the second pass some paths, so they travel rounded up to so many bits less.
+const LONGEST_SHIFT: u32 = 8;
 
 impl Level {
     fn of(ns: i64) -> Self {
-        Self { first_ns: ns, last_ns: ns, lowest_ns: None }
+        Self { first_ns: ns, last_ns: ns, lowest_ns: NONE }
     }
 
-    #[inline]
+    #[inline(always)]
     fn append(&mut self, later: Self) {
-        let [own_ns, later_ns] = [self.lowest_ns, later.lowest_ns].map(|ns| ns.unwrap_or(i64::MAX));
-        self.lowest_ns = Some(self.last_ns.max(later.first_ns).min(own_ns).min(later_ns));
+        self.lowest_ns = self.last_ns.max(later.first_ns).min(self.lowest_ns).min(later.lowest_ns);
         self.last_ns = later.last_ns;
     }
 
     fn ns(&self) -> i64 {
-        self.lowest_ns.unwrap_or(self.first_ns)
+        if self.lowest_ns == NONE { self.first_ns } else { self.lowest_ns }
+    }
+
+    /// The level, and how far each end lies below it. An end above it can be part of no lower pair.
+    fn figures(&self) -> [i64; 3] {
+        [self.ns(), (self.ns() - self.first_ns).max(0), (self.ns() - self.last_ns).max(0)]
+    }
+
+    fn of_figures([ns, first_ns, last_ns]: [i64; 3], is_single: bool) -> Self {
+        let lowest_ns = if is_single { NONE } else { ns };
+        Self { first_ns: ns - first_ns, last_ns: ns - last_ns, lowest_ns }
     }
 }
 
 /// What is known of one path's flights.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Bounds {
     flight: Level,
     stay: Level,
-    /// The most that a call was blocked after a flight had set out, and after all its causes.
+    /// No call was blocked for longer after a flight had set out, and after all its causes.
     longest_ns: [i64; 2],
-    /// The least of its lower bounds.
+    /// The least of its lower bounds, or [`NONE`].
     shortest_ns: i64,
     may_wait_unseen: bool,
-    pub messages: u64,
     /// The calls that were blocked and whose last flight to set out was on this path, and the sum of their lower bounds.
-    /// Each bound is true of some flight of its call.
-    pub blocked: u64,
+    /// Each bound is true of some flight of its call. These two do not leave their server.
+    pub blocked: u32,
     pub at_least_ns: i64,
 }
 
@@ -77,84 +87,171 @@ impl Bounds {
 
     /// Two calls in a row that completed them went on for at most so long after their causes. That is the library's
     /// overhead, with any transfer that it moves only inside the call.
-    pub fn stay_ns(&self) -> i64 {
+    fn stay_ns(&self) -> i64 {
         self.stay.ns()
     }
 
-    #[inline]
+    #[inline(always)]
     fn append(&mut self, later: &Self) {
         self.flight.append(later.flight);
         self.stay.append(later.stay);
         self.longest_ns = [0, 1].map(|at| self.longest_ns[at].max(later.longest_ns[at]));
         self.shortest_ns = self.shortest_ns.min(later.shortest_ns);
         self.may_wait_unseen |= later.may_wait_unseen;
-        self.messages += later.messages;
-        self.blocked += later.blocked;
+        self.blocked = self.blocked.saturating_add(later.blocked);
         self.at_least_ns += later.at_least_ns;
     }
 }
 
-/// The bounds of one shard's paths, by track.
-pub(super) struct Gathering(Vec<FxHashMap<Path, Bounds>>);
+impl Figures for Bounds {
+    const COUNT: usize = 10;
 
-impl Gathering {
-    pub fn new(shard: &Shard) -> Self {
-        Self(vec![FxHashMap::default(); shard.ranks.len()])
+    #[inline]
+    fn figure(&self, at: usize) -> i64 {
+        let flags = [self.flight.lowest_ns == NONE, self.may_wait_unseen, self.shortest_ns == NONE];
+        match at {
+            0..3 => self.flight.figures()[at],
+            3..6 => self.stay.figures()[at - 3],
+            6 | 7 => -(-self.longest_ns[at - 6] >> LONGEST_SHIFT),
+            8 if self.shortest_ns == NONE => 0,
+            8 => self.shortest_ns - self.flight.ns(),
+            _ => flags.into_iter().rfold(0, |all, flag| all << 1 | i64::from(flag)),
+        }
     }
 
+    #[inline]
+    fn of(figure: impl Fn(usize) -> i64) -> Self {
+        let [is_single, may_wait_unseen, never_blocked] = [1, 2, 4].map(|bit| figure(9) & bit != 0);
+        Self {
+            flight: Level::of_figures([0, 1, 2].map(&figure), is_single),
+            stay: Level::of_figures([3, 4, 5].map(&figure), is_single),
+            longest_ns: [6, 7].map(|at| figure(at) << LONGEST_SHIFT),
+            shortest_ns: if never_blocked { NONE } else { figure(0) + figure(8) },
+            may_wait_unseen,
+            blocked: 0,
+            at_least_ns: 0,
+        }
+    }
+}
+
+/// The bounds of one shard's paths, in the order in which they first came.
+#[derive(Default)]
+pub(super) struct Gathering {
+    paths: Vec<(Path, Bounds)>,
+    /// For each, the place of the one that followed it last time. In a loop that spares nearly every search.
+    nexts: Vec<u32>,
+    last: usize,
+    places: FxHashMap<Path, u32>,
+    has_unlinked: bool,
+}
+
+impl Gathering {
+    /// What each of a job's paths takes while its bounds are gathered and sent.
+    pub const PATH_BYTES: u64 = 2 * size_of::<(Path, Bounds)>() as u64 + 96;
+
+    #[inline(always)]
     pub fn add(&mut self, call: &Closing) {
         let blocked_ns = call.blocked_until_ns - call.ready_ns;
         let last = call.flights.iter().position_max_by_key(|flight| flight.latest_ns);
+        self.has_unlinked |= last.is_none() && blocked_ns > 0;
         for (at, flight) in call.flights.iter().enumerate() {
             let at_least_ns = call.blocked_until_ns - flight.latest_ns;
             let is_counted = blocked_ns > SCATTER_NS && last == Some(at);
             let bounds = Bounds {
                 flight: Level::of(call.end_ns - flight.earliest_ns),
-                stay: Level::of((call.blocked_until_ns - call.ready_ns).max(0)),
+                stay: Level::of(blocked_ns.max(0)),
                 longest_ns: if blocked_ns > 0 { [at_least_ns, blocked_ns] } else { [0; 2] },
-                shortest_ns: if blocked_ns > SCATTER_NS { at_least_ns } else { i64::MAX },
+                shortest_ns: if blocked_ns > SCATTER_NS { at_least_ns } else { NONE },
                 may_wait_unseen: flight.may_wait_unseen,
-                messages: 1,
                 blocked: is_counted.into(),
                 at_least_ns: if is_counted { at_least_ns } else { 0 },
             };
-            let known = self.0[call.track].entry(flight.path);
-            known.and_modify(|known| known.append(&bounds)).or_insert(bounds);
+            let likeliest = self.nexts.get(self.last).map_or(0, |&next| next as usize);
+            match self.paths.get_mut(likeliest).filter(|known| known.0 == flight.path) {
+                Some((_, known)) => {
+                    known.append(&bounds);
+                    self.last = likeliest;
+                }
+                None => self.seek(flight.path, bounds),
+            }
         }
+    }
+
+    #[inline(never)]
+    fn seek(&mut self, path: Path, bounds: Bounds) {
+        let place = *self.places.entry(path).or_insert(self.paths.len() as u32);
+        match self.paths.get_mut(place as usize) {
+            Some((_, known)) => known.append(&bounds),
+            None => {
+                self.paths.push((path, bounds));
+                self.nexts.push(0);
+            }
+        }
+        self.nexts[self.last] = place;
+        self.last = place as usize;
+    }
+
+    /// Whether a call without flights has come since it was last asked.
+    pub fn take_unlinked(&mut self) -> bool {
+        std::mem::take(&mut self.has_unlinked)
     }
 }
 
-/// The bounds of all paths in some consecutive windows. Its size does not depend on how many those are.
+/// The bounds of all paths in some consecutive windows. Its size hardly depends on how many those are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LinkBounds(Vec<(Path, Bounds)>);
+pub struct LinkBounds {
+    #[serde(with = "packing")]
+    paths: Vec<(Path, Bounds)>,
+    /// Ascending: the windows that have a long call without flights.
+    pub(super) unlinked: Vec<u32>,
+}
 
 impl LinkBounds {
-    pub(super) fn of(shards: Vec<Gathering>) -> Self {
-        let all = shards.into_iter().flat_map(|shard| shard.0).flatten();
-        Self(all.sorted_unstable_by_key(|(path, _)| *path).collect())
+    pub(super) fn of(mut shards: Vec<Gathering>, unlinked: Vec<u32>) -> Self {
+        shards.par_iter_mut().for_each(|shard| shard.paths.sort_unstable_by_key(|own| own.0));
+        let mut paths = Vec::with_capacity(shards.iter().map(|shard| shard.paths.len()).sum());
+        shards.into_iter().for_each(|shard| paths.extend(shard.paths));
+        // Most shards have consecutive ranks.
+        if !paths.is_sorted_by_key(|own| own.0.rank) {
+            paths.sort_by_key(|own| own.0.rank);
+        }
+        Self { paths, unlinked }
     }
 
     /// Ascending.
     pub fn iter(&self) -> impl Iterator<Item = (&Path, &Bounds)> {
-        let linked = self.0.iter().filter(|(path, _)| path.class.kind != FlightKind::Unlinked);
-        linked.map(|(path, bounds)| (path, bounds))
+        self.paths.iter().map(|(path, bounds)| (path, bounds))
     }
 
     pub(super) fn bytes(&self) -> usize {
-        size_of_val(&*self.0)
+        size_of_val(&*self.paths)
     }
 
     /// Takes in those of the windows that follow.
     pub(crate) fn merge(&mut self, later: Self) {
-        let earlier = std::mem::take(&mut self.0).into_iter();
-        let paths = earlier.merge_join_by(later.0, |left, right| left.0.cmp(&right.0));
-        let join = |both: EitherOrBoth<(Path, Bounds)>| {
-            both.reduce(|(path, mut bounds), later| {
-                bounds.append(&later.1);
-                (path, bounds)
-            })
-        };
-        self.0 = paths.map(join).collect();
+        self.unlinked.extend(later.unlinked);
+        if self.paths.is_empty() {
+            self.paths = later.paths;
+            return;
+        }
+        // A loop has the same paths all the time, so most are merged in their places.
+        let (mut next, mut new) = (0, Vec::new());
+        for (path, bounds) in later.paths {
+            if self.paths.get(next).is_some_and(|known| known.0 != path) {
+                next += self.paths[next..].iter().take_while(|known| known.0 < path).count();
+            }
+            match self.paths.get_mut(next).filter(|known| known.0 == path) {
+                Some((_, known)) => {
+                    known.append(&bounds);
+                    next += 1;
+                }
+                None => new.push((path, bounds)),
+            }
+        }
+        if !new.is_empty() {
+            let known = std::mem::take(&mut self.paths).into_iter();
+            self.paths = known.merge_by(new, |left, right| left.0 <= right.0).collect();
+        }
     }
 
     /// By class of messages, the median path's two levels.
@@ -171,9 +268,6 @@ impl LinkBounds {
     pub(super) fn limits(&self, plan: &GraphPlan) -> Limits {
         let medians_ns = self.medians_ns();
         let limit = |&(path, bounds): &(Path, Bounds)| {
-            if path.class.kind == FlightKind::Unlinked {
-                return Some((path, Limit::UNLINKED));
-            }
             let levels_ns = [bounds.at_most_ns(), bounds.stay_ns()];
             let mut own_ns = levels_ns.map(with_scatter);
             // If no flight near its level blocked a call, that level is the length of the work that hid them.
@@ -190,13 +284,13 @@ impl LinkBounds {
             let is_passed = (0..2).all(|at| bounds.longest_ns[at] > quickest_ns[at]);
             is_passed.then_some((path, Limit { quickest_ns, own_ns, any_ns, doubt_ns }))
         };
-        Limits(Some(self.0.iter().filter_map(limit).collect()))
+        Limits::Of(self.paths.iter().filter_map(limit).collect(), self.unlinked.clone())
     }
 }
 
 /// The most that a flight takes, and that its call stays after its causes, unless it is slower.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Limit {
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Limit {
     /// With no room for scatter. A flight within this was certainly no slower.
     pub quickest_ns: [i64; 2],
     /// By the path's own other flights.
@@ -208,29 +302,57 @@ pub(super) struct Limit {
 }
 
 impl Limit {
-    /// Such a call proves nothing, and clears nothing.
-    const UNLINKED: Self =
-        Self { quickest_ns: [0; 2], own_ns: [0; 2], any_ns: [0; 2], doubt_ns: i64::MAX / 2 };
-
-    /// Below every path's: all that a call stays after its causes may have been lost.
-    pub const LOWEST: Self = Self { quickest_ns: [i64::MIN / 2, 0], ..Self::UNLINKED };
+    /// Below every path's: all that a call stays after its causes may have been lost, and nothing is proven.
+    pub const LOWEST: Self = Self {
+        quickest_ns: [i64::MIN / 2, 0],
+        own_ns: [0; 2],
+        any_ns: [0; 2],
+        doubt_ns: i64::MAX / 2,
+    };
 }
 
-/// Those of the paths on which a flight may have been slower, ascending. `None` gives all the [lowest](Limit::LOWEST).
+impl Figures for Limit {
+    const COUNT: usize = 7;
+
+    fn figure(&self, at: usize) -> i64 {
+        match at {
+            0 | 1 => self.quickest_ns[at],
+            2 | 3 => self.any_ns[at - 2] - self.quickest_ns[at - 2],
+            4 | 5 => self.own_ns[at - 4] - self.any_ns[at - 4],
+            _ => self.doubt_ns,
+        }
+    }
+
+    fn of(figure: impl Fn(usize) -> i64) -> Self {
+        let quickest_ns = [0, 1].map(&figure);
+        let any_ns = [0, 1].map(|at| quickest_ns[at] + figure(2 + at));
+        let own_ns = [0, 1].map(|at| any_ns[at] + figure(4 + at));
+        Self { quickest_ns, own_ns, any_ns, doubt_ns: figure(6) }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Limits(Option<Vec<(Path, Limit)>>);
+pub(crate) enum Limits {
+    /// Those of the paths on which a flight may have been slower, and the windows that have a long call without any.
+    /// Both ascend.
+    Of(#[serde(with = "packing")] Vec<(Path, Limit)>, Vec<u32>),
+    /// All have the [lowest](Limit::LOWEST).
+    Lowest,
+}
 
 impl Limits {
-    pub(super) fn none() -> Self {
-        Self(None)
-    }
-
     pub(super) fn is_empty(&self) -> bool {
-        self.0.as_ref().is_some_and(Vec::is_empty)
+        matches!(self, Self::Of(all, _) if all.is_empty())
     }
 
+    /// Whether even a rank that has none may have been held in a window.
+    pub(super) fn concern_all(&self, window: WindowId) -> bool {
+        !matches!(self, Self::Of(_, unlinked) if unlinked.binary_search(&window.0).is_err())
+    }
+
+    /// `None` if all have the lowest.
     pub(super) fn of(&self, rank: RankId) -> Option<&[(Path, Limit)]> {
-        let all = self.0.as_ref()?;
+        let Self::Of(all, _) = self else { return None };
         let later = &all[all.partition_point(|(path, _)| path.rank < rank)..];
         Some(&later[..later.partition_point(|(path, _)| path.rank == rank)])
     }

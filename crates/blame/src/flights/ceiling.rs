@@ -25,6 +25,10 @@ pub(super) struct Ceilings {
 impl Run {
     /// The [open time](Slower::open_ns) of all a phase's flights is no more than this, and nor is what they prove.
     pub fn flight_ceiling_ns(&self, phase: Phase) -> Result<i64> {
+        self.measured_ceiling_ns(phase).map(|ns| self.scaled_ceiling_ns(ns))
+    }
+
+    fn measured_ceiling_ns(&self, phase: Phase) -> Result<i64> {
         let (summary, known) = (&self.summary, self.known_ceilings());
         if let Some(&ns) = known.ns.get(&phase) {
             return Ok(ns);
@@ -33,7 +37,7 @@ impl Run {
         if windows.is_empty() {
             return Ok(0);
         }
-        let held = self.gather_held(Arc::new(Limits::none()), windows.clone())?;
+        let held = self.gather_held(Arc::new(Limits::Lowest), std::slice::from_ref(&windows))?;
         let (flights, mut all) = (held.finish(&summary.plan), Ceilings::clone(&known));
         let met = summary.plan.phases_in(windows.clone()).into_iter();
         let met = met.flat_map(|phases| phases.start().0..=phases.end().0).map(Phase);
@@ -58,7 +62,7 @@ impl Run {
     ) -> Result<bool> {
         let known = self.known_ceilings();
         if let Some(&ns) = known.ns.get(&phase) {
-            return Ok(is_enough(ns));
+            return Ok(is_enough(self.scaled_ceiling_ns(ns)));
         }
         let events = known.events + self.summary.events_in(self.windows_with(phase));
         Ok(self.step_flights.is_some()

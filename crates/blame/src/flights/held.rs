@@ -9,9 +9,9 @@ use ripplecast_tile::{GraphPlan, Phase, RegionId, Shard, WindowId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
-use super::bounds::{Limit, Limits, UNSEEN_WAIT_NS};
-use super::closing::{Closing, FlightKind, Path};
-use super::{Flights, Slower};
+use super::bounds::{Limit, Limits};
+use super::closing::{Closing, Path};
+use super::{Flights, Slower, UNLINKED_WAIT_NS};
 use crate::Summary;
 
 /// What one rank lost in one region.
@@ -61,13 +61,20 @@ impl<'a> Holding<'a> {
     }
 
     pub fn has_limits(&self) -> bool {
-        self.limits.iter().any(|limits| limits.is_none_or(|limits| !limits.is_empty()))
+        self.limits.iter().flatten().any(|limits| !limits.is_empty())
     }
 
     /// Notes a call if it may have been held. It was not, unless it outlasted the limits of all its flights.
     pub fn add(&mut self, call: &Closing) {
         let (limits, until_ns) = (self.limits[call.track], call.blocked_until_ns);
         let (mut soonest, mut sure_ns, mut own_sure_ns) = ((i64::MIN, None), i64::MIN, i64::MIN);
+        if call.flights.is_empty() {
+            // It proves nothing, and clears nothing.
+            (soonest.0, sure_ns, own_sure_ns) = (call.ready_ns, until_ns, until_ns);
+        }
+        if until_ns <= call.ready_ns {
+            return;
+        }
         for flight in call.flights {
             let limit = limits.map_or(Ok(Limit::LOWEST), |all| {
                 all.binary_search_by(|(path, _)| path.cmp(&flight.path)).map(|at| all[at].1)
@@ -87,11 +94,11 @@ impl<'a> Holding<'a> {
             [soonest.0, sure_ns, own_sure_ns].map(|due_ns| (until_ns - due_ns).max(0));
         let [excess_ns, spent_ns] =
             if ns > 0 { [most_ns, call.end_ns - call.ready_ns] } else { [0; 2] };
-        let (path, worst) = (call.flights[0].path, (ns, soonest.1));
-        let relaying_ns = if call.may_relay && most_ns < UNSEEN_WAIT_NS { most_ns } else { 0 };
-        let [most_ns, unlinked_ns] =
-            if path.class.kind == FlightKind::Unlinked { [0, most_ns] } else { [most_ns, 0] };
-        let may_be_larger = ns > 0 && path.class.may_grow_unseen();
+        let (first, worst) = (call.flights.first(), (ns, soonest.1));
+        let may_have_waited = call.may_relay && ns == 0 && most_ns <= UNLINKED_WAIT_NS;
+        let relaying_ns = if may_have_waited { most_ns } else { 0 };
+        let [most_ns, unlinked_ns] = if first.is_none() { [0, most_ns] } else { [most_ns, 0] };
+        let may_be_larger = ns > 0 && first.is_some_and(|it| it.path.class.may_grow_unseen());
         let cell = Cell {
             ns,
             most_ns,
@@ -103,7 +110,7 @@ impl<'a> Holding<'a> {
             worst,
             may_be_larger,
         };
-        let key = (call.phase, path.class.region, path.rank);
+        let key = (call.phase, call.region, call.rank);
         match self.cells.last_mut().filter(|last| last.0 == key) {
             Some((_, last)) => last.add(cell),
             None => self.cells.push((key, cell)),

@@ -10,7 +10,7 @@ use ripplecast_tile::Phase;
 use ripplecast_trace::ChunkHash;
 
 use super::ceiling::Ceilings;
-use super::{Flights, Held, LinkBounds, has_recorded_flights};
+use super::{Flights, LinkBounds};
 use crate::answer::Interval;
 use crate::run::TableOf;
 use crate::{Result, Run};
@@ -25,6 +25,14 @@ struct Lasting {
     windows: u32,
     hash: ChunkHash,
     bounds: LinkBounds,
+}
+
+/// For `coalesce`, of ranges that ascend by their starts.
+fn joined(
+    one: Range<u32>,
+    next: Range<u32>,
+) -> std::result::Result<Range<u32>, (Range<u32>, Range<u32>)> {
+    if next.start <= one.end { Ok(one.start..one.end.max(next.end)) } else { Err((one, next)) }
 }
 
 fn hash_of(job: &GrowingJob, windows: u32) -> Option<ChunkHash> {
@@ -57,7 +65,7 @@ impl FlightCache {
 }
 
 impl Run {
-    /// They are measured once for a run, and once for a recording and all its what-ifs that change no call.
+    /// They are measured once for a run, and once for a recording and all its what-ifs that change all calls alike or none.
     pub fn flights(&self) -> Result<Arc<Flights>> {
         self.step_flights.clone().map_or_else(|| self.all_flights(), Ok)
     }
@@ -71,9 +79,9 @@ impl Run {
         let flights = Arc::new(self.measure_flights(std::iter::once(self.all_windows()))?);
         self.cache.flights.whole.insert(&self.flights_key(), flights.clone(), flights.bytes());
         if let Some(tables) = &self.tables {
-            tables.save_flights(has_recorded_flights(self.replayer.scenario()), flights.clone());
+            tables.save_flights(self.has_recorded_flights(), flights.clone());
         }
-        Ok(flights)
+        Ok(self.scaled(flights))
     }
 
     /// The same run for a question about some steps, which knows only their flights and the usual step's. A snapshot so
@@ -91,14 +99,8 @@ impl Run {
             None if self.growing_job().is_none() => self.all_flights()?,
             None => {
                 let windows = phases.iter().map(|own| summary.windows_of(own));
-                let windows =
-                    windows.sorted_by_key(|own| own.start).coalesce(|one, next| {
-                        match next.start <= one.end {
-                            true => Ok(one.start..one.end.max(next.end)),
-                            false => Err((one, next)),
-                        }
-                    });
-                Arc::new(self.measure_flights(windows)?)
+                let windows = windows.sorted_by_key(|own| own.start).coalesce(joined);
+                self.scaled(Arc::new(self.measure_flights(windows)?))
             }
         };
         let mut run = self.copy();
@@ -126,33 +128,34 @@ impl Run {
 
     /// Takes ascending windows. The sums are whole for the phases that lie within those.
     fn measure_flights(&self, windows: impl Iterator<Item = Range<u32>>) -> Result<Flights> {
-        let (limits, mut held) =
-            (Arc::new(self.flight_bounds()?.limits(&self.summary.plan)), Held::default());
-        for windows in windows.filter(|_| !limits.is_empty()) {
-            held.merge(self.gather_held(limits.clone(), windows)?);
+        let (plan, bounds) = (&self.summary.plan, self.flight_bounds()?);
+        let (limits, mut windows) = (bounds.limits(plan), Vec::from_iter(windows));
+        if limits.is_empty() {
+            // Only calls without flights are left to sum.
+            let wanted =
+                bounds.unlinked.iter().filter(|at| windows.iter().any(|it| it.contains(at)));
+            windows = Vec::from_iter(wanted.map(|&at| at..at + 1).coalesce(joined));
         }
-        Ok(held.finish(&self.summary.plan))
+        Ok(self.gather_held(Arc::new(limits), &windows)?.finish(plan))
     }
 
     /// Those of the whole run, if any question has needed them.
     pub fn known_flights(&self) -> Option<Arc<Flights>> {
-        self.cache.flights.whole.peek(&self.flights_key()).or_else(|| {
-            let of_recording = has_recorded_flights(self.replayer.scenario());
+        let known = self.cache.flights.whole.peek(&self.flights_key()).or_else(|| {
+            let of_recording = self.has_recorded_flights();
             let flights = Arc::new(self.tables.as_ref()?.load_flights(of_recording)?);
             self.cache.flights.whole.insert(&self.flights_key(), flights.clone(), flights.bytes());
             Some(flights)
-        })
+        });
+        known.map(|flights| self.scaled(flights))
     }
 
     pub(super) fn flights_key(&self) -> TableOf {
-        self.table_key(has_recorded_flights(self.replayer.scenario()))
+        self.table_key(self.has_recorded_flights())
     }
 
     fn growing_job(&self) -> Option<GrowingJob> {
-        self.tables
-            .as_ref()
-            .filter(|_| has_recorded_flights(self.replayer.scenario()))?
-            .growing_job()
+        self.tables.as_ref().filter(|_| self.has_recorded_flights())?.growing_job()
     }
 
     fn all_windows(&self) -> Range<u32> {

@@ -13,27 +13,29 @@ mod ceiling;
 mod closing;
 mod held;
 mod kept;
+mod packing;
+mod passes;
+mod what_ifs;
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 
-use rayon::prelude::*;
-use ripplecast_sim::{Costs, Model, Scenario, SimError};
-use ripplecast_tile::{Phase, RegionId, ShardId, WindowId};
+use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::bounds::Limits;
-pub use self::bounds::{Bounds, LinkBounds, is_slower};
-use self::closing::Closing;
+pub use self::bounds::{Bounds, LinkBounds};
 pub use self::closing::{Class, FlightKind, Path};
 pub(crate) use self::held::Held;
-use self::held::Holding;
 pub(crate) use self::kept::FlightCache;
-use crate::tasks::MOST_AT_ONCE;
+pub(crate) use self::passes::{pass_bytes, paths_bytes};
 use crate::{Result, Run};
 
 /// Goes up whenever the same run would give other [`Flights`], or those get another layout.
 pub const FLIGHTS_VERSION: u32 = 2;
+
+/// Where a call is known to do without a partner, the build gives no shorter wait for it an edge.
+pub(crate) const UNLINKED_WAIT_NS: i64 = 500_000;
 
 /// The time by which slower flights held up the calls of one region and phase.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,15 +143,6 @@ pub(crate) fn explains(most_ns: i64, lost_ns: i64) -> bool {
     4 * most_ns >= lost_ns
 }
 
-/// Whether a run's flights are the recording's. Other compute only uncovers or hides transfers, whose lengths a replay
-/// takes from the model. Jitter and `--network` are no part of the job, as in the loss table.
-fn has_recorded_flights(scenario: &Scenario) -> bool {
-    let Scenario { slow_comm, mend, shorten, trim, remove_stall, costs, .. } = scenario;
-    [slow_comm, mend, shorten, trim, remove_stall].iter().all(|clauses| clauses.is_empty())
-        && *costs != Some(Costs::Model)
-        && ripplecast_sim::reshape::Reshape::of(scenario).is_none()
-}
-
 impl Run {
     /// How much of a step's length beyond the usual one went to flights by both measures, if that is at least some time.
     pub(crate) fn lengthened_ns(&self, step: usize, least_ns: i64) -> Result<Option<i64>> {
@@ -171,82 +164,4 @@ impl Run {
         Ok(self.flights_may_lose(phase, |ns| 2 * ns >= lost_ns)?
             && self.flights()?.prove(phase..=phase, lost_ns))
     }
-
-    pub(crate) fn flight_bounds_here(&self, parts: &[Range<u32>]) -> Result<LinkBounds> {
-        let of_parts = |parts| {
-            let shards = &self.summary.plan.shards;
-            let mut all = Vec::from_iter(shards.iter().map(bounds::Gathering::new));
-            self.each_closing(parts, &mut all, |_| true, bounds::Gathering::add, |_, _| {})?;
-            Ok(LinkBounds::of(all))
-        };
-        in_chunks(parts).map(of_parts).try_reduce(LinkBounds::default, |mut all, later| {
-            all.merge(later);
-            Ok(all)
-        })
-    }
-
-    pub(crate) fn held_here(&self, parts: &[Range<u32>], limits: &Limits) -> Result<Held> {
-        let shards = &self.summary.plan.shards;
-        let of_parts = |parts| {
-            let mut all = Vec::from_iter(shards.iter().map(|shard| Holding::new(shard, limits)));
-            let mut held = Held::default();
-            self.each_closing(
-                parts,
-                &mut all,
-                Holding::has_limits,
-                Holding::add,
-                |window, all| held.merge(Held::of_window(&self.summary, window, all)),
-            )?;
-            Ok(held)
-        };
-        in_chunks(parts).map(of_parts).try_reduce(Held::default, |mut all, later| {
-            all.merge(later);
-            Ok(all)
-        })
-    }
-
-    /// Hands each call that completes any flights to its shard's sum, in its rank's order.
-    fn each_closing<Sum: Send>(
-        &self,
-        parts: &[Range<u32>],
-        sums: &mut [Sum],
-        is_wanted: impl Fn(&Sum) -> bool,
-        add: impl Fn(&mut Sum, &Closing) + Sync,
-        mut after_window: impl FnMut(WindowId, &mut [Sum]),
-    ) -> Result<()> {
-        let (plan, scenario) = (&self.summary.plan, self.replayer.scenario());
-        let is_recorded = has_recorded_flights(scenario);
-        let has_noise = !is_recorded && !scenario.jitter.is_empty();
-        let first = WindowId(parts[0].start);
-        let recording = || Model::new(plan.clone(), &Scenario::default()).map_err(SimError::from);
-        let mut walk = match is_recorded {
-            true => self.replayer.recorded_walk(recording()?, first),
-            false => self.replayer.walk(first)?,
-        };
-        for window in parts.iter().cloned().flatten().map(WindowId) {
-            assert_eq!(walk.next_window(), window, "the parts are consecutive");
-            let detail = self.step(&mut walk, true)?.detail.expect("the step was in detail");
-            let wanted =
-                Vec::from_iter((0..sums.len() as u32).filter(|&at| is_wanted(&sums[at as usize])));
-            for run in wanted.chunk_by(|one, next| one + 1 == *next) {
-                detail.expand(run[0]..run[run.len() - 1] + 1)?;
-            }
-            sums.par_iter_mut().enumerate().try_for_each(|(at, sum)| -> Result<()> {
-                let shard = ShardId(at as u32);
-                let Some(times) = detail.expanded(shard) else { return Ok(()) };
-                let priced = has_noise.then(|| self.replayer.priced((window, shard), &times.tile));
-                let (ranks, priced) = (&plan.shards[at].ranks, priced.transpose()?);
-                closing::each((times, priced.as_ref()), (ranks, plan.ranks()), |call| {
-                    add(sum, call)
-                });
-                Ok(())
-            })?;
-            after_window(window, sums);
-        }
-        Ok(())
-    }
-}
-
-fn in_chunks(parts: &[Range<u32>]) -> impl ParallelIterator<Item = &[Range<u32>]> {
-    parts.par_chunks(parts.len().div_ceil(MOST_AT_ONCE).max(1))
 }

@@ -71,7 +71,8 @@ fn flights_are_the_same_whatever_the_windows() {
         let [own, whole, short] =
             Built::variants(&Mixed::draw(seed).execution.table.import().unwrap());
         for other in [whole, short] {
-            assert_eq!(own.run.flight_bounds().unwrap(), other.run.flight_bounds().unwrap());
+            let [own_bounds, others] = [&own, &other].map(|it| it.run.flight_bounds().unwrap());
+            assert!(own_bounds.iter().eq(others.iter()));
             assert_eq!(own.run.flights().unwrap(), other.run.flights().unwrap());
         }
     });

@@ -30,6 +30,7 @@ use super::{cells, route};
 use crate::Server;
 use crate::calls::NO_TIMEOUT;
 use crate::dispatch::Dispatcher;
+use crate::memory::{self, User};
 use crate::run::{source_failure, stopping};
 
 /// Each of the scheduler's tasks is one share.
@@ -212,6 +213,9 @@ impl Gathering {
         are_teams: bool,
     ) -> Result<Outcome, ApiError> {
         let (server, plan) = (&self.opened.server, &self.opened.summary.plan);
+        // It cannot wait for memory, which the shares that it hands out may hold.
+        let _merging =
+            task.merging_bytes(plan).map(|it| memory::reserve_now(server, User::Other, it));
         let mut order = Vec::from_iter(0..shares.len());
         order.sort_by_key(|&at| shares[at].servers[0]);
         let sorted = Vec::from_iter(order.iter().map(|&at| &shares[at]));
