@@ -138,7 +138,11 @@ impl WindowDetail {
     pub fn expand(&self, shards: Range<u32>) -> Result<(), SimError> {
         let is_new = |&shard: &u32| self.shards[shard as usize].get().is_none();
         let Some(first) = shards.clone().find(is_new) else { return Ok(()) };
-        let tiles = self.tiles(first..shards.end)?;
+        let tiles = self.source.read(&Read {
+            window: self.window,
+            shards: first..shards.end,
+            part: Part::Detail,
+        })?;
         let each = (first..shards.end).into_par_iter().zip(tiles).filter(|own| is_new(&own.0));
         each.try_for_each_init(
             || Alone::new(self.model.plan()),
@@ -156,12 +160,7 @@ impl WindowDetail {
         )
     }
 
-    /// Those of some shards, with their detail. It may block.
-    pub fn tiles(&self, shards: Range<u32>) -> Result<Vec<Bytes>, SimError> {
-        self.source.read(&Read { window: self.window, shards, part: Part::Detail })
-    }
-
-    /// Decodes and times the events of one of those, and keeps nothing.
+    /// Decodes and times the events of a shard's whole tile, and keeps nothing.
     pub fn expand_once(
         &self,
         (shard, tile): (ShardId, &Bytes),

@@ -8,6 +8,7 @@
 mod amend;
 mod balance;
 mod calibration;
+mod calls;
 mod detail;
 mod digest;
 mod divided;
@@ -41,6 +42,7 @@ mod work;
 pub use amend::WaitBatch;
 pub use balance::MAX_BALANCED;
 pub use calibration::Calibration;
+pub use calls::{CallSink, Calls, Cause, RecordedCalls};
 pub use detail::{DETAIL_BYTES_PER_EVENT, ShardDetail, WindowDetail};
 pub use digest::Digest;
 pub use engine::{
@@ -65,7 +67,7 @@ pub use tolerance::LatencySearch;
 pub use totals::{RankTotals, RegionTotals, Totals, TotalsPlan};
 pub use unsure_waits::UnsureWaits;
 pub use vector::InstructionSet;
-pub use work::{ReadTiles, WorkSource};
+pub use work::{ReadTiles, WorkSource, lanes_where};
 
 /// Goes up whenever the same trace and scenario would give another timeline.
 pub const MODEL_VERSION: u32 = 7;

@@ -150,17 +150,6 @@ impl Replayer {
         Ok(walk)
     }
 
-    /// The same through the recording, whatever the run's scenario. It takes the model of an empty one.
-    pub fn recorded_walk(&self, model: Model, window: WindowId) -> Walk {
-        let (base, end) = (model.recorded_start(window), self.plan().window_start(window));
-        let state = match model.fresh_start(window) < window {
-            true => Checkpoint::recorded(base, 1),
-            false => Checkpoint::AfterCut(vec![end - base]),
-        };
-        let (changed, state) = (Some(Arc::new(model)), Some(Arc::new(state)));
-        Walk { run: self.clone(), changed, next: window.0, state, base, end }
-    }
-
     /// The same from the latest place, at or before `window`, that needs no simulation to reach.
     pub fn walk_near(&self, window: WindowId) -> Result<Walk, SimError> {
         if window.index() >= self.outline.windows.len() {

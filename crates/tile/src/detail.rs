@@ -21,7 +21,7 @@ use crate::{
 
 /// No length in a tile is longer, so that sums of them cannot overflow.
 const MAX_NS: i64 = 1 << 62;
-const DAMAGED: TileError = TileError::Damaged("its detail does not fit its program");
+pub(crate) const DAMAGED: TileError = TileError::Damaged("its detail does not fit its program");
 
 /// The lengths of a tile's entries and edges, as recorded or under a scenario.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -40,9 +40,39 @@ impl Lengths {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Tables {
-    actions: Vec<Action>,
+pub(crate) struct Tables {
+    pub actions: Vec<Action>,
     seen: Vec<Vec<Seen>>,
+}
+
+/// What a [`Template`] has compressed.
+pub(crate) struct Columns {
+    pub tables: Tables,
+    /// By track, by span, and by entry.
+    seen: Vec<u32>,
+    entries: Vec<u32>,
+    pub flagged: Vec<u32>,
+}
+
+impl Columns {
+    #[inline(always)]
+    pub fn read(stream: &mut &[u8]) -> Result<Self, TileError> {
+        let plain = decompress(stream)?;
+        let (tables, mut columns) = postcard::take_from_bytes::<Tables>(&plain).or(Err(DAMAGED))?;
+        let columns = &mut columns;
+        Ok(Self {
+            tables,
+            seen: widen(columns)?,
+            entries: widen(columns)?,
+            flagged: widen(columns)?,
+        })
+    }
+}
+
+/// The length of an event that was stored as its difference from the mean of its piece.
+#[inline(always)]
+pub(crate) fn unfolded(folded: i64, mean_ns: i64) -> i64 {
+    mean_ns.wrapping_add((folded >> 1) ^ -(folded & 1))
 }
 
 /// A whole stored tile.
@@ -75,7 +105,7 @@ pub struct Structure {
 
 /// Where each action's list begins, and the last ends. Alike pieces share a list of how they divide,
 /// so that it packs tightly.
-fn lists_of(pieces: &Pieces, actions: usize) -> Vec<u32> {
+pub(crate) fn lists_of(pieces: &Pieces, actions: usize) -> Vec<u32> {
     let mut bounds = vec![0; actions + 1];
     for &[piece, action] in &pieces.divided {
         bounds[action as usize + 1] += pieces.parts_of(piece).len() as u32 - 1;
@@ -143,10 +173,7 @@ impl Structure {
 
     #[inline(always)]
     fn parse(wiring: &Wiring, mut stream: &[u8]) -> Result<Self, TileError> {
-        let plain = decompress(&mut stream)?;
-        let (tables, mut columns) = postcard::take_from_bytes::<Tables>(&plain).or(Err(DAMAGED))?;
-        let columns = &mut columns;
-        let (seen, entries, flagged) = (widen(columns)?, widen(columns)?, widen(columns)?);
+        let Columns { tables, seen, entries, flagged } = Columns::read(&mut stream)?;
         let edges = wiring.edges()?;
         let starts = tracks::starts_of(&wiring.instructions, wiring.tracks as usize);
         let order = Order::of(&wiring.instructions, &starts);
@@ -327,7 +354,7 @@ fn divide(
             let (mean_ns, [_, action]) =
                 (whole_ns / i64::from(size), actions.next().ok_or(DAMAGED)?);
             let own = lists[*action as usize].by_ref().take(size as usize - 1);
-            parts_ns.extend(own.map(|folded| mean_ns.wrapping_add((folded >> 1) ^ -(folded & 1))));
+            parts_ns.extend(own.map(|folded| unfolded(folded, mean_ns)));
             parts_ns[first] =
                 parts_ns[first + 1..].iter().fold(whole_ns, |a, &b| a.wrapping_sub(b));
         }

@@ -19,6 +19,7 @@ mod loggps;
 pub mod packed;
 mod packer;
 mod pauses;
+mod piece_index;
 mod plan;
 pub mod program;
 mod range;
@@ -41,6 +42,7 @@ pub use ends::with_ends;
 pub use inputs::Inputs;
 pub use loggps::{LogGps, Network};
 pub use pauses::Pauses;
+pub use piece_index::{Divisions, PieceIndex};
 pub use plan::{
     Blocks, GraphPlan, Listened, NodeInfo, OddSteps, Phase, RegionId, RegionInfo, Reshaping, Shard,
     ShardId, StepGroup, Window, WindowId,

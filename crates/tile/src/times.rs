@@ -74,6 +74,17 @@ impl Pieces {
         self.bounds[piece as usize] as usize..self.bounds[piece as usize + 1] as usize
     }
 
+    /// For each part, what its entry has in a column.
+    pub fn of_parts(&self, column: &[u32]) -> Vec<u32> {
+        let (mut all, mut next) = (vec![0; self.bounds[self.bounds.len() - 1] as usize + 2], 0);
+        for (&has, &value) in self.has.iter().zip(column) {
+            all[next..next + 2].fill(value);
+            next += usize::from(has & HAS_GAP != 0) + usize::from(has & HAS_RESIDUAL != 0);
+        }
+        all.truncate(next);
+        all
+    }
+
     /// For each part and after the last, the sum of those before it, modulo 2^64.
     pub fn sums_ns<T: Copy + Into<i64>>(&self, gap_ns: &[T], residual_ns: &[T]) -> Vec<i64> {
         let mut sums = vec![0; self.bounds[self.bounds.len() - 1] as usize + 1];

@@ -1,19 +1,18 @@
-//! The first pass: how quick each path's flights are known to have been, and so from when on one is slower.
+//! What the first pass finds: how quick each path's flights are known to have been, and so from when on one is slower.
 
 use itertools::Itertools;
-use rayon::prelude::*;
 use ripplecast_tile::{GraphPlan, WindowId};
 use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::closing::{Class, Closing, Path};
+use super::closing::{Class, Path};
 use super::packing::{self, Figures};
 use crate::stats::median_ns;
 
 /// Flights on one path differ by one part in so many, and by this time, for no reason that anybody could mend.
 const SCATTER_PARTS: i64 = 10;
-const SCATTER_NS: i64 = 1_000;
+pub(super) const SCATTER_NS: i64 = 1_000;
 /// Sound paths of one class differ by so many times, and by this, with their hops and sockets.
 const UNLIKE_TIMES: i64 = 4;
 const UNLIKE_NS: i64 = 20_000;
@@ -26,22 +25,18 @@ fn with_scatter(ns: i64) -> i64 {
 
 /// The lowest level that two times in a row keep. A single quick one may be luck.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Level {
-    first_ns: i64,
-    last_ns: i64,
+pub(super) struct Level {
+    pub first_ns: i64,
+    pub last_ns: i64,
     /// [`NONE`] of a single time.
-    lowest_ns: i64,
+    pub lowest_ns: i64,
 }
 
-const NONE: i64 = i64::MAX;
+pub(super) const NONE: i64 = i64::MAX;
 /// The longest times only spare the second pass some paths, so they travel rounded up to so many bits less.
 const LONGEST_SHIFT: u32 = 8;
 
 impl Level {
-    fn of(ns: i64) -> Self {
-        Self { first_ns: ns, last_ns: ns, lowest_ns: NONE }
-    }
-
     #[inline(always)]
     fn append(&mut self, later: Self) {
         self.lowest_ns = self.last_ns.max(later.first_ns).min(self.lowest_ns).min(later.lowest_ns);
@@ -66,13 +61,13 @@ impl Level {
 /// What is known of one path's flights.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Bounds {
-    flight: Level,
-    stay: Level,
+    pub(super) flight: Level,
+    pub(super) stay: Level,
     /// No call was blocked for longer after a flight had set out, and after all its causes.
-    longest_ns: [i64; 2],
+    pub(super) longest_ns: [i64; 2],
     /// The least of its lower bounds, or [`NONE`].
-    shortest_ns: i64,
-    may_wait_unseen: bool,
+    pub(super) shortest_ns: i64,
+    pub(super) may_wait_unseen: bool,
     /// The calls that were blocked and whose last flight to set out was on this path, and the sum of their lower bounds.
     /// Each bound is true of some flight of its call. These two do not leave their server.
     pub blocked: u32,
@@ -134,69 +129,6 @@ impl Figures for Bounds {
     }
 }
 
-/// The bounds of one shard's paths, in the order in which they first came.
-#[derive(Default)]
-pub(super) struct Gathering {
-    paths: Vec<(Path, Bounds)>,
-    /// For each, the place of the one that followed it last time. In a loop that spares nearly every search.
-    nexts: Vec<u32>,
-    last: usize,
-    places: FxHashMap<Path, u32>,
-    has_unlinked: bool,
-}
-
-impl Gathering {
-    /// What each of a job's paths takes while its bounds are gathered and sent.
-    pub const PATH_BYTES: u64 = 2 * size_of::<(Path, Bounds)>() as u64 + 96;
-
-    #[inline(always)]
-    pub fn add(&mut self, call: &Closing) {
-        let blocked_ns = call.blocked_until_ns - call.ready_ns;
-        let last = call.flights.iter().position_max_by_key(|flight| flight.latest_ns);
-        self.has_unlinked |= last.is_none() && blocked_ns > 0;
-        for (at, flight) in call.flights.iter().enumerate() {
-            let at_least_ns = call.blocked_until_ns - flight.latest_ns;
-            let is_counted = blocked_ns > SCATTER_NS && last == Some(at);
-            let bounds = Bounds {
-                flight: Level::of(call.end_ns - flight.earliest_ns),
-                stay: Level::of(blocked_ns.max(0)),
-                longest_ns: if blocked_ns > 0 { [at_least_ns, blocked_ns] } else { [0; 2] },
-                shortest_ns: if blocked_ns > SCATTER_NS { at_least_ns } else { NONE },
-                may_wait_unseen: flight.may_wait_unseen,
-                blocked: is_counted.into(),
-                at_least_ns: if is_counted { at_least_ns } else { 0 },
-            };
-            let likeliest = self.nexts.get(self.last).map_or(0, |&next| next as usize);
-            match self.paths.get_mut(likeliest).filter(|known| known.0 == flight.path) {
-                Some((_, known)) => {
-                    known.append(&bounds);
-                    self.last = likeliest;
-                }
-                None => self.seek(flight.path, bounds),
-            }
-        }
-    }
-
-    #[inline(never)]
-    fn seek(&mut self, path: Path, bounds: Bounds) {
-        let place = *self.places.entry(path).or_insert(self.paths.len() as u32);
-        match self.paths.get_mut(place as usize) {
-            Some((_, known)) => known.append(&bounds),
-            None => {
-                self.paths.push((path, bounds));
-                self.nexts.push(0);
-            }
-        }
-        self.nexts[self.last] = place;
-        self.last = place as usize;
-    }
-
-    /// Whether a call without flights has come since it was last asked.
-    pub fn take_unlinked(&mut self) -> bool {
-        std::mem::take(&mut self.has_unlinked)
-    }
-}
-
 /// The bounds of all paths in some consecutive windows. Its size hardly depends on how many those are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkBounds {
@@ -207,10 +139,10 @@ pub struct LinkBounds {
 }
 
 impl LinkBounds {
-    pub(super) fn of(mut shards: Vec<Gathering>, unlinked: Vec<u32>) -> Self {
-        shards.par_iter_mut().for_each(|shard| shard.paths.sort_unstable_by_key(|own| own.0));
-        let mut paths = Vec::with_capacity(shards.iter().map(|shard| shard.paths.len()).sum());
-        shards.into_iter().for_each(|shard| paths.extend(shard.paths));
+    /// Takes those of each shard, ascending.
+    pub(super) fn of(shards: Vec<Vec<(Path, Bounds)>>, unlinked: Vec<u32>) -> Self {
+        let mut paths = Vec::with_capacity(shards.iter().map(Vec::len).sum());
+        shards.into_iter().for_each(|shard| paths.extend(shard));
         // Most shards have consecutive ranks.
         if !paths.is_sorted_by_key(|own| own.0.rank) {
             paths.sort_by_key(|own| own.0.rank);

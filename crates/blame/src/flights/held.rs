@@ -5,12 +5,15 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use itertools::Itertools;
+use ripplecast_sim::lanes_where;
+use ripplecast_tile::program::{LANES, Mask, lanes_of};
 use ripplecast_tile::{GraphPlan, Phase, RegionId, Shard, WindowId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
 use super::bounds::{Limit, Limits};
-use super::closing::{Closing, Path};
+use super::closing::{Closing, Path, Reader, Sum, Times};
+use super::paths::{Classes, Paths, Row};
 use super::{Flights, Slower, UNLINKED_WAIT_NS};
 use crate::Summary;
 
@@ -45,76 +48,122 @@ impl Cell {
 
 type Key = (Phase, RegionId, RankId);
 
+/// The limits of the paths in a row.
+struct LimitsRow {
+    /// Of a path that has none, they are so high that it holds no call.
+    quickest_ns: [Times; 2],
+    /// Each one's place among its rank's.
+    places: [u32; LANES],
+}
+
+impl Default for LimitsRow {
+    fn default() -> Self {
+        Self { quickest_ns: [[i64::MAX / 2; LANES]; 2], places: [0; LANES] }
+    }
+}
+
 /// The held calls of one shard.
 pub(super) struct Holding<'a> {
+    ranks: &'a [RankId],
     /// By track.
     limits: Vec<Option<&'a [(Path, Limit)]>>,
+    paths: Paths<LimitsRow>,
+    /// Of a call: each flight by its place, with a row that has its paths in some lanes.
+    found: Vec<(usize, usize, Mask)>,
     cells: Vec<(Key, Cell)>,
+    /// By track, the place of its last cell, if that is still there.
+    lasts: Vec<usize>,
 }
 
 impl<'a> Holding<'a> {
-    pub fn new(shard: &Shard, limits: &'a Limits) -> Self {
-        Self {
-            limits: shard.ranks.iter().map(|&rank| limits.of(rank)).collect(),
-            cells: Vec::new(),
-        }
+    pub fn new(shard: &'a Shard, limits: &'a Limits) -> Self {
+        let (ranks, (paths, found, cells)) = (&shard.ranks[..], Default::default());
+        let limits = ranks.iter().map(|&rank| limits.of(rank)).collect();
+        Self { ranks, limits, paths, found, cells, lasts: vec![0; ranks.len()] }
     }
 
     pub fn has_limits(&self) -> bool {
         self.limits.iter().flatten().any(|limits| !limits.is_empty())
     }
 
-    /// Notes a call if it may have been held. It was not, unless it outlasted the limits of all its flights.
-    pub fn add(&mut self, call: &Closing) {
-        let (limits, until_ns) = (self.limits[call.track], call.blocked_until_ns);
+    /// Notes the call in one lane, which has outlasted the quickest limits of all its flights.
+    #[inline(never)]
+    fn note(&mut self, (call, classes): (&Closing, &Classes), lane: usize) {
+        let track = call.bundle * LANES + lane;
+        let (ready_ns, until_ns) = (call.ready_ns[lane], call.blocked_until_ns[lane]);
         let (mut soonest, mut sure_ns, mut own_sure_ns) = ((i64::MIN, None), i64::MIN, i64::MIN);
-        if call.flights.is_empty() {
-            // It proves nothing, and clears nothing.
-            (soonest.0, sure_ns, own_sure_ns) = (call.ready_ns, until_ns, until_ns);
-        }
-        if until_ns <= call.ready_ns {
-            return;
-        }
-        for flight in call.flights {
-            let limit = limits.map_or(Ok(Limit::LOWEST), |all| {
-                all.binary_search_by(|(path, _)| path.cmp(&flight.path)).map(|at| all[at].1)
-            });
-            let Ok(Limit { quickest_ns, own_ns, any_ns, doubt_ns }) = limit else { return };
-            let due_ns = |[flight_ns, stay_ns]: [i64; 2]| {
-                (flight.latest_ns + flight_ns).max(call.ready_ns + stay_ns)
-            };
-            soonest = soonest.max((due_ns(quickest_ns), flight.path.peer));
+        let mut first = None;
+        for &(flight, row, _) in self.found.iter().filter(|found| found.2 >> lane & 1 == 1) {
+            let (row, latest_ns) = (&self.paths.rows[row], call.flights[flight].latest_ns[lane]);
+            let limit = self.limits[track].map(|all| all[row.state.places[lane] as usize].1);
+            let Limit { quickest_ns, own_ns, any_ns, doubt_ns } = limit.unwrap_or(Limit::LOWEST);
+            let due_ns =
+                |[flight_ns, stay_ns]: [i64; 2]| (latest_ns + flight_ns).max(ready_ns + stay_ns);
+            let path = row.path((self.ranks, classes), lane);
+            soonest = soonest.max((due_ns(quickest_ns), path.peer));
             sure_ns = sure_ns.max(due_ns(any_ns) + doubt_ns);
             own_sure_ns = own_sure_ns.max(due_ns(own_ns) + doubt_ns);
-            if soonest.0 >= until_ns {
-                return;
-            }
+            first = first.or(Some(path.class));
         }
-        let [most_ns, ns, since_ns] =
-            [soonest.0, sure_ns, own_sure_ns].map(|due_ns| (until_ns - due_ns).max(0));
+        // A call without flights proves nothing, and clears nothing.
+        let dues_ns =
+            first.map_or([ready_ns, until_ns, until_ns], |_| [soonest.0, sure_ns, own_sure_ns]);
+        let [most_ns, ns, since_ns] = dues_ns.map(|due_ns| (until_ns - due_ns).max(0));
         let [excess_ns, spent_ns] =
-            if ns > 0 { [most_ns, call.end_ns - call.ready_ns] } else { [0; 2] };
-        let (first, worst) = (call.flights.first(), (ns, soonest.1));
-        let may_have_waited = call.may_relay && ns == 0 && most_ns <= UNLINKED_WAIT_NS;
+            if ns > 0 { [most_ns, call.end_ns[lane] - ready_ns] } else { [0; 2] };
+        let may_have_waited =
+            call.may_relay >> lane & 1 == 1 && ns == 0 && most_ns <= UNLINKED_WAIT_NS;
         let relaying_ns = if may_have_waited { most_ns } else { 0 };
         let [most_ns, unlinked_ns] = if first.is_none() { [0, most_ns] } else { [most_ns, 0] };
-        let may_be_larger = ns > 0 && first.is_some_and(|it| it.path.class.may_grow_unseen());
+        let (worst, may_be_larger) =
+            ((ns, soonest.1), ns > 0 && first.is_some_and(|it| it.may_grow_unseen()));
+        #[rustfmt::skip]
         let cell = Cell {
-            ns,
-            most_ns,
-            unlinked_ns,
-            relaying_ns,
-            excess_ns,
-            since_ns,
-            spent_ns,
-            worst,
-            may_be_larger,
+            ns, most_ns, unlinked_ns, relaying_ns, excess_ns, since_ns, spent_ns, worst, may_be_larger,
         };
-        let key = (call.phase, call.region, call.rank);
-        match self.cells.last_mut().filter(|last| last.0 == key) {
+        let key = (Phase(call.phases[lane] as u32), call.region, self.ranks[track]);
+        match self.cells.get_mut(self.lasts[track]).filter(|last| last.0 == key) {
             Some((_, last)) => last.add(cell),
-            None => self.cells.push((key, cell)),
+            None => {
+                self.lasts[track] = self.cells.len();
+                self.cells.push((key, cell));
+            }
         }
+    }
+}
+
+impl Sum for Holding<'_> {
+    /// A call was not held unless it outlasted the limits of all its flights.
+    #[inline(always)]
+    fn add(&mut self, call: &Closing, classes: &Classes) {
+        let Closing { ready_ns, blocked_until_ns: until_ns, .. } = call;
+        let mut held = call.mask & lanes_where(|lane| until_ns[lane] > ready_ns[lane]);
+        let begin = |row: &mut Row<LimitsRow>, lane: usize| {
+            let (path, all) =
+                (row.path((self.ranks, classes), lane), self.limits[call.bundle * LANES + lane]);
+            let limit = all.map_or(Ok((0, Limit::LOWEST)), |all| {
+                all.binary_search_by(|own| own.0.cmp(&path)).map(|at| (at, all[at].1))
+            });
+            if let Ok((place, Limit { quickest_ns, .. })) = limit {
+                let LimitsRow { quickest_ns: [flight_ns, stay_ns], places } = &mut row.state;
+                ([flight_ns[lane], stay_ns[lane]], places[lane]) = (quickest_ns, place as u32);
+            }
+        };
+        self.found.clear();
+        for (place, flight) in call.flights.iter().enumerate() {
+            let mut left = if flight.mask & held != 0 { flight.mask } else { 0 };
+            while left != 0 {
+                let (at, mask) = self.paths.next((call, flight), &mut left, begin);
+                let [flight_ns, stay_ns] = &self.paths.rows[at].state.quickest_ns;
+                let is_due = |lane: usize| {
+                    (until_ns[lane].wrapping_sub(flight.latest_ns[lane]) <= flight_ns[lane])
+                        | (until_ns[lane].wrapping_sub(ready_ns[lane]) <= stay_ns[lane])
+                };
+                held &= !(mask & lanes_where(is_due));
+                self.found.push((place, at, mask));
+            }
+        }
+        lanes_of(held).for_each(|lane| self.note((call, classes), lane));
     }
 }
 
@@ -136,14 +185,19 @@ pub(crate) struct Held {
 
 impl Held {
     /// Takes the cells of each shard.
-    pub(super) fn of_window(summary: &Summary, window: WindowId, shards: &mut [Holding]) -> Self {
+    pub(super) fn of_window(
+        summary: &Summary,
+        window: WindowId,
+        shards: &mut [Reader<Holding>],
+    ) -> Self {
         let mut held = Self::default();
         let phases = summary.plan.windows[window.index()].phases.iter();
         for phase in phases.flat_map(|phases| phases.start().0..=phases.end().0).map(Phase) {
             let windows = summary.windows_of(&(phase..=phase));
             held.open.insert(phase, Open { windows: [1, windows.len() as u32], ..Open::default() });
         }
-        for ((phase, region, rank), cell) in shards.iter_mut().flat_map(|it| it.cells.drain(..)) {
+        for ((phase, region, rank), cell) in shards.iter_mut().flat_map(|it| it.sum.cells.drain(..))
+        {
             let cells = &mut held.open.entry(phase).or_default().cells;
             cells.entry((region, rank)).and_modify(|known| known.add(cell)).or_insert(cell);
         }

@@ -11,10 +11,12 @@
 mod bounds;
 mod ceiling;
 mod closing;
+mod gathering;
 mod held;
 mod kept;
 mod packing;
 mod passes;
+mod paths;
 mod what_ifs;
 
 use std::ops::RangeInclusive;
@@ -119,12 +121,16 @@ impl Flights {
         lost_ns: i64,
         is_of_most: bool,
     ) -> bool {
-        let open_ns = |it: &Slower| if is_of_most { it.open_ns() } else { it.unrelayed_ns };
         let has = |own: &RangeInclusive<Phase>| {
             own.contains(phases.start()) && own.contains(phases.end())
         };
+        let sum_ns =
+            |of: fn(&Slower) -> i64| self.in_phases(phases.clone()).iter().map(of).sum::<i64>();
+        let (open_ns, unrelayed_ns) = (sum_ns(Slower::open_ns), sum_ns(|it| it.unrelayed_ns));
+        let is_of_trees = !explains(unrelayed_ns, lost_ns)
+            || 2 * (open_ns - unrelayed_ns) >= lost_ns && !self.prove(phases.clone(), lost_ns);
         self.only.as_ref().is_none_or(|only| only.iter().any(has))
-            && !explains(self.in_phases(phases).iter().map(open_ns).sum(), lost_ns)
+            && (!explains(open_ns, lost_ns) || is_of_trees && !is_of_most)
     }
 
     /// Whether slower flights are proven to be most of a loss in calls.

@@ -3,19 +3,21 @@
 use std::ops::Range;
 
 use rayon::prelude::*;
-use ripplecast_sim::{Alone, DETAIL_BYTES_PER_EVENT, Model, Scenario, SimError};
-use ripplecast_tile::{GraphPlan, ShardId, WindowId};
+use ripplecast_sim::{Alone, DETAIL_BYTES_PER_EVENT, Read, RecordedCalls, Walk};
+use ripplecast_tile::{Decoder, GraphPlan, Part, ShardId, WindowId};
 
-use super::bounds::{Gathering, Limits, LinkBounds};
-use super::closing::{self, Closing};
+use super::bounds::{Limits, LinkBounds};
+use super::closing::{Reader, Sum};
+use super::gathering::Gathering;
 use super::held::{Held, Holding};
 use crate::run::LOG_BYTES_PER_EVENT;
 use crate::{Result, Run};
 
 /// Parts are read side by side only as far as their shards leave threads idle, since each has all paths.
 const MOST_AT_ONCE: usize = 16;
-/// Memory is reserved for so many paths a rank.
+/// Memory is reserved for so many paths a rank, and each takes so much as it is gathered and sent.
 const RANK_PATHS: u64 = 20;
+const PATH_BYTES: u64 = 360;
 
 fn parts_at_once(plan: &GraphPlan, threads: usize) -> usize {
     threads.div_ceil(plan.shards.len()).min(MOST_AT_ONCE)
@@ -23,7 +25,7 @@ fn parts_at_once(plan: &GraphPlan, threads: usize) -> usize {
 
 /// About the most memory that gathering all paths takes, or merging two lists of them.
 pub(crate) fn paths_bytes(plan: &GraphPlan) -> u64 {
-    (u64::from(plan.ranks()) * RANK_PATHS).min(plan.events()) * Gathering::PATH_BYTES
+    (u64::from(plan.ranks()) * RANK_PATHS).min(plan.events()) * PATH_BYTES
 }
 
 /// About the most memory that a pass takes, if a window has so many events.
@@ -48,22 +50,26 @@ impl Run {
     }
 
     pub(crate) fn flight_bounds_here(&self, parts: &[Range<u32>]) -> Result<LinkBounds> {
+        let (plan, recorded) = (&self.summary.plan, &RecordedCalls::default());
         let of_parts = |parts| {
-            let mut all =
-                Vec::from_iter(self.summary.plan.shards.iter().map(|_| Gathering::default()));
+            let mut all = Vec::from_iter(
+                plan.shards.iter().map(|_| Reader::new(Gathering::default(), plan.ranks())),
+            );
             let mut unlinked = Vec::new();
-            self.each_closing(
-                parts,
+            self.read_calls(
+                (parts, recorded),
                 &mut all,
                 |_, _| true,
-                Gathering::add,
                 |window, all| {
-                    let has_any =
-                        all.iter_mut().fold(false, |any, shard| any | shard.take_unlinked());
-                    unlinked.extend(has_any.then_some(window.0));
+                    let each =
+                        all.iter_mut().map(|shard| std::mem::take(&mut shard.sum.has_unlinked));
+                    unlinked
+                        .extend((each.filter(|&has_any| has_any).count() > 0).then_some(window.0));
                 },
             )?;
-            Ok(LinkBounds::of(all, unlinked))
+            let shards =
+                all.into_par_iter().zip(&plan.shards).map(|(own, shard)| own.finish(&shard.ranks));
+            Ok(LinkBounds::of(shards.collect(), unlinked))
         };
         self.in_chunks(parts).map(of_parts).try_reduce(LinkBounds::default, |mut all, later| {
             all.merge(later);
@@ -72,13 +78,15 @@ impl Run {
     }
 
     pub(crate) fn held_here(&self, parts: &[Range<u32>], limits: &Limits) -> Result<Held> {
-        let shards = &self.summary.plan.shards;
+        let (plan, recorded) = (&self.summary.plan, &RecordedCalls::default());
         let of_parts = |parts| {
-            let mut all = Vec::from_iter(shards.iter().map(|shard| Holding::new(shard, limits)));
+            let mut all = Vec::from_iter(
+                plan.shards.iter().map(|it| Reader::new(Holding::new(it, limits), plan.ranks())),
+            );
             let mut held = Held::default();
             let is_wanted =
                 |shard: &Holding, window| limits.concern_all(window) || shard.has_limits();
-            self.each_closing(parts, &mut all, is_wanted, Holding::add, |window, all| {
+            self.read_calls((parts, recorded), &mut all, is_wanted, |window, all| {
                 held.merge(Held::of_window(&self.summary, window, all));
             })?;
             Ok(held)
@@ -89,43 +97,46 @@ impl Run {
         })
     }
 
-    /// Hands each call that completes any flights to its shard's sum, in its rank's order. The parts ascend.
-    fn each_closing<Sum: Send>(
+    /// Hands the calls of some ascending parts to the readers of their shards, window by window.
+    fn read_calls<S: Sum>(
         &self,
-        parts: &[Range<u32>],
-        sums: &mut [Sum],
-        is_wanted: impl Fn(&Sum, WindowId) -> bool + Sync,
-        add: impl Fn(&mut Sum, &Closing) + Sync,
-        mut after_window: impl FnMut(WindowId, &mut [Sum]),
+        (parts, recorded): (&[Range<u32>], &RecordedCalls),
+        readers: &mut [Reader<S>],
+        is_wanted: impl Fn(&S, WindowId) -> bool + Sync,
+        mut after_window: impl FnMut(WindowId, &mut [Reader<S>]),
     ) -> Result<()> {
-        let (plan, is_recorded) = (&self.summary.plan, self.has_recorded_flights());
-        let has_noise = !is_recorded && !self.replayer.scenario().jitter.is_empty();
-        let recording = || Model::new(plan.clone(), &Scenario::default()).map_err(SimError::from);
-        for parts in parts.chunk_by(|one, next| one.end == next.start) {
-            let first = WindowId(parts[0].start);
-            let mut walk = match is_recorded {
-                true => self.replayer.recorded_walk(recording()?, first),
-                false => self.replayer.walk(first)?,
-            };
-            for window in parts.iter().cloned().flatten().map(WindowId) {
-                let detail = self.step(&mut walk, true)?.detail.expect("the step was in detail");
-                let tiles = detail.tiles(0..sums.len() as u32)?;
-                let each = sums.par_iter_mut().zip(tiles).zip(&plan.shards).enumerate();
-                each.filter(|(_, ((sum, _), _))| is_wanted(sum, window)).try_for_each_init(
-                    || Alone::new(plan),
-                    |alone, (at, ((sum, tile), planned))| -> Result<()> {
-                        let shard = ShardId(at as u32);
-                        let times = detail.expand_once((shard, &tile), alone)?;
-                        let priced =
-                            has_noise.then(|| self.replayer.priced((window, shard), &times.tile));
-                        let (ranks, priced) =
-                            ((&planned.ranks[..], plan.ranks()), priced.transpose()?);
-                        closing::each((&times, priced.as_ref()), ranks, |call| add(sum, call));
-                        Ok(())
-                    },
-                )?;
-                after_window(window, sums);
+        let (plan, mut walk) = (&self.summary.plan, None::<Walk>);
+        let has_noise = !self.replayer.scenario().jitter.is_empty();
+        for window in parts.iter().cloned().flatten().map(WindowId) {
+            self.go_on()?;
+            let mut detail = None;
+            if !self.has_recorded_flights() {
+                let near = walk.take().filter(|walk| walk.next_window() == window);
+                let walk = walk.insert(near.map_or_else(|| self.replayer.walk(window), Ok)?);
+                detail = self.step(walk, true)?.detail;
             }
+            let read = Read { window, shards: 0..readers.len() as u32, part: Part::Detail };
+            let each = readers.par_iter_mut().zip(self.replayer.source().read(&read)?).enumerate();
+            each.filter(|(_, (reader, _))| is_wanted(&reader.sum, window)).try_for_each_init(
+                || (Decoder::default(), None),
+                |(decoder, alone), (at, (reader, tile))| -> Result<()> {
+                    let Some(detail) = &detail else {
+                        return Ok(recorded.read(
+                            (decoder, &tile),
+                            &plan.shards[at].ranks,
+                            reader,
+                        )?);
+                    };
+                    let (shard, alone) =
+                        (ShardId(at as u32), alone.get_or_insert_with(|| Alone::new(plan)));
+                    let times = detail.expand_once((shard, &tile), alone)?;
+                    let priced =
+                        has_noise.then(|| self.replayer.priced((window, shard), &times.tile));
+                    times.calls(priced.transpose()?.as_ref(), reader);
+                    Ok(())
+                },
+            )?;
+            after_window(window, readers);
         }
         Ok(())
     }

@@ -115,6 +115,29 @@ fn flights_are_measured_only_where_calls_are_long_enough() {
     }
 }
 
+/// A scenario that selects steps is read event by event, though this one changes nothing.
+#[test]
+fn programs_give_the_flights_that_single_events_do() {
+    let compare = |built: Built, name: &str| {
+        let Some(first) = built.run.summary.plan.main_group().steps.first() else { return };
+        let by_events = built.under(&[("slow-comm", &format!("by=0%,step={}", first.0))]);
+        let [own, other] = [&built.run, &by_events.run];
+        assert!(own.flight_bounds().unwrap() == other.flight_bounds().unwrap(), "{name}");
+        assert_eq!(own.flights().unwrap(), other.flights().unwrap(), "{name}");
+    };
+    for_each_seed(&crate::tables::seeds("142000000..142000019"), |seed| {
+        let trace = Mixed::draw(seed).execution.table.import().unwrap();
+        compare(Built::windowed(&trace, Some(500 << (seed % 6))), &seed.to_string());
+    });
+    for pattern in ["ocean", "solver", "split", "coupled", "hotspot", "particles"] {
+        let spec = ripplecast_synth::Spec::new(pattern.parse().unwrap(), 300, 3, 1);
+        compare(Built::new(&spec.in_memory()), pattern);
+    }
+    for name in ["lammps-melt-8", "mitgcm-12", "tracer-stencil4d-32"] {
+        crate::support::real(name, None).into_iter().for_each(|built| compare(built, name));
+    }
+}
+
 #[test]
 fn a_what_if_has_slower_flights_only_if_it_slows_calls() {
     let recorded = Built::new(&Job::run(8, 30, |job| {

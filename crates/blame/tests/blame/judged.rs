@@ -361,7 +361,7 @@ fn a_stall_early_in_a_coupled_job_and_a_slow_small_model_are_named() {
 /// The inner ranks of its tree wait for their children, too briefly for an edge.
 #[test]
 fn a_sound_non_blocking_reduce_is_no_fault() {
-    for_each_seed("140000064,140000436", |seed| {
+    for_each_seed("140000064,140000436,140000928", |seed| {
         let marks = diagnosed(&Mixed::draw(seed)).1;
         assert!(marks.iter().all(|marked| marked.mark != Mark::FalseAlarm), "seed {seed}");
     });

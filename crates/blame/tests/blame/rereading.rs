@@ -18,6 +18,7 @@ use ripplecast_trace::{Nanos, RankId, ServerId, Step};
 use serde::Serialize;
 
 use crate::support::{Built, MS};
+use crate::tables::sent;
 
 const HOLDERS: u32 = 20;
 const STALLED: Step = Step(77);
@@ -61,7 +62,7 @@ impl Cluster for Servers {
         let mut all = Outcome::default();
         for at in 0..task.parts().len() {
             let part = task.only(&self.summary.plan, at..at + 1);
-            all.merge(self.open(IfLacking::ReadAlone).perform(part, None).unwrap());
+            all.merge(sent(&self.open(IfLacking::ReadAlone).perform(sent(&part), None).unwrap()));
         }
         Box::new(|| Ok(all))
     }

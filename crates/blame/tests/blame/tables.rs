@@ -199,7 +199,7 @@ fn made_in_parts(built: &Built, homes: &Homes, cache: &CellCache) -> (LossTable,
     (sent(&replayer.with_work(|| Ok(()), make).unwrap()), passes.into_inner())
 }
 
-fn sent<T: Serialize + DeserializeOwned>(value: &T) -> T {
+pub fn sent<T: Serialize + DeserializeOwned>(value: &T) -> T {
     postcard::from_bytes(&postcard::to_stdvec(value).unwrap()).unwrap()
 }
 

@@ -33,7 +33,7 @@ fn row_of<W>(table: &[W], first: u32) -> &[W; LANES] {
 
 /// The entries of a table at the values of a pack.
 #[inline(always)]
-pub(super) fn entries<V: Vector>(table: &[V::Word], pack: Short<'_>, mask: Mask) -> V {
+pub(crate) fn entries<V: Vector>(table: &[V::Word], pack: Short<'_>, mask: Mask) -> V {
     if pack.width == 0 {
         return V::splat(row_of(table, pack.base)[0].into());
     }
@@ -49,7 +49,7 @@ pub(super) fn in_runs<V: Vector>(table: &[V::Word], Runs { starts, turn }: Runs,
 
 /// The entries of a table of slots.
 #[inline(always)]
-pub(super) fn at_sources<V: Vector>(table: &[V::Word], sources: Sources<'_>, mask: Mask) -> V {
+pub(crate) fn at_sources<V: Vector>(table: &[V::Word], sources: Sources<'_>, mask: Mask) -> V {
     match sources {
         Sources::One(slot) => V::splat(row_of(table, slot)[0].into()),
         Sources::Runs(runs) => in_runs(table, runs, mask),

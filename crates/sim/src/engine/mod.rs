@@ -37,6 +37,7 @@ use serde::{Deserialize, Serialize};
 pub use alone::{Alone, Log, Passage, Unreached};
 pub use baseline::Baseline;
 pub use budget::RARITY;
+pub(crate) use causes::{at_sources, entries};
 pub use difference::{Shift, difference};
 pub use memory::Workspace;
 use slots::Batch;
