@@ -409,10 +409,11 @@ fn faults_are_named_across_a_jump_of_a_clock() {
     assert_outcomes(&seeds, |all| all.iter().all(|it| it.1 == Outcome::Right));
 }
 
-/// In the first two, the jump was spread over several events. In the others no ties give its size.
+/// In the first two, the jump was spread over several events. In the next three no ties give its size,
+/// and in the last polls make them miss it.
 #[test]
 fn a_jump_leaves_no_stall_behind() {
-    assert_outcomes("140000666,140002938,140000362,140003074,140003146", |all| {
+    assert_outcomes("140000666,140002938,140000362,140003074,140003146,143001482", |all| {
         all.iter().all(|it| it.1 == Outcome::Right)
     });
 }

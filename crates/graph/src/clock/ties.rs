@@ -223,7 +223,8 @@ impl Ties {
         let others = like.map(|(step, side)| step.within[side]).chain([change.within]);
         let within =
             others.fold(step.within[side], |own, other| overlap(own, other).unwrap_or(own));
-        Change { by_ns, within, is_measured: true, ..change }
+        // A step of less than causality demands has had a late end on one side.
+        Change { by_ns, within, is_measured: by_ns.abs() >= change.by_ns.abs(), ..change }
     }
 }
 
