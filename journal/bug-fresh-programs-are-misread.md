@@ -20,6 +20,25 @@ Its other seeds with a range that missed, or an understated loss, were not run a
 | `stalls`, `why` | False healthy | 139 (an early slowdown of one of two models), 1125 (a rank that is 3% slower, which the answer names), 2831, 3413 |
 | `stalls`, `why` | A claim that the checker rejects | 903, 1785 |
 
-That is 25 losses denied, wrong ranks or faults invented in 3,500 programs, or 9 without the jumps. 0.6.0 had 35 in 5,000, with no jumps. None of these was traced.
+That is 25 losses denied, wrong ranks or faults invented in 3,500 programs, or 9 without the jumps. 0.6.0 had 35 in 5,000, with no jumps.
+
+## `stalls` and `why`, traced
+
+| Seeds | Cause | Now |
+|---|---|---|
+| The 16 wrong ranks | [What was left of a jump](clock-jumps.md#one-event-and-all-of-the-jump) | Right |
+| 140001125 | Three other ranks do not show how widely loads spread, so 3% did not stand out | Both readings, as the doubt `rank` |
+| 140003413 | The last found step has two rounds of the usual four, so it is short though they are slow | Both readings |
+| 140001785 | Estimated clocks took a transfer for waiting, which the replay still has to make | A wait's gain is at most what its call gets back |
+| 140000903 | Without regions, an excess of pauses between polls was located in a block of work | Pauses are removed by a clause, and never by event |
+| 140000139 | After renumbering, group 0 is the other of two models that never meet. The judge asks it about the first model's steps, and "healthy" is true of it | An error of scoring, by a model's reading. The scoring is unchanged, and awaits a second reader |
+| 140002831 | Without regions, `diagnose` finds no fault either. Two models have the same steps, so they are probably each other's peers, and four slower ranks stay within their spread | **Open** |
+| 132000958 | Eight high draws in a row pass for a stretch of 2% | **Open** |
+
+**Seeds 143000000..143001499** then had 1,485 right, 13 undecided and 2 wrong ranks, with no loss denied and no claim rejected. Both wrong ranks are beside a jump.
+In 143001482 ties gave the jump too small a size, which is mended. In 143001170 no length is off by 50 us, but a rank's scatter of 39.7 us comes before a slower network's 38.0 us in one step's causes. That is **open**, and was right before these changes.
+Of the 13, 11 were undecided before too. Two of those, 143000339 and 143000947, have the error of scoring above. The other two are sound jobs with a doubt about a slower member.
+
+After the last change, all 124 programs with a jump in 143002000..143004999 were right.
 
 **Expected failure.** `judged::scatter_is_no_series_of_stalls` in `crates/blame`.

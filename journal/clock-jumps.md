@@ -85,4 +85,8 @@ The judge sets a clock forward by ten times the run's length. In 16 of 3,500 pro
 Of the 119 programs of 138000000..138000199 with 2 or more nodes and up to 40 ranks, no length was wrong by 50 us and 500 ppm in 91 before. The first two changes made that 104, and the last two 105. These seeds were looked at.
 The first two also mend all 16 of the judge's. In 135000045, a jump of 2 ms is still taken for 2.6, and one event of each rank is wrong by less than the jump.
 
+A tie whose step is less than causality demands has had a late poll on one side. It then counts as no measurement (143001482, where 17 us had stayed).
+
 Allowing each tie half of its round trip mended 138000159 too, but not 135000045, which has three clocks.
+
+**Cost.** The test of a jump in 1,024 generated ranks took 4.7 CPU seconds, against 5.4 before, in one run each. The search and the fit still run on the leader alone, up to four times, and were not made quicker.
