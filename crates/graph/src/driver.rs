@@ -16,7 +16,7 @@ use crate::read::{Fates, Reading};
 use crate::survey::{CheckpointId, RankSurvey, Sample, sample_below};
 use crate::trim::Trim;
 use crate::{
-    BuildError, Chunks, Partners, Recipe, Report, Seam, StretchReport, StretchSpec, Survey,
+    BuildError, Chunks, Making, Partners, Recipe, Report, Seam, StretchReport, StretchSpec, Survey,
     SurveySpec,
 };
 use crate::{defects, killed, plan, remnant, shards, steps, trim, windows};
@@ -96,6 +96,8 @@ pub struct Tuning {
     pub window_events: Option<u64>,
     /// For a build in memory. It never changes the result.
     pub stretch_windows: Option<u32>,
+    /// For a build in memory. With [`Making::Ends`], the graph's tiles are only that part.
+    pub making: Making,
     /// Joins every so many shards into one.
     pub joined_shards: Option<usize>,
     /// The shortest lead-in, however few events it has.

@@ -45,5 +45,5 @@ pub use memory::{build_in_memory, build_in_memory_with, build_with_effort, build
 pub use read::Chunks;
 pub use recipe::{BUILD_BYTES, Groups, Recipe, Reuse};
 pub use slice::{BLOCK_WINDOWS, slice, trim_block};
-pub use stretch::{Seam, Stretch, StretchReport, StretchSpec, WindowTiles};
+pub use stretch::{Making, Seam, Stretch, StretchReport, StretchSpec, WindowTiles};
 pub use survey::{CheckpointId, Partners, Survey, SurveySpec, survey};

@@ -283,8 +283,15 @@ impl Workers for Threads<'_> {
         }
         self.retried += specs.iter().filter(|spec| !spec.is_first_try()).count();
         let done = run(specs.len(), |index| {
-            let (mut stretch, mut tiles) =
-                (Stretch::new(recipe.clone(), network.clone(), specs[index].clone()), vec![]);
+            let (mut stretch, mut tiles) = (
+                Stretch::new(
+                    recipe.clone(),
+                    network.clone(),
+                    self.tuning.making,
+                    specs[index].clone(),
+                ),
+                vec![],
+            );
             while let Some(window) = stretch.next_window() {
                 let slices: Vec<_> = self
                     .slices

@@ -79,6 +79,17 @@ impl StretchSpec {
     }
 }
 
+/// Which parts of its tiles a stretch makes. The ends of a range take real programs longer than all the rest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Making {
+    #[default]
+    All,
+    /// All but [`Part::Ends`](ripplecast_tile::Part::Ends).
+    Likeliest,
+    /// That part alone.
+    Ends,
+}
+
 /// One window's encoded tiles, by shard. They are the graph's if `seam` is the window's true one.
 #[derive(Debug)]
 pub struct WindowTiles {
@@ -148,9 +159,9 @@ pub struct Stretch {
 }
 
 impl Stretch {
-    pub fn new(recipe: Arc<Recipe>, network: LinkCosts, spec: StretchSpec) -> Self {
+    pub fn new(recipe: Arc<Recipe>, network: LinkCosts, making: Making, spec: StretchSpec) -> Self {
         let (next, report) = (spec.input(), StretchReport::default());
-        Self { spec, frontier: Frontier::new(recipe, network), next, report }
+        Self { spec, frontier: Frontier::new(recipe, network, making), next, report }
     }
 
     /// The window whose slices [`Self::advance`] takes next, or `None` once it is over.

@@ -1,7 +1,7 @@
 //! The work queue: the windows that no task has, in the smallest pieces that a task may take.
 //!
 //! A piece can start at a segment's start, or once its checkpoint has come of a relay or of the
-//! piece before it. Each piece is waiting, ready, taken or done, and is done once.
+//! piece before it. Each piece is waiting, ready, taken or done, and is done once unless it is undone.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -163,6 +163,16 @@ impl WorkQueue {
         }
         self.undone -= pieces.len();
         self.free(pieces.end);
+    }
+
+    /// Makes a piece ready again if it was done, and says whether it was.
+    pub fn undo(&mut self, at: usize) -> bool {
+        let was_done = std::mem::take(&mut self.pieces[at].is_done);
+        if was_done {
+            self.undone += 1;
+            self.put_back(at..at + 1);
+        }
+        was_done
     }
 
     /// The checkpoint that a piece follows is there.

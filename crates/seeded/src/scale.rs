@@ -105,7 +105,6 @@ impl Site {
         Ok(graph.recv()??)
     }
 
-    /// A large cluster's build leaves part of the second copies for later.
     fn expect_two_copies(&self, graph: &build::Graph) -> anyhow::Result<()> {
         let servers = Vec::from_iter(self.cluster.all().filter_map(|at| self.cluster.server(at)));
         for window in (0..graph.plan.windows.len() as u32).map(WindowId) {

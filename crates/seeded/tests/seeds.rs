@@ -5,8 +5,13 @@
 use std::process::{Command, Output};
 
 fn run(arguments: &[&str]) -> (String, String) {
-    let command = Command::new(env!("CARGO_BIN_EXE_ripplecast-seeded")).args(arguments).output();
-    let Output { status, stdout, stderr } = command.unwrap();
+    run_with(arguments, &[])
+}
+
+fn run_with(arguments: &[&str], variables: &[(&str, &str)]) -> (String, String) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_ripplecast-seeded"));
+    let Output { status, stdout, stderr } =
+        command.args(arguments).envs(variables.to_vec()).output().unwrap();
     let [said, complaints] = [stdout, stderr].map(|text| String::from_utf8(text).unwrap());
     assert!(status.success(), "{said}{complaints}");
     (said, complaints)
@@ -51,6 +56,13 @@ fn expiry_through_faults_keeps_summaries_and_what_is_pinned() {
 fn one_lasting_fault_costs_at_most_two_seconds() {
     // Each kind of work meets each fault, aimed at anyone, the Raft leader and a job's leader.
     run(&["delays", "0..81"]);
+}
+
+#[test]
+fn builds_that_copy_their_tiles_later_keep_the_promises_and_lose_no_more_time() {
+    for check in [["delays", "0..81"], ["promises", "0..8"], ["slices", "0..2"]] {
+        run_with(&check, &[("RIPPLECAST_TEST_LARGE_BUILD_EVENTS", "0")]);
+    }
 }
 
 #[test]

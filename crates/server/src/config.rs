@@ -47,10 +47,9 @@ pub struct Config {
     /// In a large cluster, two servers that exchange the slices of so many events get a connection
     /// of their own. Fewer go through a proxy. Tests and measurements set it.
     pub pair_events: u64,
-    /// Whether a tile's second copy waits until after the first run, which halves what a build sends.
-    /// It is off since losing a server before then has the whole trace sliced again. Turn it on
-    /// where the network limits builds and servers seldom fail. See journal/build-traffic.md.
-    pub copies_tiles_later: bool,
+    /// A build of so many events for each of its cores leaves until later what its first answer does not need.
+    /// Tests and measurements set it.
+    pub large_build_events: u64,
     /// Tests set it, to have the index of each pack unloaded as soon as it can be.
     pub unloads_eagerly: bool,
     /// For measurements: added to everything that it sends to a peer.
@@ -85,7 +84,8 @@ impl Config {
             window_rank_calls: None,
             lead_in_ns: None,
             pair_events: for_tests("RIPPLECAST_TEST_PAIR_EVENTS").unwrap_or(100_000),
-            copies_tiles_later: for_tests("RIPPLECAST_TEST_LATE_COPIES") == Some(1),
+            large_build_events: for_tests("RIPPLECAST_TEST_LARGE_BUILD_EVENTS")
+                .unwrap_or(1_000_000),
             unloads_eagerly: for_tests("RIPPLECAST_TEST_UNLOAD") == Some(1),
             delay: Duration::from_micros(delay_us.unwrap_or(0)),
             release: Release::this()

@@ -1,5 +1,4 @@
-//! The bytes of a tile: a format version, where its first two [`Part`]s end, where its
-//! [ends](crate::with_ends) begin or else 0, and the parts.
+//! The bytes of a tile: a format version, where its first three [`Part`]s end, and the parts.
 //!
 //! The program is its compressed wiring, the shards of its inlets and outlets, and its times. A tile
 //! that decodes has every index in range.
@@ -13,13 +12,11 @@ use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::column::take;
-use crate::ends::Contents;
 use crate::packed::{push_all, take_all};
 use crate::{Detail, Inlet, Inputs, Outlet, Program, ShardId, Structure, Tile, Wiring};
 
 const VERSION: u8 = 6;
-pub(crate) const ENDS_AT: usize = 9;
-pub(crate) const HEAD_BYTES: usize = ENDS_AT + 4;
+pub(crate) const HEAD_BYTES: usize = 13;
 pub(crate) const CUT_SHORT: TileError = TileError::Damaged("it is cut short");
 const UNREADABLE: TileError = TileError::Damaged("it does not decompress");
 const MAX_PLAIN_BYTES: usize = 1 << 28;
@@ -57,21 +54,23 @@ pub enum Part {
     Program,
     Inputs,
     Detail,
+    /// The tiles of the [ends of a range](crate::ends_part). Most windows of a generated trace have none.
+    Ends,
 }
 
 impl Part {
-    pub const ALL: [Self; 3] = [Self::Program, Self::Inputs, Self::Detail];
+    pub const ALL: [Self; 4] = [Self::Program, Self::Inputs, Self::Detail, Self::Ends];
 
     /// Notes that it ends with the bytes so far.
     pub(crate) fn close(self, bytes: &mut [u8]) {
         let size = (bytes.len() as u32).to_le_bytes();
-        bytes[1..ENDS_AT].as_chunks_mut().0[self as usize] = size;
+        bytes[1..HEAD_BYTES].as_chunks_mut().0[self as usize] = size;
     }
 
     /// Where it ends in an encoded tile.
     pub fn end(self, tile: &[u8]) -> Result<usize, TileError> {
         let (&version, ends) = take(&mut &*tile, HEAD_BYTES)?.split_first().expect("it has bytes");
-        let end = ends[..ENDS_AT - 1].as_chunks().0.get(self as usize);
+        let end = ends.as_chunks().0.get(self as usize);
         match end.map_or(tile.len(), |&end| u32::from_le_bytes(end) as usize) {
             _ if version != VERSION => Err(TileError::Version(version)),
             end if (HEAD_BYTES..=tile.len()).contains(&end) => Ok(end),
@@ -122,7 +121,7 @@ impl Decoder {
 
     pub fn inputs(&mut self, shard: ShardId, tile: &Bytes) -> Result<(Program, Inputs), TileError> {
         let program = self.program(shard, tile)?;
-        let inputs = Inputs::read(&program, Contents::of(tile)?.inputs)?;
+        let inputs = Inputs::read(&program, Part::Inputs.own(tile)?)?;
         Ok((program, inputs))
     }
 
@@ -144,12 +143,12 @@ impl Program {
     }
 
     pub fn structure(&self, tile: &Bytes) -> Result<Structure, TileError> {
-        Structure::read(&self.wiring, Contents::of(tile)?.detail)
+        Structure::read(&self.wiring, Part::Detail.own(tile)?)
     }
 
     /// The same as its detail, given the structure of any tile with the same [bytes for it](Structure::stored).
     pub fn with_structure(self, structure: Structure, tile: &Bytes) -> Result<Detail, TileError> {
-        structure.timed(self, Contents::of(tile)?.detail)
+        structure.timed(self, Part::Detail.own(tile)?)
     }
 }
 
@@ -157,7 +156,7 @@ impl Structure {
     /// The bytes of a whole tile that its structure follows from.
     pub fn stored(tile: &Bytes) -> Result<[&[u8]; 2], TileError> {
         let wiring = frame(&mut Part::Program.own(tile)?.get(HEAD_BYTES..).ok_or(CUT_SHORT)?)?;
-        Ok([wiring.0, frame(&mut Contents::of(tile)?.detail)?.0])
+        Ok([wiring.0, frame(&mut Part::Detail.own(tile)?)?.0])
     }
 }
 

@@ -38,7 +38,7 @@ pub use codec::{Decoder, Part, TileError, compress_lightly, decompress_lightly};
 pub use collective::{Algorithm, Algorithms, Rounds};
 pub use column::Durations;
 pub use detail::{Detail, Lengths, Structure};
-pub use ends::with_ends;
+pub use ends::ends_part;
 pub use inputs::Inputs;
 pub use loggps::{LogGps, Network};
 pub use pauses::Pauses;

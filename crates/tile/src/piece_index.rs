@@ -4,12 +4,11 @@ use bytes::Bytes;
 
 use crate::codec::frame;
 use crate::detail::{Columns, DAMAGED, lists_of, unfolded};
-use crate::ends::Contents;
 use crate::packed::take_all;
 use crate::program::Code;
 use crate::times::Pieces;
 use crate::tracks::{FLAG_BITS, starts_of};
-use crate::{Action, Tile, TileError, Wiring};
+use crate::{Action, Part, Tile, TileError, Wiring};
 
 /// It follows from a tile's [structure](crate::Structure::stored). Pieces are numbered track after track.
 #[derive(Debug)]
@@ -40,7 +39,7 @@ pub struct Divisions(Vec<i64>);
 impl PieceIndex {
     /// Takes a whole tile and its wiring.
     pub fn read(wiring: &Wiring, tile: &Bytes) -> Result<Self, TileError> {
-        let Columns { tables, flagged, .. } = Columns::read(&mut Contents::of(tile)?.detail)?;
+        let Columns { tables, flagged, .. } = Columns::read(&mut Part::Detail.own(tile)?)?;
         let action = Vec::from_iter(flagged.iter().map(|word| word >> FLAG_BITS));
         let tile = Tile { actions: tables.actions, action, ..Tile::default() };
         if tile.action.iter().fold(0, |most, &it| most.max(it as usize + 1)) > tile.actions.len() {
@@ -71,7 +70,7 @@ impl PieceIndex {
 
     /// Takes any whole tile that has this index.
     pub fn divisions(&self, tile: &Bytes) -> Result<Divisions, TileError> {
-        let mut stream = Contents::of(tile)?.detail;
+        let mut stream = Part::Detail.own(tile)?;
         frame(&mut stream)?;
         let lists =
             self.lists.windows(2).map(|own| take_all(&mut stream, (own[1] - own[0]) as usize));

@@ -169,6 +169,11 @@ impl Window {
         self.has_ends[end as usize]
     }
 
+    /// The last part that its tiles have.
+    pub fn last_part(&self) -> crate::Part {
+        if self.has_ends.contains(&true) { crate::Part::Ends } else { crate::Part::Detail }
+    }
+
     /// How many events would take a question as much memory. Each event has room for one carried value.
     pub fn weight(&self) -> u64 {
         const EVENTS_PER_VALUE: u64 = 5;

@@ -12,7 +12,6 @@ use ripplecast_trace::{Nanos, with_newer_instructions};
 use rustc_hash::FxHashSet;
 
 use crate::codec::{CUT_SHORT, HEAD_BYTES};
-use crate::ends::Contents;
 use crate::packed::{PADDING, Pack, Short, take_all};
 use crate::program::{Code, LANES};
 use crate::schedule::schedule;
@@ -383,8 +382,7 @@ pub fn write_shape(
     out: &mut Vec<u8>,
 ) -> Result<(), TileError> {
     out.extend_from_slice(&tile[HEAD_BYTES..Part::Program.end(tile)? - program.times.len()]);
-    let Contents { inputs, detail, .. } = Contents::of(tile)?;
-    for part in [inputs, detail] {
+    for part in [Part::Inputs.own(tile)?, Part::Detail.own(tile)?] {
         let size = part.get(4..).and_then(<[u8]>::first_chunk).map(|it| u32::from_le_bytes(*it));
         out.extend_from_slice(size.and_then(|it| part.get(..8 + it as usize)).ok_or(CUT_SHORT)?);
     }

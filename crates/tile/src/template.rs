@@ -175,6 +175,7 @@ impl TileTemplate {
         self.inputs.encode(times.began, times.slots, &mut bytes);
         Part::Inputs.close(&mut bytes);
         self.detail.encode(pieces, &sums_ns, &mut bytes);
+        Part::Detail.close(&mut bytes);
         Bytes::copy_from_slice(&bytes)
     }
 }

@@ -18,6 +18,7 @@ use super::readings::{Flight, Reading, usual_excess_ns};
 use super::ties::{Bans, Firmness, Tie};
 use super::track::{Half, Standing, Track};
 use super::wait::{Edges, Source, Wait, is_far_over};
+use crate::Making;
 use crate::habits::TELLING_NS;
 use crate::read::{Role, SPARSE};
 use crate::survey::synchronises;
@@ -224,19 +225,29 @@ impl<'a> Anchor<'a> {
             self.current.is_slow && self.meets_slow_node(kind, first_close);
         let has_open_costs = self.current.may_hide || self.current.is_slow || is_of_files;
         self.draft.rests_on_times |= self.current.may_hide;
-        if has_open_costs && kind.idle_ns.is_none() {
-            self.read_anew(End::Low, files);
-        } else if self.current.doubted > 0 || kind.idle_ns.is_some() {
-            self.note_low_end(edges);
+        if self.notes(End::Low) {
+            if has_open_costs && kind.idle_ns.is_none() {
+                self.read_anew(End::Low, files);
+            } else if self.current.doubted > 0 || kind.idle_ns.is_some() {
+                self.note_low_end(edges);
+            }
         }
-        if kind.is_heard {
-            self.note_unawaited((call, kind), edges);
-        } else if has_open_costs && !kind.may_be_work {
-            self.read_anew(End::High, files);
-        } else if !self.current.possible.is_empty() || kind.may_be_work {
-            self.note_high_end((call, kind), edges);
+        if self.notes(End::High) {
+            if kind.is_heard {
+                self.note_unawaited((call, kind), edges);
+            } else if has_open_costs && !kind.may_be_work {
+                self.read_anew(End::High, files);
+            } else if !self.current.possible.is_empty() || kind.may_be_work {
+                self.note_high_end((call, kind), edges);
+            }
         }
         Some((call.end_ns - self.current.ready_ns, Linked { edges: edges as u32, unlinked }))
+    }
+
+    /// Whether to note how an end differs. Unless its tiles are wanted, it is enough to know that it does.
+    #[inline(always)]
+    fn notes(&self, end: End) -> bool {
+        self.layout.making != Making::Likeliest || !self.draft.ends[end as usize].has_any()
     }
 
     /// A wait for a GPU counts as compute, so that its stalls are the rank's. It begins only once the device has done

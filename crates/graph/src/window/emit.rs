@@ -19,6 +19,7 @@ use super::reach::Awaited;
 use super::track::Track;
 use super::wait::Source;
 use super::{Carry, Matched};
+use crate::Making;
 use crate::habits::Moment;
 use crate::health::Tally;
 use crate::read::Role;
@@ -51,6 +52,7 @@ enum Join {
 
 /// Where everything of a window is.
 pub(super) struct Layout {
+    pub making: Making,
     places: Vec<Place>,
     /// By shard.
     carried: Vec<u32>,
@@ -72,7 +74,12 @@ pub(super) struct Layout {
 }
 
 impl Layout {
-    pub fn new(window: &Matched, places: &[(ShardId, u32)], boundary: Option<&Boundary>) -> Self {
+    pub fn new(
+        window: &Matched,
+        places: &[(ShardId, u32)],
+        boundary: Option<&Boundary>,
+        making: Making,
+    ) -> Self {
         // The collective at which the window ends may turn out to be a cut.
         let meeting = boundary.and_then(|boundary| boundary.meeting);
         let role = Role::Collective(Collective::Barrier);
@@ -95,6 +102,7 @@ impl Layout {
         let joins = (0..shards).map(|_| Vec::new()).collect();
         let (last_entries, prefixes, entered, everyone, awaited, holders) = Default::default();
         let mut layout = Self {
+            making,
             places,
             carried,
             joins,

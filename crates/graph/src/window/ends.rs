@@ -10,7 +10,7 @@
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use ripplecast_tile::{Action, Durations, End, Tile, encode_window, with_ends};
+use ripplecast_tile::{Action, Durations, End, Tile, encode_window, ends_part};
 use ripplecast_trace::{Op, Unmodelled};
 use rustc_hash::FxHashMap;
 
@@ -20,9 +20,6 @@ use super::track::Track;
 use super::{Carry, Matched};
 use crate::BuildError;
 use crate::health::Tally;
-
-/// By end, its encoded tiles if it has its own.
-pub(super) type EndTiles = [Option<Vec<Bytes>>; 2];
 
 /// How an end differs from a draft.
 #[derive(Default)]
@@ -116,15 +113,30 @@ impl Changes {
     }
 }
 
-/// The encoded tiles of an end, unless it has the likeliest.
-pub(super) fn tiles(
+/// By end, whether it differs from the likeliest graph.
+pub(super) fn which_differ(likeliest: &[Draft]) -> [bool; 2] {
+    End::ALL.map(|end| likeliest.iter().any(|draft| draft.ends[end as usize].has_any()))
+}
+
+/// For each shard, its tile's [`Part::Ends`](ripplecast_tile::Part::Ends).
+pub(super) fn parts(
+    window: (&Matched, &Layout, &Carry),
+    likeliest: &mut [Draft],
+) -> Result<Vec<Vec<u8>>, BuildError> {
+    let differ = which_differ(likeliest);
+    let own = |end: End| differ[end as usize].then(|| tiles(end, window, likeliest)).transpose();
+    let [low, high] = End::ALL.map(own);
+    let ends = [low?, high?];
+    let part =
+        |shard: usize| ends_part(ends.each_ref().map(|tiles| Some(&*tiles.as_ref()?[shard])));
+    Ok((0..likeliest.len()).map(part).collect())
+}
+
+fn tiles(
     end: End,
     (window, layout, carry): (&Matched, &Layout, &Carry),
     likeliest: &mut [Draft],
-) -> Result<Option<Vec<Bytes>>, BuildError> {
-    if !likeliest.iter().any(|draft| draft.ends[end as usize].has_any()) {
-        return Ok(None);
-    }
+) -> Result<Vec<Bytes>, BuildError> {
     let changed = |draft: &mut Draft| {
         let changes = std::mem::take(&mut draft.ends[end as usize]);
         (changes.applied_to(draft), changes.worked)
@@ -133,18 +145,7 @@ pub(super) fn tiles(
     let (mut tiles, about) =
         emit::tiles(window, (layout, Some(end)), drafts, carry, &mut Tally::default());
     tiles.iter_mut().zip(worked).for_each(|((tile, _), worked)| divide_loops(tile, &worked));
-    Ok(Some(encode_window(tiles, about.cut, false).map_err(failed)?.0))
-}
-
-/// The likeliest tiles, each with those of the ends within it.
-pub(super) fn stored(likeliest: Vec<Bytes>, ends: &EndTiles) -> Result<Vec<Bytes>, BuildError> {
-    if ends.iter().all(Option::is_none) {
-        return Ok(likeliest);
-    }
-    let of_shard = |(shard, own): (usize, &Bytes)| {
-        with_ends(own, ends.each_ref().map(|tiles| Some(&*tiles.as_ref()?[shard]))).map_err(failed)
-    };
-    likeliest.iter().enumerate().map(of_shard).collect()
+    Ok(encode_window(tiles, about.cut, false).map_err(failed)?.0)
 }
 
 pub(super) fn failed(error: impl ToString) -> BuildError {

@@ -50,7 +50,7 @@ use self::warm_up::Expected;
 use crate::health::Tally;
 use crate::slice::Slice;
 use crate::windows::Boundary;
-use crate::{BuildError, Recipe};
+use crate::{BuildError, Making, Recipe};
 
 const MAX_TEMPLATES: usize = 32;
 /// Once so many templates in a row have gone unused, one is made only for a window that recurs.
@@ -83,6 +83,7 @@ pub(crate) enum Outcome {
 pub(crate) struct Frontier {
     pub recipe: Arc<Recipe>,
     network: LinkCosts,
+    making: Making,
     /// For each rank, its shard and its track there.
     places: Vec<(ShardId, u32)>,
     tracks: Vec<Track>,
@@ -110,13 +111,14 @@ enum State {
 }
 
 impl Frontier {
-    pub fn new(recipe: Arc<Recipe>, network: LinkCosts) -> Self {
+    pub fn new(recipe: Arc<Recipe>, network: LinkCosts, making: Making) -> Self {
         let places = recipe.plan.rank_places();
         let tracks = places.iter().map(|_| Track::default()).collect();
         let (templates, unserved, misses, repeated) = Default::default();
         Self {
             recipe,
             network,
+            making,
             places,
             tracks,
             state: State::Fresh,
@@ -251,7 +253,8 @@ impl Frontier {
                 tracks: &self.tracks,
                 collectives: &collectives,
             };
-            let layout = with_tiles.then(|| Layout::new(&matched, &self.places, boundary));
+            let layout =
+                with_tiles.then(|| Layout::new(&matched, &self.places, boundary, self.making));
             let bans = Bans::default();
             // One shard goes through all of this while it is in the cache.
             let examine = |shard: &Shard| {
@@ -282,15 +285,23 @@ impl Frontier {
                 let mut drafts: Vec<_> = drafts.into_iter().flatten().collect();
                 ties::break_cycles(&matched, &layout, &carry, &mut drafts);
                 is_usual = !repaired && !drafts.iter().any(|draft| draft.rests_on_times);
-                let [low, high] = ripplecast_tile::End::ALL
-                    .map(|end| ends::tiles(end, (&matched, &layout, &carry), &mut drafts));
-                let end_tiles = [low?, high?];
+                let has_ends = ends::which_differ(&drafts);
+                let end_parts = match self.making {
+                    Making::Likeliest => vec![Vec::new(); drafts.len()],
+                    _ => ends::parts((&matched, &layout, &carry), &mut drafts)?,
+                };
+                if self.making == Making::Ends {
+                    drop((drafts, layout));
+                    self.carry_over(carry, &collectives);
+                    let parts = end_parts.into_iter().map(Bytes::from).collect();
+                    return Ok(Outcome::Built(parts, Window::default(), tally));
+                }
                 let (tiles, mut about) =
                     emit::tiles(&matched, (&layout, None), drafts, &carry, &mut tally);
-                about.has_ends = end_tiles.each_ref().map(Option::is_some);
+                about.has_ends = has_ends;
                 about.end.0 = matched.end_ns(boundary);
                 about.fixed = boundary.is_some_and(|boundary| boundary.fixed);
-                break (collectives, carry, Some((tiles, end_tiles, about)));
+                break (collectives, carry, Some((tiles, end_parts, about)));
             }
             match repair::repair(
                 (&recipe, &self.network),
@@ -311,7 +322,7 @@ impl Frontier {
         };
         let is_closed = || carry.cut.is_some() || self.tracks.iter().zip(&carry.ranks).all(rests);
         let key = key.filter(|_| is_usual && is_closed());
-        let Some((tiles, end_tiles, about)) = built else {
+        let Some((tiles, end_parts, about)) = built else {
             self.carry_over(carry, &collectives);
             return Ok(Outcome::WarmedUp);
         };
@@ -338,7 +349,11 @@ impl Frontier {
             let events = about.events;
             self.remember(Template { key, tiles, shards, orders, calls, events, uses: 0 });
         }
-        Ok(Outcome::Built(ends::stored(tiles, &end_tiles)?, about, tally))
+        let whole = |(tile, ends): (Bytes, Vec<u8>)| match ends.is_empty() {
+            true => tile,
+            false => [&*tile, &ends].concat().into(),
+        };
+        Ok(Outcome::Built(tiles.into_iter().zip(end_parts).map(whole).collect(), about, tally))
     }
 
     /// Makes room by dropping the templates that have served least. Their counts fade as others come.

@@ -1,9 +1,9 @@
 //! Edges that are only possible: the low end of a range does without them, and the high end has all.
 
-use ripplecast_graph::MemoryGraph;
+use ripplecast_graph::{Making, MemoryGraph, Tuning, build_in_memory_with};
 use ripplecast_synth::{Pattern, Spec};
 use ripplecast_tile::End;
-use ripplecast_trace::{Collective, CommId, Op, Part, PartKind, TraceBuilder};
+use ripplecast_trace::{Collective, CommId, MemoryTrace, Op, Part, PartKind, TraceBuilder};
 
 use crate::habits::{DELAY_NS, LARGE, MPICH, OPEN_MPI, UNKNOWN, enter, overlapped, part, under};
 use crate::layout::assert_same_in_any_windows;
@@ -16,6 +16,7 @@ const US: i64 = 1000;
 fn held(library: &str, trace: &TraceBuilder, late: (usize, u64)) -> [Vec<usize>; 3] {
     let trace = under(library, trace.finish());
     assert_same_in_any_windows(&trace, &[2, 7], library);
+    assert_ends_can_follow(&trace);
     let graph = build(&trace, None);
     let of = |graph: MemoryGraph| {
         let after = replay(&graph, &|rank, event| i64::from((rank, event) == late) * DELAY_NS);
@@ -35,6 +36,27 @@ fn a_call_waits_before_its_callback_only_for_a_message_that_had_come_by_then() {
         trace.rank(1).send(2, 904 * US).wait(&[0], (sent_us + 5) * US);
         trace.rank(2).recv(1, 906 * US);
         assert_eq!(held(MPICH, &trace, (0, 0)), [&is_held; 3].map(Vec::clone));
+    }
+}
+
+/// A build that leaves the ends out has the same plan and report, and a second pass adds the same bytes.
+/// Gives how many bytes those are.
+fn assert_ends_can_follow(trace: &MemoryTrace) -> usize {
+    let [all, mut likeliest, ends] = [Making::All, Making::Likeliest, Making::Ends]
+        .map(|making| build_in_memory_with(trace, Tuning { making, ..Tuning::default() }).unwrap());
+    for (tile, ends) in likeliest.tiles.iter_mut().flatten().zip(ends.tiles.iter().flatten()) {
+        *tile = [&tile[..], ends].concat().into();
+    }
+    assert!(likeliest == all);
+    ends.tiles.iter().flatten().map(|ends| ends.len()).sum()
+}
+
+#[test]
+fn the_ends_of_real_and_irregular_programs_can_be_made_later() {
+    let real = ["mitgcm-12-stall", "lammps-melt-8", "lammps-melt-4-flush", "hpcc-4"];
+    let generated = Spec::new(Pattern::Particles, 300, 24, 3).in_memory();
+    for trace in real.into_iter().filter_map(crate::real::shared).chain([generated]) {
+        assert!(assert_ends_can_follow(&trace) > 0, "{}", trace.header().source);
     }
 }
 

@@ -62,6 +62,7 @@ fn repeated_windows(trace: &MemoryTrace, window_events: Option<u64>) -> (u32, u3
             stretch_windows: Some(windows),
             joined_shards: Some(8),
             lead_in_ns: None,
+            ..Tuning::default()
         };
         build_with_effort(trace, tuning).unwrap()
     });

@@ -235,6 +235,12 @@ impl Scheduler {
         true
     }
 
+    /// What tasks made of these windows is gone, so they are done again. Says whether it had done any.
+    pub fn handle_loss(&mut self, windows: Range<u32>) -> bool {
+        self.has_news = true;
+        self.queue.within(&windows).filter(|&at| self.queue.undo(at)).count() > 0
+    }
+
     pub fn handle_failure(&mut self, now: Instant, id: u32) {
         let Some(task) = self.remove(now, id) else { return };
         self.actions.push_back(Action::Cancel(id));

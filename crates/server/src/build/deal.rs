@@ -1,6 +1,6 @@
 //! Divides a build's stages into tasks, and says for which server each is meant.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::gather::SPAN_WINDOWS;
 use super::pass::Seat;
-use super::placement::share;
+use super::placement::{Placement, share};
 use super::teams;
 
 /// A slot's groups are divided into about so many tasks, so that others can take the last ones.
@@ -77,21 +77,45 @@ pub(super) fn groups(
     (tasks, seats)
 }
 
-/// Gives each of some seats a run of windows. Gives the windows of each task, and of each seat.
-pub(super) fn windows(total: u32, seats: &[ServerId]) -> (Vec<Range<u32>>, Vec<(u32, ServerId)>) {
-    let count = seats.len().min(total.div_ceil(2) as usize);
-    let is_long = total / count as u32 >= MANY_TASKS * SPAN_WINDOWS;
+/// Consecutive windows, and the server of the seat that is to build them.
+pub(super) type Run = (Range<u32>, ServerId);
+
+/// Gives each of some seats as many windows.
+pub(super) fn evenly(windows: Range<u32>, seats: &[ServerId]) -> Vec<Run> {
+    let count = seats.len().min(windows.len().div_ceil(2));
+    let run = |index| {
+        let Range { start, end } = share(windows.len() as u32, count, index);
+        (windows.start + start..windows.start + end, seats[index * seats.len() / count])
+    };
+    (0..count).map(run).collect()
+}
+
+/// Gives each server's seats the windows that it is the first to hold whole. None if a server
+/// lacks a seat, or if its windows lie apart.
+pub(super) fn as_held(placement: &Placement, seats: &[ServerId]) -> Option<Vec<Run>> {
+    let (mut runs, mut seen) = (Vec::new(), BTreeSet::new());
+    for rows in placement.rows.chunk_by(|a, b| a.main_holder() == b.main_holder()) {
+        let holder = rows[0].main_holder().filter(|&holder| seen.insert(holder))?;
+        let own = Vec::from_iter(seats.iter().copied().filter(|&seat| seat == holder));
+        let windows = rows[0].windows.start..rows[rows.len() - 1].windows.end;
+        runs.extend(evenly(windows, Some(&own).filter(|own| !own.is_empty())?));
+    }
+    Some(runs)
+}
+
+/// Gives the windows of each task, and the first window of each seat.
+pub(super) fn windows(runs: &[Run]) -> (Vec<Range<u32>>, Vec<(u32, ServerId)>) {
+    let total: usize = runs.iter().map(|(windows, _)| windows.len()).sum();
+    let is_long = (total / runs.len()) as u32 >= MANY_TASKS * SPAN_WINDOWS;
     let size = if is_long { 2 * SPAN_WINDOWS } else { SPAN_WINDOWS };
-    let (mut tasks, mut firsts) = (Vec::new(), Vec::new());
-    for index in 0..count {
-        let Range { start, end } = share(total, count, index);
-        firsts.push((start, seats[index * seats.len() / count]));
+    let mut tasks = Vec::new();
+    for &(Range { start, end }, _) in runs {
         // A task of one window would be mostly warm-up, for whoever takes it over.
         let inner = (start + 2..end.saturating_sub(1)).filter(|window| window % size == 0);
         let bounds = Vec::from_iter([start].into_iter().chain(inner).chain([end]));
         tasks.extend(bounds.windows(2).map(|pair| pair[0]..pair[1]));
     }
-    (tasks, firsts)
+    (tasks, runs.iter().map(|(windows, server)| (windows.start, *server)).collect())
 }
 
 #[cfg(test)]
@@ -101,7 +125,8 @@ mod tests {
     #[test]
     fn every_window_is_in_one_task_and_every_seat_begins_one() {
         for (total, seats) in [(1, 3), (5, 1), (17, 4), (8500, 300), (8500, 1000), (900, 2)] {
-            let (tasks, firsts) = windows(total, &Vec::from_iter((0..seats).map(ServerId)));
+            let (tasks, firsts) =
+                windows(&evenly(0..total, &Vec::from_iter((0..seats).map(ServerId))));
             assert!(tasks.iter().cloned().flatten().eq(0..total));
             assert!(firsts.iter().all(|(first, _)| tasks.iter().any(|it| it.start == *first)));
             assert!(

@@ -5,36 +5,36 @@
 //! One whose link is bad gets none, unless all are so. It then gets them through a third server.
 //! A builder's own copy counts only if its own link is good, or runs would have to fetch it from there.
 //!
-//! A large cluster's build is limited by what it sends. There, a first holder that has built and kept
-//! a window sends only what runs read, and the second [fetches the rest later](super::replenish).
+//! A large build is limited by what it sends. It gives each window to one holder, which is usually its
+//! builder, and the others [fetch it later](super::replenish). The slices are kept meanwhile.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use ripplecast_graph::{BuildError, WindowTiles};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_schedule::Link;
-use ripplecast_tile::{Part, WindowId};
+use ripplecast_tile::WindowId;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::peers::{self, PATIENT};
-use super::replenish::SPARE_PART;
 use super::slices::Basis;
-use super::tiles::{KeepTiles, keep};
+use super::tiles::KeepTiles;
 use super::{Cell, Placement, teams};
 use crate::Server;
 
 /// A holder lags if it takes this long, beyond 20 MB/s.
 const GRACE: Duration = Duration::from_millis(120);
 const GRACE_NS_PER_BYTE: u64 = 50;
+/// Giving up on a window's only holder doubles what is sent, so that one has several times as long.
+const ONLY_COPY_GRACES: u32 = 3;
 const LAG_LASTS: Duration = Duration::from_secs(5);
 /// What may be on its way to a holder that lags.
 const MAX_BACKLOG_BYTES: u64 = 24 << 20;
@@ -58,6 +58,35 @@ impl Backlogs {
     }
 }
 
+fn is_well(server: &Server, holder: ServerId) -> bool {
+    server.net.health(|health, now| health.link(now, holder) < Link::Slow)
+}
+
+/// Gives a window to one of the servers that hold all of it, and says which. If that one fails or
+/// is slow, it gives it to all holders.
+pub(super) async fn deliver_once(
+    server: &Arc<Server>,
+    basis: Basis,
+    placement: &Placement,
+    made: WindowTiles,
+) -> Result<Option<ServerId>, BuildError> {
+    let (holders, backlogs) =
+        (placement.row(WindowId(made.window)).whole_holders(), server.state::<Backlogs>());
+    let is_fit = |&holder: &ServerId| {
+        peers::is_usable(server, holder) && is_well(server, holder) && !backlogs.lags(holder)
+    };
+    let keeper = holders.into_iter().filter(is_fit).min_by_key(|&holder| holder != server.id);
+    if let Some(keeper) = keeper {
+        let shelf = basis.shelf(made.window, made.seam, made.hash);
+        let parcel = KeepTiles::new(shelf, 0, made.tiles.clone());
+        let due = Instant::now() + ONLY_COPY_GRACES * grace(parcel.bytes());
+        if let Ok((_, Some(Ok(())))) = timeout_at(due, send(server, keeper, parcel, due)).await {
+            return Ok(Some(keeper));
+        }
+    }
+    deliver(server, basis, placement, made).await.map(|()| None)
+}
+
 /// A holder that is down goes without, since tiles can be made again, but a cell for which no holder
 /// has room ends the build.
 pub(super) async fn deliver(
@@ -69,11 +98,6 @@ pub(super) async fn deliver(
     let (shelf, cells) = (basis.shelf(window, seam, hash), &placement.row(WindowId(window)).cells);
     let (backlogs, catalogue) = (server.state::<Backlogs>(), server.control.catalogue());
     let is_large = catalogue.members.len() > teams::MAX_DIRECT;
-    let is_kept_here = matches!(&cells[..], [only] if only.holders.first() == Some(&server.id))
-        && is_large
-        && keep_here(server, KeepTiles::new(shelf, 0, tiles.clone())).await;
-    let part = if is_kept_here { SPARE_PART } else { Part::Detail };
-    let front = |tile: &Bytes| tile.slice(..part.end(tile).expect("a new tile has all its parts"));
     let mut parcels = BTreeMap::<ServerId, Vec<_>>::new();
     // A large cluster's links are all busy.
     let mut own_copy_counts = is_large || catalogue.workers().nth(2).is_none();
@@ -82,8 +106,7 @@ pub(super) async fn deliver(
         let mut holders = holders.clone();
         holders.retain(|&holder| holder == server.id || catalogue.is_alive(holder));
         let live = holders.clone();
-        let is_well =
-            |&holder: &ServerId| server.net.health(|it, now| it.link(now, holder) < Link::Slow);
+        let is_well = |&holder: &ServerId| is_well(server, holder);
         if holders.iter().any(is_well) {
             holders.retain(is_well);
         }
@@ -99,13 +122,8 @@ pub(super) async fn deliver(
                 holders = live;
             }
         }
-        // Where servers share a row, the first run reads the second copies.
-        if server.config.copies_tiles_later && cells.len() == 1 {
-            holders.truncate(1);
-        }
-        holders.retain(|&holder| !is_kept_here || holder != server.id);
         for holder in holders {
-            let own = shards.clone().map(|shard| (shard, Payload(front(&tiles[shard as usize]))));
+            let own = shards.clone().map(|shard| (shard, Payload(tiles[shard as usize].clone())));
             parcels.entry(holder).or_default().extend(own);
         }
     }
@@ -114,7 +132,7 @@ pub(super) async fn deliver(
     let mut awaited = Vec::from_iter(parcels.keys().copied().filter(|&it| !backlogs.lags(it)));
     let send = |(holder, tiles)| send(server, holder, KeepTiles { shelf, tiles }, due);
     let mut sent = FuturesUnordered::from_iter(parcels.into_iter().map(send));
-    let mut replies = BTreeMap::from_iter(is_kept_here.then_some((server.id, Ok(()))));
+    let mut replies = BTreeMap::new();
     let ping_at = if awaited.iter().any(|&it| it != server.id) { due } else { Instant::now() };
     let mut link_is_good = std::pin::pin!(async {
         sleep_until(ping_at).await;
@@ -160,13 +178,6 @@ async fn has_good_link(server: &Server) -> bool {
 
 fn grace(bytes: u64) -> Duration {
     GRACE + Duration::from_nanos(bytes * GRACE_NS_PER_BYTE)
-}
-
-/// Whether this server's own disk took the parcel in time.
-async fn keep_here(server: &Arc<Server>, parcel: KeepTiles) -> bool {
-    let limit = grace(parcel.bytes());
-    !server.state::<Backlogs>().lags(server.id)
-        && matches!(timeout(limit, keep(server.clone(), parcel)).await, Ok(Ok(())))
 }
 
 /// The parcel goes on its way whether or not anybody waits for the reply.

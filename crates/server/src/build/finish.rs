@@ -1,4 +1,4 @@
-//! Tells the servers that a build is over, so that they drop its slices.
+//! Tells the servers that a build is over, so that they drop its slices, or keep them for [the rest](super::rest).
 //!
 //! One that does not hear it drops them within a minute.
 
@@ -11,6 +11,7 @@ use ripplecast_net::{Lane, Request};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
+use super::rest::Rest;
 use super::slices::{self, BINS, Basis};
 use super::teams;
 use crate::Server;
@@ -20,6 +21,7 @@ const LEAST_WAIT: Duration = Duration::from_secs(5);
 #[derive(Serialize, Deserialize)]
 pub(super) struct Finish {
     pub basis: Basis,
+    pub rest: Rest,
     /// The job, and the generations of its shared tiles that no trace needs any more.
     pub spent: (TraceId, Vec<u32>),
     pub servers: Vec<ServerId>,
@@ -32,14 +34,17 @@ impl Request for Finish {
 }
 
 pub(super) async fn finish(server: Arc<Server>, request: Finish) -> Result<(), BuildError> {
-    let Finish { basis, spent, servers } = request;
+    let Finish { basis, rest, spent, servers } = request;
     let here = async || {
-        slices::free(&server, basis, (0..BINS).collect());
+        match rest {
+            Rest::Now => slices::free(&server, basis, (0..BINS).collect()),
+            Rest::Later => slices::keep_for_the_rest(&server, basis.trace),
+        }
         super::tiles::forget_generations(&server, spent.0, spent.1.clone()).await;
         Ok(())
     };
     let onward =
-        |servers: &[ServerId]| Finish { basis, spent: spent.clone(), servers: servers.to_vec() };
+        |servers: &[ServerId]| Finish { basis, rest, spent: spent.clone(), servers: servers.to_vec() };
     teams::ask_all(&server, (&servers, LEAST_WAIT), (here, onward), drop).await;
     Ok(())
 }

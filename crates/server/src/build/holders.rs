@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use ripplecast_graph::BuildError;
 use ripplecast_net::{Request, hedge};
 use ripplecast_trace::ServerId;
@@ -32,10 +33,25 @@ pub(super) enum IfAway {
     Yield,
 }
 
+/// Whom to ask for some data.
+pub(super) struct Holders {
+    pub all: Vec<ServerId>,
+    pub if_away: IfAway,
+    /// Those whose copies were left for later. If one of them has none yet, the slices are probably
+    /// still there. Making the data again is then quicker than a holder's return.
+    pub late: Vec<ServerId>,
+}
+
+impl Holders {
+    pub fn new(all: Vec<ServerId>, if_away: IfAway) -> Self {
+        Self { all, if_away, late: Vec::new() }
+    }
+}
+
 /// What one of `holders` replies to `request`, or else the outcome of `remake`.
 pub(super) async fn ask_or<R, T>(
     server: &Server,
-    (mut holders, if_away): (Vec<ServerId>, IfAway),
+    Holders { all: mut holders, if_away, late }: Holders,
     request: &R,
     remake: impl Future<Output = Result<T, BuildError>>,
 ) -> Result<T, BuildError>
@@ -47,9 +63,11 @@ where
     net.sort_by_health(&mut holders);
     holders.sort_by_key(|&holder| !peers::is_usable(server, holder));
     let (begun, waiting) = (Instant::now(), watch::Sender::new(holders.clone()));
+    let lacking = Mutex::new(vec![server.id]);
+    let has_no_copy_yet = || lacking.lock().iter().any(|id| late.contains(id));
     let is_worth_waiting_for = |&holder: &ServerId| match server.store.is_live(holder) {
         true => begun.elapsed() < SILENT_HOLDER_WAIT,
-        false => server.store.is_awaited(holder),
+        false => server.store.is_awaited(holder) && !has_no_copy_yet(),
     };
     let is_hopeless = || !waiting.borrow().iter().any(is_worth_waiting_for);
     let is_late = async |holder| {
@@ -68,6 +86,7 @@ where
             let overtaken = waiting.borrow().clone().into_iter().take_while(|&it| it != holder);
             overtaken.for_each(|late| net.note_overtaken(late));
         }
+        lacking.lock().push(holder);
         waiting.send_modify(|waiting| waiting.retain(|&other| other != holder));
         found
     };

@@ -3,6 +3,7 @@
 //! It holds nothing that the workers do not. A new attempt goes through the same stages, and
 //! [recalls](super::recall) the tasks that are done.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
@@ -22,6 +23,7 @@ use super::finish::{Finish, finish};
 use super::gather::Sliced;
 use super::pass::{Pass, Seat, SetAside, Tasks};
 use super::recall::{Roster, Rosters, StageKey};
+use super::rest::Rest;
 use super::slices::Basis;
 use super::stages::{Matching, Reading};
 use super::tasks::{self, Collect, Collected, Inputs, StageId};
@@ -51,6 +53,7 @@ struct Leader {
     set_aside: SetAside,
     rosters: Rosters,
     placement: Placement,
+    rest: Rest,
     sliced: Option<Sliced>,
     /// The trace that has the job's chunks.
     job: TraceId,
@@ -85,22 +88,24 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         stage,
         set_aside,
         placement,
+        rest: Rest::Now,
         sliced,
         builders,
         job,
         earlier,
     };
     let built = ripplecast_graph::build(&mut leader, &input).await;
-    let tell = |basis: Basis| {
+    let rest = leader.rest;
+    let tell = |basis: Basis, rest: Rest| {
         let servers = server.control.catalogue().bulk_workers().map(|member| member.id).collect();
         let spent = (job, earlier::spent_generations(&server.control.catalogue(), job, basis));
-        let told = finish(server.clone(), Finish { basis, spent, servers });
+        let told = finish(server.clone(), Finish { basis, rest, spent, servers });
         server.spawn(async { _ = told.await });
     };
     if let Some(sliced) = &leader.sliced
         && built.as_ref().is_err_and(|error| !peers::is_transient(error))
     {
-        tell(sliced.basis);
+        tell(sliced.basis, Rest::Now);
     }
     let built = built.map_err(|error| upgrade::word_failure(api_error(error), input.accepted))?;
     let (summary, sliced) = (summarise(&built), leader.sliced.expect("a build slices"));
@@ -126,13 +131,14 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         plan,
         summary: summary.clone(),
         placement,
+        rest,
         sliced,
         seams,
         hashes: built.hashes,
     };
     let basis = graph.sliced.basis;
     let graph = save(&server, seal, trace, Arc::new(graph)).await?;
-    tell(basis);
+    tell(basis, rest);
     Ok(Finished { result: encode(&Published { summary, graph }), then: Some(run) })
 }
 
@@ -342,7 +348,14 @@ impl Workers for Leader {
             let share = seats.len().div_ceil(self.server.control.catalogue().running_jobs().max(1));
             seats.truncate(share.max(new.len().div_ceil(MOST_SEAT_WINDOWS)));
         }
-        let (windows, firsts) = deal::windows(new.len() as u32, &seats);
+        let cores: u64 = builders[..count].iter().map(|member| u64::from(member.cores)).sum();
+        let is_large = self.events / cores.max(1) >= self.server.config.large_build_events;
+        // Later snapshots rest on shared tiles, and nothing copies those of a temporary one.
+        let waits = is_large && shared.is_none() && count > 1;
+        self.rest = if waits { Rest::Later } else { Rest::Now };
+        let runs = Some(&self.placement).filter(|_| waits).and_then(|it| deal::as_held(it, &seats));
+        let runs = runs.unwrap_or_else(|| deal::evenly(0..new.len() as u32, &seats));
+        let (windows, firsts) = deal::windows(&runs);
         self.builders = firsts.into_iter().map(|(first, id)| (new.start + first, id)).collect();
         let windows =
             windows.into_iter().map(|own| new.start + own.start..new.start + own.end).collect();
@@ -356,13 +369,27 @@ impl Workers for Leader {
         specs: Vec<StretchSpec>,
     ) -> Result<Vec<StretchReport>, BuildError> {
         let sliced = self.sliced.clone().expect("slicing comes first");
-        let key = StageKey::of(&(sliced.basis, network, &specs, &self.placement));
+        let key = StageKey::of(&(sliced.basis, network, &specs, &self.placement, self.rest));
         self.begin(key, Inputs::Match { sliced, network: network.clone().into() })?;
         let before = |window| specs.partition_point(|spec| spec.windows.start < window) as u32;
         let ends = self.builders.iter().skip(1).map(|&(first, _)| first).chain([u32::MAX]);
-        let seat = |(&(first, server), end)| Seat::new(server, before(first)..before(end));
+        // A holder that takes over a task has no tiles to send.
+        let mut held = BTreeMap::<_, Vec<_>>::new();
+        for row in self.placement.rows.iter().filter(|_| self.rest == Rest::Later) {
+            let tasks = before(row.windows.start)..before(row.windows.end);
+            row.whole_holders()
+                .into_iter()
+                .for_each(|id| held.entry(id).or_default().push(tasks.clone()));
+        }
+        let seat = |(&(first, server), end)| {
+            let home = before(first)..before(end);
+            let is_apart = |tasks: &&Range<u32>| tasks.end <= home.start || home.end <= tasks.start;
+            let copies =
+                held.get(&server).into_iter().flatten().filter(is_apart).cloned().collect();
+            Seat { copies, ..Seat::new(server, home) }
+        };
         let seats = self.builders.iter().zip(ends).map(seat).collect();
-        let mut matching = Matching::new(recipe, specs, self.placement.clone());
+        let mut matching = Matching::new(recipe, specs, self.placement.clone(), self.rest);
         let (able, _) = self.window_builders(recipe, self.servers())?;
         self.run("matching messages", (seats, &able), &mut matching, &[]).await?;
         Ok(matching.reports())

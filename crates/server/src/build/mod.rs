@@ -21,6 +21,7 @@ mod ranks;
 mod rebuild;
 mod recall;
 mod replenish;
+mod rest;
 mod room;
 mod slices;
 mod spill;
@@ -50,6 +51,7 @@ pub(crate) use self::needs::needs;
 pub(crate) use self::peers::usable_workers;
 pub(crate) use self::placement::{CREW_SERVERS, SERVER_RANKS};
 pub use self::placement::{Cell, Placement, Row};
+use self::rest::Rest;
 pub(crate) use self::room::reserved_bytes;
 use self::slices::Basis;
 pub use self::slices::free_idle_slices;
@@ -69,6 +71,7 @@ pub struct Graph {
     pub plan: Arc<GraphPlan>,
     pub summary: TraceSummary,
     pub placement: Placement,
+    rest: Rest,
     sliced: Sliced,
     /// By window.
     seams: Vec<Seam>,
@@ -209,6 +212,7 @@ pub(crate) async fn former_graph(
         plan,
         summary,
         placement,
+        rest: Rest::Now,
         sliced,
         seams,
         hashes,

@@ -30,6 +30,7 @@ fn blobs(graph: &[u8]) -> Result<Vec<BlobRef>, ApiError> {
         plan: _,
         summary: _,
         placement: _,
+        rest: _,
         seams: _,
         hashes: _,
         earlier: _,

@@ -1,15 +1,15 @@
 //! Runs one stage of a build on the [`Scheduler`], which decides who does what.
 //!
-//! Every task is accepted from exactly one server. One that fails a task gets no other for a while.
+//! Every task is accepted from exactly one server, unless what it made is lost. One that fails a task gets no other for a while.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use ripplecast_api::Progress;
-use ripplecast_control::Attempt;
+use ripplecast_control::{Attempt, Catalogue};
 use ripplecast_graph::BuildError;
 use ripplecast_schedule::{Limits, Link, Scheduler, Sizes, Spread, Window, WorkerGroup};
 use ripplecast_trace::ServerId;
@@ -57,6 +57,10 @@ pub(super) trait Tasks {
     fn reads_chunks(&self) -> bool;
     fn work(&self, task: u32, seat: (u32, &Seat)) -> Work;
     fn accept(&mut self, task: u32, server: ServerId, done: Done);
+    /// The accepted tasks whose outputs have since gone down with a server, each once.
+    fn take_lost(&mut self, _: &Catalogue) -> BTreeSet<u32> {
+        BTreeSet::new()
+    }
 }
 
 pub(super) struct Pass<'a> {
@@ -129,7 +133,16 @@ impl Pass<'_> {
         let mut progress = Progress { doing: self.doing.into(), done: 0, total };
         progress.done = done.iter().map(|&task| u64::from(sizes[task as usize])).sum();
         let (mut regroup_at, mut started) = (began + REGROUP_EVERY, 0);
-        while !running.scheduler.is_finished() {
+        loop {
+            for task in tasks.take_lost(&server.control.catalogue()) {
+                if running.scheduler.handle_loss(task..task + 1) {
+                    tracing::info!(task, "its tiles are lost, and are built again");
+                    progress.done -= u64::from(sizes[task as usize]);
+                }
+            }
+            if running.scheduler.is_finished() {
+                break;
+            }
             self.attempt.report(progress.clone());
             if regroup_at <= Instant::now() {
                 regroup_at = Instant::now() + REGROUP_EVERY;

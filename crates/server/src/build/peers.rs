@@ -73,10 +73,12 @@ pub(super) fn shun(server: &Server, id: ServerId) {
     }
 }
 
-/// Has the first in line for `purpose` that can do some work do it. A refusal of the trace is final.
+/// Has the first in line for `purpose` that can do some work do it. The `preferred` stand first.
+/// A refusal of the trace is final.
 pub(super) async fn call_any<R, T>(
     server: &Server,
     (purpose, memory_bytes): (u64, u64),
+    preferred: &[ServerId],
     request: &R,
 ) -> Result<T, BuildError>
 where
@@ -86,6 +88,7 @@ where
     if !line.contains(&server.id) {
         line.push(server.id);
     }
+    line.sort_by_key(|id| preferred.iter().position(|first| first == id).unwrap_or(usize::MAX));
     let catalogue = server.control.catalogue();
     let fits =
         |id: &ServerId| catalogue.members.get(id).is_some_and(|it| room::fits(it, memory_bytes));

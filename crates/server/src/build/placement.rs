@@ -213,6 +213,11 @@ impl Row {
         self.cells[0].holders.iter().copied().filter(holds_all).collect()
     }
 
+    /// The one of those that runs read whole windows from.
+    pub(super) fn main_holder(&self) -> Option<ServerId> {
+        self.whole_holders().first().copied()
+    }
+
     pub fn has_same_servers(&self, other: &Self) -> bool {
         self.servers().eq(other.servers())
     }

@@ -1,7 +1,8 @@
-//! Makes tiles again when no holder has them.
+//! Makes tiles that no holder has: those that were lost, and the ends that a [large build](super::rest) left out.
 //!
 //! Windows are rebuilt in fixed blocks, each by the server that is first in line for it, which
 //! keeps them for whoever asks next and sends them to their holders. The graph's stored hashes prove that they are the same.
+//! Ends are made by the holder of their other parts, so they need not be sent.
 //!
 //! One that has no memory free passes the block on, in the end to the asker, whose task has kept some free
 //! if it knew of the loss. Failing that, the asker is told to try again, and so gives up its own memory.
@@ -13,7 +14,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use ripplecast_api::TraceId;
-use ripplecast_graph::{BuildError, Seam, StretchReport, StretchSpec, WindowTiles};
+use ripplecast_graph::{BuildError, Making, Seam, StretchReport, StretchSpec, WindowTiles};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_tile::{Part, WindowId};
 use ripplecast_trace::ChunkHash;
@@ -37,6 +38,7 @@ pub(super) struct Rebuild {
     window: WindowId,
     /// If empty, the block is only made ready.
     shards: Range<u32>,
+    making: Making,
     /// Whether it may wait for memory. If so, nobody who holds any waits for it.
     waits: bool,
 }
@@ -48,13 +50,31 @@ impl Request for Rebuild {
     type Reply = Result<Vec<Payload>, BuildError>;
 }
 
-async fn ask(
-    server: &Server,
-    window_bytes: u64,
-    request: Rebuild,
-) -> Result<Vec<Payload>, BuildError> {
+async fn ask(server: &Arc<Server>, request: Rebuild) -> Result<Vec<Payload>, BuildError> {
+    let graph = super::graph(server, request.trace).await.map_err(build_error)?;
+    let window_bytes = graph.sliced.basis.recipe(server).await?.window_bytes();
     let work = (request.trace.0 << 32 | u64::from(request.window.0 / BLOCK_WINDOWS), window_bytes);
-    peers::call_any(server, work, &request).await
+    let preferred = match request.making {
+        Making::Ends => graph.placement.row(request.window).whole_holders(),
+        _ => Vec::new(),
+    };
+    peers::call_any(server, work, &preferred, &request).await
+}
+
+impl Graph {
+    /// The windows that are made together with one.
+    fn block_of(&self, window: WindowId, making: Making) -> Range<u32> {
+        let first = window.0 - window.0 % BLOCK_WINDOWS;
+        let (block, row) = (first..first + BLOCK_WINDOWS, &self.placement.row(window).windows);
+        if making != Making::Ends {
+            return first..block.end.min(self.seams.len() as u32);
+        }
+        let has_ends = |&at: &u32| {
+            row.contains(&at) && self.plan.windows[at as usize].last_part() == Part::Ends
+        };
+        let (first, last) = (block.clone().find(has_ends), block.rev().find(has_ends));
+        first.unwrap_or(window.0)..last.unwrap_or(window.0) + 1
+    }
 }
 
 /// Whether a server is large enough, and only had too little free.
@@ -64,12 +84,18 @@ fn found_none_free<T>(reply: &Result<T, BuildError>) -> bool {
 
 /// Has the blocks of these windows made as memory comes free. Without disk space, later ones would
 /// only push the first out.
-fn make_in_turn(server: &Arc<Server>, trace: TraceId, windows: Range<u32>, window_bytes: u64) {
-    let (asker, first) = (server.clone(), windows.start - windows.start % BLOCK_WINDOWS);
+fn make_in_turn(server: &Arc<Server>, graph: &Graph, first: WindowId, making: Making) {
+    let (asker, trace) = (server.clone(), graph.trace);
+    let is_wanted = |window: &WindowId| {
+        making != Making::Ends || graph.plan.windows[window.index()].last_part() == Part::Ends
+    };
+    let windows = (first.0..graph.placement.row(first).windows.end).map(WindowId);
+    let mut windows = Vec::from_iter(windows.filter(is_wanted));
+    windows.dedup_by_key(|window| window.0 / BLOCK_WINDOWS);
     server.spawn(async move {
-        for window in (first..windows.end).step_by(BLOCK_WINDOWS as usize).map(WindowId) {
-            let request = Rebuild { trace, window, shards: 0..0, waits: true };
-            let is_made = ask(&asker, window_bytes, request).await.is_ok();
+        for window in windows {
+            let request = Rebuild { trace, window, shards: 0..0, making, waits: true };
+            let is_made = ask(&asker, request).await.is_ok();
             if !is_made || !asker.store.cache().has_room_to_spare() {
                 return;
             }
@@ -80,30 +106,26 @@ fn make_in_turn(server: &Arc<Server>, trace: TraceId, windows: Range<u32>, windo
 pub(super) async fn fetch(
     server: &Arc<Server>,
     graph: &Graph,
-    window: WindowId,
-    shards: Range<u32>,
+    (window, shards): (WindowId, Range<u32>),
+    making: Making,
 ) -> Result<Vec<Payload>, BuildError> {
     let (trace, wanted) = (graph.trace, CancellationToken::new());
-    let window_bytes = graph.sliced.basis.recipe(server).await?.window_bytes();
     let until_fetched = wanted.clone().drop_guard();
-    if window.0.is_multiple_of(BLOCK_WINDOWS) {
+    if window.0.is_multiple_of(BLOCK_WINDOWS) && making != Making::Ends {
         let later =
             (window.0..graph.placement.row(window).windows.end).step_by(BLOCK_WINDOWS as usize);
         let others = server.control.catalogue().workers().count().saturating_sub(1);
         for window in later.skip(1).take(BLOCKS_AHEAD.min(others)).map(WindowId) {
             let (asker, wanted) = (server.clone(), wanted.clone());
             server.spawn(async move {
-                let ahead = ask(
-                    &asker,
-                    window_bytes,
-                    Rebuild { trace, window, shards: 0..0, waits: false },
-                );
+                let ahead =
+                    ask(&asker, Rebuild { trace, window, shards: 0..0, making, waits: false });
                 wanted.run_until_cancelled(ahead).await;
             });
         }
     }
-    let request = || Rebuild { trace, window, shards: shards.clone(), waits: false };
-    let mut tiles = ask(server, window_bytes, request()).await;
+    let request = || Rebuild { trace, window, shards: shards.clone(), making, waits: false };
+    let mut tiles = ask(server, request()).await;
     // One server's passing failure hides that others had no memory free.
     let may_lack_memory =
         |tiles: &_| found_none_free(tiles) || matches!(tiles, Err(BuildError::Unavailable(_)));
@@ -111,16 +133,10 @@ pub(super) async fn fetch(
         tiles = serve(server.clone(), request()).await;
     }
     if may_lack_memory(&tiles) {
-        make_in_turn(
-            server,
-            trace,
-            window.0..graph.placement.row(window).windows.end,
-            window_bytes,
-        );
+        make_in_turn(server, graph, window, making);
     }
     if found_none_free(&tiles) {
-        let cause =
-            "a lost part of the graph is being made again, in the memory that this work held";
+        let cause = "a missing part of the graph is being made, in the memory that this work held";
         return Err(BuildError::Unavailable(cause.into()));
     }
     let tiles = tiles?;
@@ -160,11 +176,16 @@ pub(super) async fn serve(
     server: Arc<Server>,
     request: Rebuild,
 ) -> Result<Vec<Payload>, BuildError> {
-    let Rebuild { trace, window, shards, waits } = request;
+    let Rebuild { trace, window, shards, making, waits } = request;
     let graph = super::graph(&server, trace).await.map_err(build_error)?;
-    let first = window.0 - window.0 % BLOCK_WINDOWS;
+    let windows = graph.block_of(window, making);
     let (shelf, last_shard) = (graph.shelf(window), graph.plan.shards.len() as u32 - 1);
-    let is_ready = || server.store.cache().contains(shelf.owner, shelf.key(last_shard));
+    let parts = match making {
+        Making::Ends => Part::Ends..=Part::Ends,
+        _ => Part::Program..=graph.built_part(window),
+    };
+    let key = |shelf: Shelf, shard| shelf.key_of(*parts.start(), shard);
+    let is_ready = || server.store.cache().contains(shelf.owner, key(shelf, last_shard));
     let recipe = graph.sliced.basis.recipe(&server).await?;
     let (request_bytes, mut awaited) = (room::stretch_bytes(&server, &recipe), None);
     // Before the block's turn, for which others wait with memory in hand.
@@ -172,15 +193,15 @@ pub(super) async fn serve(
         room::check(&server, request_bytes)?;
         awaited = Some(memory::reserve(&server, memory::User::Other, request_bytes).await);
     }
-    let _turn = Turns::take(&server, graph.shelf(WindowId(first)).key(0)).await;
+    let _turn = Turns::take(&server, key(graph.shelf(WindowId(windows.start)), 0)).await;
     if let Some(tiles) = shelf
-        .read(&server, shards.clone(), Part::Detail)
+        .read(&server, shards.clone(), parts.clone())
         .await
         .filter(|t| is_ready() || !t.is_empty())
     {
         return Ok(tiles);
     }
-    let spilled = |shard| spill::get(&server, (shelf.owner, shelf.key(shard))).map(Payload);
+    let spilled = |shard| spill::get(&server, (shelf.owner, key(shelf, shard))).map(Payload);
     if let Some(tiles) = spilled(last_shard).and_then(|_| shards.clone().map(spilled).collect()) {
         return Ok(tiles);
     }
@@ -191,35 +212,43 @@ pub(super) async fn serve(
     let _share = budget.acquire().await;
     room::check(&server, request_bytes)?;
     let limit_bytes = memory::room_bytes(server.config.memory_bytes);
-    tracing::info!(%trace, window = window.0, "rebuilding tiles");
-    let windows = first..(first + BLOCK_WINDOWS).min(graph.seams.len() as u32);
+    match making {
+        Making::Ends => tracing::debug!(%trace, window = window.0, "making the ends of a range"),
+        _ => tracing::info!(%trace, window = window.0, "rebuilding tiles"),
+    }
     let mut spec = StretchSpec::new(&recipe, windows);
     let wanted = parking_lot::Mutex::new(None);
     let keep = |made: WindowTiles| {
         let shelf = graph.shelf(WindowId(made.window));
         let (is_wanted, hash) = (made.window == window.0, graph.hashes[made.window as usize]);
         let (basis, seam) = (graph.sliced.basis, graph.seams[made.window as usize]);
-        let kept = checked(made, seam, hash).map(|tiles| {
+        // The graph has no hash of what its build left out.
+        let expected = if making == Making::Ends { made.hash } else { hash };
+        let kept = checked(made, seam, expected).map(|tiles| {
             if is_wanted && !tiles.is_empty() {
                 *wanted.lock() =
                     tiles.get(shards.start as usize..shards.end as usize).map(<[_]>::to_vec);
             }
-            if !tiles.is_empty() {
+            if !tiles.is_empty() && making != Making::Ends {
                 let (sender, graph, window) = (server.clone(), graph.clone(), shelf.window);
                 let made = WindowTiles { window, seam, tiles: tiles.clone(), hash };
                 server.spawn(async move {
                     _ = delivery::deliver(&sender, basis, &graph.placement, made).await
                 });
             }
-            keep_anywhere(&server, shelf, tiles)
+            keep_anywhere(&server, (shelf, *parts.start()), tiles)
         });
         async { kept?.await }
     };
     loop {
         let held = awaited.take().or_else(|| memory::reserve_if_free(&server, request_bytes));
         let held = (held.ok_or(BuildError::Memory { request_bytes, limit_bytes })?, None);
-        let builder =
-            Builder::new(&server, &graph.sliced, (graph.plan.link_costs(), spec.clone()), held);
+        let builder = Builder::new(
+            &server,
+            &graph.sliced,
+            (graph.plan.link_costs(), making, spec.clone()),
+            held,
+        );
         builder.await?.run(&server, &keep).await?;
         if let Some(tiles) = wanted.lock().take() {
             return Ok(tiles.into_iter().map(Payload).collect());
@@ -234,16 +263,20 @@ pub(super) async fn serve(
 /// If neither disk nor memory can hold a block, each of a question's reads would build it again.
 async fn keep_anywhere(
     server: &Arc<Server>,
-    shelf: Shelf,
+    (shelf, first_part): (Shelf, Part),
     tiles: Vec<Bytes>,
 ) -> Result<(), BuildError> {
-    let kept = tiles::keep(server.clone(), KeepTiles::new(shelf, 0, tiles.clone())).await;
+    let kept = match first_part {
+        _ if tiles.iter().all(Bytes::is_empty) => return Ok(()),
+        Part::Ends => tiles::keep_ends(server.clone(), shelf, tiles.clone()).await,
+        _ => tiles::keep(server.clone(), KeepTiles::new(shelf, 0, tiles.clone())).await,
+    };
     let bytes: u64 = tiles.iter().map(|tile| tile.len() as u64).sum();
     if kept.is_ok() || bytes * u64::from(BLOCK_WINDOWS) > spill::share_bytes(server) {
         return kept;
     }
     for (shard, tile) in (0..).zip(tiles) {
-        spill::put(server, (shelf.owner, shelf.key(shard)), tile);
+        spill::put(server, (shelf.owner, shelf.key_of(first_part, shard)), tile);
     }
     Ok(())
 }
@@ -278,11 +311,11 @@ mod tests {
         crate::across::summary::ensure(&server, trace.id).await.unwrap();
         let (window, room_bytes) = (WindowId(0), memory::room_bytes(server.config.memory_bytes));
         let lose = || server.store.cache().free(ripplecast_store::Owner::Trace(trace.id.0));
-        let before = fetch(&server, &graph, window, 0..1).await.unwrap();
+        let before = fetch(&server, &graph, (window, 0..1), Making::All).await.unwrap();
 
         lose();
         let question = memory::reserve(&server, memory::User::Other, room_bytes + (32 << 20)).await;
-        let refusal = fetch(&server, &graph, window, 0..1).await;
+        let refusal = fetch(&server, &graph, (window, 0..1), Making::All).await;
         assert!(matches!(refusal, Err(BuildError::Unavailable(_))), "{refusal:?}");
         drop(question);
         while !graph.shelf(window).is_here(&server, &(0..1), Part::Program) {
@@ -292,7 +325,7 @@ mod tests {
         let mut task = memory::reserve(&server, memory::User::Task, room_bytes + (32 << 20)).await;
         lose();
         task.lend_beyond(0);
-        assert_eq!(fetch(&server, &graph, window, 0..1).await.unwrap(), before);
+        assert_eq!(fetch(&server, &graph, (window, 0..1), Making::All).await.unwrap(), before);
         server.stop().await;
     }
 

@@ -1,4 +1,4 @@
-//! Makes copies of tiles before anyone needs them: spare ones after a build, and lost ones again.
+//! Makes copies of tiles before anyone needs them: second and spare ones after a build, and lost ones again.
 //!
 //! The placement never changes. A lost holder's **stand-in** follows from it and from who is up, so
 //! every server finds the same one, and readers ask it after the holders.
@@ -8,6 +8,7 @@
 //! which keep the parts that most runs read. Such a run waits only if a whole copyset is away too.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::repeat;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,13 +22,12 @@ use ripplecast_tile::{Part, WindowId};
 use ripplecast_trace::ServerId;
 use tokio::time::{sleep, timeout};
 
-use super::holders::IfAway;
+use super::holders::{Holders, IfAway};
+use super::rest::Rest;
 use super::tiles::{self, GetTiles, KeepTiles};
 use super::{Cell, Graph, Placement, api_error, blocking, holders};
 use crate::{Server, lull};
 
-/// The last part of a tile that a spare has.
-pub(super) const SPARE_PART: Part = Part::Inputs;
 /// A server that restarts is back by then, with its tiles.
 const LOST_AFTER: Duration = Duration::from_secs(20);
 const NEWEST_TRACES: usize = 128;
@@ -40,6 +40,17 @@ const WINDOW_TIMEOUT: Duration = Duration::from_secs(120);
 /// for each of its window's events. That leaves such copies a few percent of a core.
 const BUSY_PAUSE: Duration = Duration::from_secs(1);
 const BUSY_PAUSE_NS_AN_EVENT: u64 = 2_000;
+
+/// A cell of which a server should have some parts.
+struct Share {
+    /// By window.
+    reads: Vec<Read>,
+    sources: Vec<ServerId>,
+    is_urgent: bool,
+    is_spare: bool,
+    /// Whether runs read it here.
+    is_main: bool,
+}
 
 impl Placement {
     /// A cell's holders, and then a stand-in for each that is down: the next of the first holders,
@@ -83,63 +94,103 @@ impl Graph {
         others.filter(|id| !cell.holders.contains(id)).collect()
     }
 
-    /// Gets the tiles that this server should have and lacks. Only a lost holder's are built again.
-    pub async fn replenish(self: &Arc<Self>, server: &Arc<Server>) -> Result<(), ApiError> {
-        self.replenish_awaiting(server, &server.control.catalogue(), &BTreeMap::new()).await
+    /// The last part of a window's tiles that a spare has. Runs read no other, unless they change single events.
+    pub(super) fn spare_part(&self, window: WindowId) -> Part {
+        match self.plan.windows[window.index()].last_part() {
+            Part::Ends => Part::Ends,
+            _ => Part::Inputs,
+        }
     }
 
-    /// It does not yet stand in for the `awaited`.
-    async fn replenish_awaiting(
+    /// Gets the tiles that this server should have and lacks. Only a lost holder's are built again.
+    pub async fn replenish(self: &Arc<Self>, server: &Arc<Server>) -> Result<(), ApiError> {
+        let shares = self.shares(server, &server.control.catalogue(), &BTreeMap::new());
+        self.copy_built(server, &shares).await?;
+        self.add_ends(server, &shares).await
+    }
+
+    /// What this server should have. It does not yet stand in for the `awaited`.
+    fn shares(
         &self,
-        server: &Arc<Server>,
+        server: &Server,
         catalogue: &Catalogue,
         awaited: &BTreeMap<ServerId, Instant>,
-    ) -> Result<(), ApiError> {
-        let mut outcome = Ok(());
+    ) -> Vec<Share> {
+        let mut shares = Vec::new();
         for row in &self.placement.rows {
             for cell in &row.cells {
                 let sources = self.placement.sources(catalogue, WindowId(row.windows.start), cell);
                 let is_lost = |id| !catalogue.is_alive(id) && !awaited.contains_key(&id);
                 let has_lost = cell.holders.iter().copied().any(is_lost);
                 let keepers = if has_lost { &sources } else { &cell.holders };
-                let (part, is_urgent) = match keepers.contains(&server.id) {
-                    true => (Part::Detail, has_lost),
-                    false if self.spares(server, cell).contains(&server.id) => (SPARE_PART, false),
-                    false => continue,
+                let is_keeper = keepers.contains(&server.id);
+                if !is_keeper && !self.spares(server, cell).contains(&server.id) {
+                    continue;
+                }
+                let read = |window: WindowId| {
+                    let last = self.plan.windows[window.index()].last_part();
+                    let part = if is_keeper { last } else { self.spare_part(window) };
+                    Read { window, shards: cell.shards.clone(), part }
                 };
-                for window in row.windows.clone().map(WindowId) {
-                    let read = Read { window, shards: cell.shards.clone(), part };
-                    if let Err(error) = self.copy(server, read, &sources, is_urgent).await {
-                        outcome = Err(error);
-                        break;
-                    }
+                let reads = row.windows.clone().map(WindowId).map(read).collect();
+                let is_main = row.main_holder() == Some(server.id);
+                shares.push(Share {
+                    reads,
+                    sources,
+                    is_urgent: is_keeper && has_lost,
+                    is_spare: !is_keeper,
+                    is_main,
+                });
+            }
+        }
+        shares.sort_by_key(|share| (!share.is_urgent, share.is_spare, !share.is_main));
+        shares
+    }
+
+    /// Gets the parts that the build made.
+    async fn copy_built(&self, server: &Arc<Server>, shares: &[Share]) -> Result<(), ApiError> {
+        let mut outcome = Ok(());
+        for share in shares {
+            for read in &share.reads {
+                let read =
+                    Read { part: read.part.min(self.built_part(read.window)), ..read.clone() };
+                if self.wants(server, &read, share).await
+                    && let Err(error) =
+                        self.copy(server, read, &share.sources, share.is_urgent).await
+                {
+                    outcome = Err(error);
+                    break;
                 }
             }
         }
         outcome
     }
 
-    /// A copy that is not urgent gives way to users' work, and is left out if the disk is getting full.
-    async fn copy(
-        &self,
-        server: &Arc<Server>,
-        read: Read,
-        sources: &[ServerId],
-        is_urgent: bool,
-    ) -> Result<(), ApiError> {
-        let (shelf, own, Read { shards, part, .. }) =
-            (self.shelf(read.window), server.clone(), read.clone());
-        let is_wanted = move || {
-            !shelf.is_here(&own, &shards, part)
-                && (is_urgent || own.store.cache().has_room_to_spare())
-        };
-        if !blocking(is_wanted).await {
-            return Ok(());
+    /// Gets the ends that the build left out. That is as much work as the build, so it gives way to every job.
+    async fn add_ends(&self, server: &Arc<Server>, shares: &[Share]) -> Result<(), ApiError> {
+        for (share, read) in shares.iter().flat_map(|share| repeat(share).zip(&share.reads)) {
+            if read.part <= self.built_part(read.window) || !self.wants(server, read, share).await {
+                continue;
+            }
+            let tiles = lull::in_lulls(server, || self.fetch(server, read)).await?;
+            let own = KeepTiles::new(self.shelf(read.window), read.shards.start, tiles);
+            tiles::keep(server.clone(), own).await.map_err(api_error)?;
         }
-        self.copy_anyway(server, read, sources, is_urgent).await
+        Ok(())
     }
 
-    pub(super) async fn copy_anyway(
+    /// Whether this server lacks some tiles, and is to get them. A copy that the build did not count
+    /// on is left out if the disk is getting full.
+    async fn wants(&self, server: &Arc<Server>, read: &Read, share: &Share) -> bool {
+        let is_owed = share.is_urgent || self.rest == Rest::Later && !share.is_spare;
+        let (shelf, own, Read { shards, part, .. }) =
+            (self.shelf(read.window), server.clone(), read.clone());
+        let has_room = move |server: &Server| is_owed || server.store.cache().has_room_to_spare();
+        blocking(move || !shelf.is_here(&own, &shards, part) && has_room(&own)).await
+    }
+
+    /// A copy that is not urgent gives way to users' work.
+    pub(super) async fn copy(
         &self,
         server: &Arc<Server>,
         read: Read,
@@ -154,7 +205,7 @@ impl Graph {
             timeout(pause, lull::lull(server)).await.ok();
         }
         let begun = Instant::now();
-        let tiles = if is_urgent {
+        let tiles = if is_urgent || part > self.built_part(read.window) {
             timeout(WINDOW_TIMEOUT, self.fetch(server, &read))
                 .await
                 .map_err(ApiError::unavailable)??
@@ -162,7 +213,9 @@ impl Graph {
             let request = GetTiles { shelf, shards: read.shards.clone(), part };
             let others = sources.iter().copied().filter(|&id| id != server.id).collect();
             let missing = async { Err(BuildError::Unavailable("no holder has them".into())) };
-            let tiles = holders::ask_or(server, (others, IfAway::Wait), &request, missing).await;
+            let tiles =
+                holders::ask_or(server, Holders::new(others, IfAway::Wait), &request, missing)
+                    .await;
             tiles.map_err(api_error)?.into_iter().map(|tile| tile.0).collect()
         };
         let own = KeepTiles::new(shelf, read.shards.start, tiles);
@@ -213,6 +266,7 @@ pub(super) async fn keep_replenishing(server: Arc<Server>) {
     let mut awaited = BTreeMap::from_iter(down.chain([server.id]).map(until));
     // The traces that need no look.
     let (mut settled, mut backoff) = (held_traces(&server, &known), RETRIES);
+    let ends_turn = Arc::new(tokio::sync::Mutex::new(()));
     loop {
         sleep(LOOK_EVERY).await;
         server.at_work().await;
@@ -229,7 +283,17 @@ pub(super) async fn keep_replenishing(server: Arc<Server>) {
         for &(trace, _) in held.iter().rev().filter(|it| !settled.contains(it)) {
             let replenish = async {
                 let graph = super::graph(&server, trace).await?;
-                graph.replenish_awaiting(&server, &catalogue, &awaited).await
+                let shares = graph.shares(&server, &catalogue, &awaited);
+                graph.copy_built(&server, &shares).await?;
+                // Lost copies of other traces must not wait for this.
+                let (own, turn) = (server.clone(), ends_turn.clone());
+                server.spawn(async move {
+                    let _turn = turn.lock().await;
+                    if let Err(error) = graph.add_ends(&own, &shares).await {
+                        tracing::info!(%trace, %error, "some ends are left until a run needs them");
+                    }
+                });
+                Ok::<_, ApiError>(())
             };
             if let Err(error) = replenish.await {
                 tracing::info!(%trace, %error, "some copies of tiles were not made");

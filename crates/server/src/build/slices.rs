@@ -19,6 +19,7 @@ use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_store::{BlobRef, CacheKey, Owner};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::{blocking, build_error, load, ranks, spill, unwritable};
 use crate::Server;
@@ -28,6 +29,8 @@ const SLICE_KIND: u32 = u32::from_be_bytes(*b"slc\0");
 pub(super) const BINS: u32 = 256;
 /// Without a build, slices go after one to two such periods without a use.
 const IDLE: Duration = Duration::from_secs(30);
+/// After a large build they stay for at least so long, which is as long as work waits for a lull.
+const FOR_THE_REST: Duration = Duration::from_secs(600);
 
 fn bin_blocks(recipe: &Recipe) -> u32 {
     recipe.blocks().div_ceil(BINS)
@@ -179,11 +182,24 @@ impl Kept {
     }
 }
 
+/// Until when each trace's slices stay in any case.
+#[derive(Default)]
+struct Spared(Mutex<BTreeMap<TraceId, Instant>>);
+
+/// They stand in for the tiles' copies, and the ends of a range are made from them.
+pub(super) fn keep_for_the_rest(server: &Server, trace: TraceId) {
+    server.state::<Spared>().0.lock().insert(trace, Instant::now() + FOR_THE_REST);
+}
+
 /// Drops the slices of traces that have no build, unless they were used since the last call.
 pub async fn free_idle_slices(server: &Arc<Server>) {
     let (holder, catalogue, mut idle) = (server.clone(), server.control.catalogue(), Vec::new());
+    let spared = server.state::<Spared>();
+    spared.0.lock().retain(|_, until| Instant::now() < *until);
     server.state::<Kept>().0.lock().retain(|&trace, token| {
-        let is_idle = token.is_none() && !catalogue.jobs.contains_key(&JobId::Build(trace));
+        let is_idle = token.is_none()
+            && !catalogue.jobs.contains_key(&JobId::Build(trace))
+            && !spared.0.lock().contains_key(&trace);
         token.take_if(|token| Arc::strong_count(token) == 1);
         idle.extend(is_idle.then_some(Owner::Trace(trace.0)));
         !is_idle

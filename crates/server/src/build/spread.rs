@@ -22,7 +22,6 @@ use serde::{Deserialize, Serialize};
 
 use super::peers::{self, PATIENT};
 use super::placement::SERVER_CUTS;
-use super::replenish::SPARE_PART;
 use super::{Graph, Placement, SERVER_EVENTS, blocking};
 use crate::Server;
 
@@ -207,10 +206,11 @@ impl Graph {
         }
         for window in windows {
             for cell in &self.placement.row(window).cells {
-                if !self.shelf(window).is_here(server, &cell.shards, SPARE_PART) {
+                if !self.shelf(window).is_here(server, &cell.shards, self.spare_part(window)) {
                     let sources = self.placement.sources(&server.control.catalogue(), window, cell);
-                    let read = Read { window, shards: cell.shards.clone(), part: SPARE_PART };
-                    self.copy_anyway(server, read, &sources, false).await?;
+                    let read =
+                        Read { window, shards: cell.shards.clone(), part: self.spare_part(window) };
+                    self.copy(server, read, &sources, false).await?;
                 }
             }
         }

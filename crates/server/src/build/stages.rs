@@ -1,14 +1,17 @@
 //! What a build's leader asks of each task of a stage, and keeps of its reply.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use ripplecast_control::Catalogue;
 use ripplecast_graph::{Partners, Recipe, StretchReport, StretchSpec};
 use ripplecast_trace::ServerId;
 
 use super::Placement;
 use super::pass::{Seat, Tasks};
+use super::rest::Rest;
 use super::slices::{BINS, bins_of};
-use super::stretches::Windows;
+use super::stretches::{Matched, Windows};
 use super::tasks::{Done, Shares, Work};
 
 /// Surveying or slicing.
@@ -58,7 +61,7 @@ impl Tasks for Reading {
 }
 
 /// Building windows. A task's slices are spent once it is known to continue the task before it. Those
-/// around any other task are kept, since it may have to be tried again.
+/// around any other task are kept, since it may have to be tried again. All are kept while tiles have no copies.
 pub(super) struct Matching {
     specs: Vec<StretchSpec>,
     placement: Placement,
@@ -68,15 +71,27 @@ pub(super) struct Matching {
     /// By bin, how many tasks need it.
     needs: Vec<u32>,
     spent_bins: Vec<u32>,
+    rest: Rest,
+    /// The tasks of whose windows each server has the only copy.
+    kept: BTreeMap<ServerId, Vec<u32>>,
 }
 
 impl Matching {
-    pub fn new(recipe: &Recipe, specs: Vec<StretchSpec>, placement: Placement) -> Self {
+    pub fn new(recipe: &Recipe, specs: Vec<StretchSpec>, placement: Placement, rest: Rest) -> Self {
         let bins = |spec: &StretchSpec| bins_of(recipe, spec.warm_up_from..spec.windows.end);
         let (bins, mut needs) = (Vec::from_iter(specs.iter().map(bins)), vec![0; BINS as usize]);
         bins.iter().cloned().flatten().for_each(|bin| needs[bin as usize] += 1);
         let reports = vec![None; specs.len()];
-        Self { specs, placement, reports, bins, needs, spent_bins: Vec::new() }
+        Self {
+            specs,
+            placement,
+            reports,
+            bins,
+            needs,
+            spent_bins: Vec::new(),
+            rest,
+            kept: BTreeMap::new(),
+        }
     }
 
     pub fn reports(self) -> Vec<StretchReport> {
@@ -98,19 +113,31 @@ impl Tasks for Matching {
         let last = if home.contains(&task) && spec.is_first_try() { home.end - 1 } else { task };
         let (until, spent_bins) = (self.specs[last as usize].windows.end, self.spent_bins.clone());
         let placement = self.placement.around(&spec.windows);
-        Work::Windows(Windows { spec, placement, seat, until, spent_bins })
+        Work::Windows(Windows { spec, placement, seat, until, spent_bins, rest: self.rest })
     }
 
     fn accept(&mut self, task: u32, _: ServerId, done: Done) {
-        let Done::Matched(report) = done else { panic!("a task of matching gave no report") };
+        let Done::Matched(Matched { report, keepers }) = done else {
+            panic!("a task of matching gave no report")
+        };
+        keepers.into_iter().for_each(|keeper| self.kept.entry(keeper).or_default().push(task));
         let task = task as usize;
         let before = task.checked_sub(1).and_then(|before| self.reports[before].as_ref());
-        if before.is_some_and(|before| report.continues(before)) {
+        if self.rest == Rest::Now && before.is_some_and(|before| report.continues(before)) {
             for bin in self.bins[task].clone() {
                 self.needs[bin as usize] -= 1;
                 self.spent_bins.extend((self.needs[bin as usize] == 0).then_some(bin));
             }
         }
         self.reports[task] = Some(report);
+    }
+
+    fn take_lost(&mut self, catalogue: &Catalogue) -> BTreeSet<u32> {
+        let gone = self.kept.extract_if(.., |&keeper, _| !catalogue.is_at_work(keeper));
+        let lost = BTreeSet::from_iter(gone.flat_map(|(_, tasks)| tasks));
+        if !lost.is_empty() {
+            self.kept.values_mut().for_each(|tasks| tasks.retain(|task| !lost.contains(task)));
+        }
+        lost
     }
 }

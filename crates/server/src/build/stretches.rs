@@ -4,7 +4,7 @@
 //! with its state, its templates and its memory, and goes on without a warm-up. A task that begins
 //! elsewhere still gets the templates and the memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,15 +12,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use ripplecast_graph::{BuildError, Stretch, StretchReport, StretchSpec, WindowTiles};
+use ripplecast_graph::{BuildError, Making, Stretch, StretchReport, StretchSpec, WindowTiles};
 use ripplecast_net::Permit;
 use ripplecast_tile::LinkCosts;
+use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::gather::{self, SPAN_WINDOWS, Sliced};
 use super::ranks::abandoned;
+use super::rest::Rest;
 use super::{Placement, delivery, room};
 use crate::Server;
 use crate::memory::{self, Reservation, User};
@@ -40,6 +42,15 @@ pub(super) struct Windows {
     pub until: u32,
     /// Bins of slices that no task needs any more.
     pub spent_bins: Vec<u32>,
+    pub rest: Rest,
+}
+
+/// The outcome of such a task.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Matched {
+    pub report: StretchReport,
+    /// The servers that have the only copy of any of its windows.
+    pub keepers: BTreeSet<ServerId>,
 }
 
 /// By seat, with the window at which each has ended.
@@ -50,8 +61,8 @@ pub(super) async fn run(
     server: &Arc<Server>,
     parked: &Arc<Parked>,
     (sliced, network): (&Sliced, LinkCosts),
-    Windows { spec, placement, seat, until, .. }: Windows,
-) -> Result<StretchReport, BuildError> {
+    Windows { spec, placement, seat, until, rest, .. }: Windows,
+) -> Result<Matched, BuildError> {
     let (end, earlier) = (spec.windows.end, parked.0.lock().remove(&seat));
     let recipe = sliced.basis.recipe(server).await?;
     let mut builder = match earlier {
@@ -62,12 +73,22 @@ pub(super) async fn run(
             let bytes = room::stretch_bytes(server, &recipe);
             let of_builds = room::reserve(server, bytes).await?;
             let held = (memory::reserve(server, User::Other, bytes).await, Some(of_builds));
-            Builder::new(server, sliced, (network, spec), held).await?
+            Builder::new(server, sliced, (network, rest.first_making(), spec), held).await?
         }
     };
     builder.slices.until = until.max(end);
     builder.slices.is_direct = gather::goes_direct(server, &recipe);
-    let deliver = |made| delivery::deliver(server, sliced.basis, &placement, made);
+    let keepers = Mutex::new(BTreeSet::new());
+    let deliver = |made| async {
+        match rest {
+            Rest::Now => delivery::deliver(server, sliced.basis, &placement, made).await?,
+            Rest::Later => {
+                let keeper = delivery::deliver_once(server, sliced.basis, &placement, made).await?;
+                keepers.lock().extend(keeper);
+            }
+        }
+        Ok(())
+    };
     let (builder, report) = builder.run(server, deliver).await?;
     if end < until || builder.stretch.has_useful_templates() {
         parked.0.lock().insert(seat, (end, builder));
@@ -80,7 +101,7 @@ pub(super) async fn run(
     } else {
         server.compute.spawn(|| drop(builder));
     }
-    Ok(report)
+    Ok(Matched { report, keepers: keepers.into_inner() })
 }
 
 /// A stretch, with all that it holds.
@@ -96,7 +117,7 @@ impl Builder {
     pub async fn new(
         server: &Arc<Server>,
         sliced: &Sliced,
-        (network, spec): (LinkCosts, StretchSpec),
+        (network, making, spec): (LinkCosts, Making, StretchSpec),
         _memory: (Reservation, Option<Permit>),
     ) -> Result<Self, BuildError> {
         let recipe = sliced.basis.recipe(server).await?;
@@ -104,7 +125,7 @@ impl Builder {
         let slices =
             Slices { sliced, until, is_direct: false, held: Default::default(), next: None };
         let most_bytes = recipe.most_window_bytes();
-        let stretch = server.compute(move || Stretch::new(recipe, network, spec)).await;
+        let stretch = server.compute(move || Stretch::new(recipe, network, making, spec)).await;
         Ok(Self { stretch, slices, most_bytes, _memory })
     }
 

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, TraceId};
 use ripplecast_control::Fence;
-use ripplecast_graph::{BuildError, Partners, Recipe, StretchReport, Survey, SurveySpec};
+use ripplecast_graph::{BuildError, Partners, Recipe, Survey, SurveySpec};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_schedule::Limits;
 use ripplecast_tile::{LinkCosts, compress_lightly, decompress_lightly};
@@ -25,7 +25,7 @@ use super::peers::{self, PATIENT};
 use super::ranks::{self, abandoned};
 use super::recall::{self, Kind, StageKey};
 use super::slices::{self, Basis};
-use super::stretches::{self, Parked, Windows};
+use super::stretches::{self, Matched, Parked, Windows};
 use super::usage::Meter;
 use super::{blocking, build_error, decode, encode, remember, teams};
 use crate::Server;
@@ -157,7 +157,7 @@ pub(super) enum Work {
 pub(super) enum Done {
     Surveyed,
     Sliced(Partners),
-    Matched(StretchReport),
+    Matched(Matched),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -4,11 +4,12 @@
 //! guess are never found by anyone who has the graph's true seams. Its parts are in different
 //! files, since most runs read only the first.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
 use ripplecast_api::{ApiError, TraceId};
 use ripplecast_graph::{BuildError, Seam};
 use ripplecast_net::{Lane, Payload, Request};
@@ -18,15 +19,14 @@ use ripplecast_tile::{Part, WindowId};
 use ripplecast_trace::ChunkHash;
 use serde::{Deserialize, Serialize};
 
-use super::holders::IfAway;
-use super::replenish::SPARE_PART;
+use super::holders::{Holders, IfAway};
+use super::rest::Rest;
 use super::slices::{Basis, Shared};
 use super::{Cell, Graph, api_error, blocking, holders, rebuild, unwritable};
 use crate::Server;
 
 /// For each [`Part`].
-const KINDS: [u32; 3] =
-    [u32::from_be_bytes(*b"tile"), u32::from_be_bytes(*b"inpt"), u32::from_be_bytes(*b"detl")];
+const KINDS: [&[u8; 4]; 4] = [b"tile", b"inpt", b"detl", b"ends"];
 
 /// Names the tiles of one window.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -39,8 +39,8 @@ pub(super) struct Shelf {
     generation: u32,
 }
 
-fn kinds(generation: u32) -> [u32; 3] {
-    KINDS.map(|kind| kind + generation)
+fn kinds(generation: u32) -> [u32; 4] {
+    KINDS.map(|&kind| u32::from_be_bytes(kind) + generation)
 }
 
 impl Basis {
@@ -67,8 +67,17 @@ impl Shelf {
         CacheKey { kind: kinds(self.generation)[0], a, b: self.tag }
     }
 
-    /// The tiles as far as a part, if all of them are on this server. It reads the disk.
-    fn read_here(&self, server: &Server, shards: Range<u32>, part: Part) -> Option<Vec<Bytes>> {
+    pub fn key_of(&self, part: Part, shard: u32) -> CacheKey {
+        CacheKey { kind: kinds(self.generation)[part as usize], ..self.key(shard) }
+    }
+
+    /// Some parts of the tiles, if all of them are on this server. It reads the disk.
+    fn read_here(
+        &self,
+        server: &Server,
+        shards: Range<u32>,
+        parts: RangeInclusive<Part>,
+    ) -> Option<Vec<Bytes>> {
         let get = |kind| {
             let keys = shards.clone().map(|shard| CacheKey { kind, ..self.key(shard) });
             let begun = std::time::Instant::now();
@@ -77,7 +86,8 @@ impl Shelf {
             server.net.health(|health, now| health.handle_read(now, took, bytes));
             Some(tiles)
         };
-        let mut parts: Vec<_> = kinds(self.generation)[..=part as usize]
+        let mut parts: Vec<_> = kinds(self.generation)
+            [*parts.start() as usize..=*parts.end() as usize]
             .iter()
             .copied()
             .map(get)
@@ -90,21 +100,17 @@ impl Shelf {
 
     /// Whether this server has been given a part of the tiles that end with `shards`.
     pub fn is_here(&self, server: &Server, shards: &Range<u32>, part: Part) -> bool {
-        let key = CacheKey {
-            kind: kinds(self.generation)[part as usize],
-            ..self.key(shards.end.max(1) - 1)
-        };
-        server.store.cache().contains(self.owner, key)
+        server.store.cache().contains(self.owner, self.key_of(part, shards.end.max(1) - 1))
     }
 
     pub async fn read(
         self,
         server: &Arc<Server>,
         shards: Range<u32>,
-        part: Part,
+        parts: RangeInclusive<Part>,
     ) -> Option<Vec<Payload>> {
         let server = server.clone();
-        let tiles = blocking(move || self.read_here(&server, shards, part)).await?;
+        let tiles = blocking(move || self.read_here(&server, shards, parts)).await?;
         Some(tiles.into_iter().map(Payload).collect())
     }
 }
@@ -173,11 +179,25 @@ pub(super) async fn keep(
     .await
 }
 
+/// Keeps every shard's [`Part::Ends`].
+pub(super) async fn keep_ends(
+    server: Arc<Server>,
+    shelf: Shelf,
+    ends: Vec<Bytes>,
+) -> Result<(), BuildError> {
+    blocking(move || {
+        let keyed = (0..).zip(&ends).map(|(shard, own)| (shelf.key_of(Part::Ends, shard), &**own));
+        let kept = server.store.cache().put_many(shelf.owner, &Vec::from_iter(keyed));
+        kept.map_err(|error| unwritable(&server, &error))
+    })
+    .await
+}
+
 pub(super) async fn serve(
     server: Arc<Server>,
     request: GetTiles,
 ) -> Result<Option<Vec<Payload>>, BuildError> {
-    Ok(request.shelf.read(&server, request.shards, request.part).await)
+    Ok(request.shelf.read(&server, request.shards, Part::Program..=request.part).await)
 }
 
 /// Drops the tiles that an earlier release made of a trace.
@@ -211,7 +231,8 @@ impl Graph {
         if let Some(derived) = &self.derived {
             return derived.local(server, read);
         }
-        self.shelf(read.window).read_here(server, read.shards.clone(), read.part)
+        let part = read.part.min(self.plan.windows[read.window.index()].last_part());
+        self.shelf(read.window).read_here(server, read.shards.clone(), Part::Program..=part)
     }
 
     /// One encoded tile for each shard.
@@ -260,6 +281,16 @@ impl Graph {
         }
     }
 
+    fn fetch_boxed<'a>(
+        &'a self,
+        server: &'a Arc<Server>,
+        cell: &'a Cell,
+        read: Read,
+        if_away: IfAway,
+    ) -> BoxFuture<'a, Result<Vec<Payload>, BuildError>> {
+        self.fetch_from(server, cell, read, if_away).boxed()
+    }
+
     async fn fetch_from(
         &self,
         server: &Arc<Server>,
@@ -268,23 +299,33 @@ impl Graph {
         if_away: IfAway,
     ) -> Result<Vec<Payload>, BuildError> {
         let shelf = self.shelf(window);
+        let part = part.min(self.plan.windows[window.index()].last_part());
         if server.store.cache().contains(shelf.owner, shelf.key(shards.start))
-            && let Some(tiles) = shelf.read(server, shards.clone(), part).await
+            && let Some(tiles) = shelf.read(server, shards.clone(), Part::Program..=part).await
         {
             return Ok(tiles);
         }
         let request = GetTiles { shelf, shards: shards.clone(), part };
         let mut sources = self.placement.sources(&server.control.catalogue(), window, cell);
-        if part <= SPARE_PART {
+        if part <= self.spare_part(window) {
             // They have had the tiles for longer than any stand-in.
             let spares = self.spares(server, cell);
             sources.retain(|id| !spares.contains(id));
             sources.splice(cell.holders.len()..cell.holders.len(), spares);
         }
-        let holders = sources.iter().copied().filter(|&holder| holder != server.id);
-        let rebuild = rebuild::fetch(server, self, window, shards.clone());
+        sources.retain(|&holder| holder != server.id);
+        let late = if self.rest == Rest::Later { cell.holders.clone() } else { Vec::new() };
+        let rebuild = async {
+            let (wanted, built) = ((window, shards.clone()), self.built_part(window));
+            if part <= built {
+                return rebuild::fetch(server, self, wanted, self.rest.first_making()).await;
+            }
+            let likeliest = Read { window, shards: shards.clone(), part: built };
+            self.with_ends(server, wanted, self.fetch_boxed(server, cell, likeliest, if_away)).await
+        };
         let tiles =
-            holders::ask_or(server, (holders.collect(), if_away), &request, rebuild).await?;
+            holders::ask_or(server, Holders { all: sources, if_away, late }, &request, rebuild)
+                .await?;
         if cell.holders.contains(&server.id) {
             let own = KeepTiles::new(shelf, shards.start, tiles.iter().map(|tile| tile.0.clone()));
             keep(server.clone(), own).await.ok();

@@ -47,7 +47,7 @@ pub async fn assert_serves(server: &Arc<Server>, expected: &MemoryGraph) {
     assert_eq!(build::summary(&trace).unwrap().health.messages, expected.report.messages);
     for (window, tiles) in (0..).zip(&expected.tiles) {
         let read =
-            Read { window: WindowId(window), shards: 0..tiles.len() as u32, part: Part::Detail };
+            Read { window: WindowId(window), shards: 0..tiles.len() as u32, part: Part::Ends };
         let fetched = graph.fetch(server, &read).await.unwrap();
         assert!(fetched == *tiles, "window {window} differs");
     }

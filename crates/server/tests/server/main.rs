@@ -10,6 +10,7 @@ mod collect;
 mod common;
 mod door;
 mod ids;
+mod large_builds;
 mod lifecycle;
 mod lost_tiles;
 mod recovery;

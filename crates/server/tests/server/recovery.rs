@@ -149,7 +149,8 @@ async fn kill_after_slices_were_freed(trace: &MemoryTrace, expected: &MemoryGrap
     for index in 0..3 {
         // With one thread, its stretch is long enough to use up its first slices early.
         let config = member(folder.path(), index, servers.first().map(|first| &**first));
-        servers.push(start(Config { threads: 1, ..config }).await);
+        // Only a build that copies its tiles at once frees slices as it goes.
+        servers.push(start(Config { threads: 1, large_build_events: u64::MAX, ..config }).await);
     }
     servers[0].control.until(|catalogue| (catalogue.voters.len() == 3).then_some(())).await;
     upload(&servers[0], trace);

@@ -501,8 +501,8 @@ impl Model {
     pub(crate) fn part(&self, window: WindowId, shard: ShardId) -> Part {
         let changes = |own: &Rules| own.changes_an_event(&self.plan, window, shard);
         match self.end_in(window) {
-            _ if self.variants.iter().any(changes) => Part::Detail,
-            Some(_) => Part::Inputs,
+            Some(_) => Part::Ends,
+            None if self.variants.iter().any(changes) => Part::Detail,
             None => Part::Program,
         }
     }

@@ -247,7 +247,7 @@ impl Reshaper {
         else {
             return read(&wanted);
         };
-        wanted.part = wanted.part.max(Part::Inputs);
+        wanted.part = Part::Ends;
         read(&wanted)?.iter().map(|tile| Ok(end.tile(tile)?)).collect()
     }
 

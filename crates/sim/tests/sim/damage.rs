@@ -31,7 +31,7 @@ fn recording(pattern: Pattern) -> (MemoryGraph, Arc<Model>) {
 /// The tile with damage inside the compressed structure of its program or of its detail, which the codec
 /// would mostly notice.
 fn damaged_inside(good: &[u8], rng: &mut Rng) -> Vec<u8> {
-    let ends = [Part::Program, Part::Inputs].map(|part| part.end(good).unwrap());
+    let ends = [Part::Program, Part::Inputs, Part::Detail].map(|part| part.end(good).unwrap());
     let at = if rng.bool() { 13 } else { ends[1] };
     let size = u32::from_le_bytes(good[at + 4..at + 8].try_into().unwrap()) as usize;
     let (structure, rest) = good[at + 8..].split_at(size);
@@ -45,7 +45,8 @@ fn damaged_inside(good: &[u8], rng: &mut Rng) -> Vec<u8> {
     let sizes = [plain, structure.len()].map(|size| (size as u32).to_le_bytes());
     let ends = ends.map(|end| if at < end { end + structure.len() - size } else { end } as u32);
     let ends = ends.map(u32::to_le_bytes);
-    [&good[..1], ends.as_flattened(), &good[9..at], sizes.as_flattened(), &structure, rest].concat()
+    [&good[..1], ends.as_flattened(), &good[13..at], sizes.as_flattened(), &structure, rest]
+        .concat()
 }
 
 #[test]

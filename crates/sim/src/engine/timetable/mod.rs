@@ -156,7 +156,11 @@ impl Tabulation {
             }
             Some(
                 lacking
-                    .map(|it| Read { window, shards: it.0..it.0 + 1, part: Part::Inputs })
+                    .map(|&it| Read {
+                        window,
+                        shards: it.0..it.0 + 1,
+                        part: model.part(window, it).max(Part::Inputs),
+                    })
                     .collect(),
             )
         })
