@@ -31,6 +31,7 @@ mod writer;
 pub use builder::{RankBuilder, TraceBuilder};
 pub use choice::StepChoice;
 pub use chunk::{Chunk, ChunkBody, ChunkHash, ClockSample, Notes, RankDeclaration, RankHasher};
+pub use codec::times as golomb;
 pub use codec::{DecodeError, MAX_CHUNK_BYTES, MAX_CHUNK_EVENTS, MAX_TIME, outline_bytes};
 pub use cpu::{prefetch, with_newer_instructions};
 pub use devices::DeviceWork;

@@ -5,7 +5,8 @@
 
 use std::ops::Range;
 
-use super::lengths::Lengths;
+use super::lengths::{Classes, Lengths};
+use super::numbers::Turns;
 use super::pattern::Pattern;
 use super::times::{Lingering, Times};
 use crate::BuildError;
@@ -60,13 +61,15 @@ impl<'a> Slice<'a> {
 
     pub fn decode(&self, ranks: usize) -> Result<Decoded<'a>, BuildError> {
         let (pattern, times) = (self.pattern()?, self.times(ranks)?);
-        let (lingering, numbers) = times.rest(pattern.side.len()).ok_or_else(damaged)?;
+        let (lingering, numbers) = times.rest(&Turns::of(&pattern)).ok_or_else(damaged)?;
         let agrees = pattern.parts.len() == ranks
             && pattern.parts.iter().enumerate().all(|(place, part)| {
                 (part.calls, part.phase_changes)
                     == (times.head(place).calls, times.head(place).phase_changes)
             });
-        let lengths = times.lengths(&pattern).ok_or_else(damaged)?;
+        let (classes, mut lengths) =
+            (Classes::of(&pattern.kinds, &pattern.kind), Lengths::default());
+        times.read_lengths(&classes, &mut lengths).ok_or_else(damaged)?;
         agrees
             .then_some(Decoded { pattern, times, lengths, lingering, numbers })
             .ok_or_else(damaged)
@@ -133,7 +136,6 @@ mod tests {
     use ripplecast_tile::{Phase, RegionId};
     use ripplecast_trace::Op;
 
-    use super::super::lengths::Order;
     use super::super::pattern::{Kind, Label, Part, Side};
     use super::super::times::{Draft, Head};
     use super::*;
@@ -196,8 +198,9 @@ mod tests {
             (draft.lengths.gap_ns, draft.lengths.took_ns) =
                 (0..200).map(|call| times_ns(window, call)).unzip();
             draft.numbers = (0..CALLS).map(|call| call % 7).collect();
-            let order = (window > 0).then(|| Order::of(&pattern.kinds, &pattern.kind));
-            block.push(1, &pattern.encode(), |out| draft.encode(order.as_ref(), out));
+            let (classes, turns) =
+                (Classes::of(&pattern.kinds, &pattern.kind), Turns::of(&pattern));
+            block.push(1, &pattern.encode(), |out| draft.encode((&classes, &turns), out));
         }
         block.bytes
     }

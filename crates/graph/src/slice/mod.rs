@@ -8,6 +8,7 @@ mod block;
 mod cursor;
 mod lengths;
 mod lingering;
+mod numbers;
 mod past;
 mod pattern;
 mod times;
@@ -21,8 +22,9 @@ use self::block::Block;
 pub use self::block::{BLOCK_WINDOWS, trim_block};
 pub(crate) use self::block::{Decoded, Slice, damaged};
 use self::cursor::Cursor;
-pub(crate) use self::lengths::{Lengths, Order};
+pub(crate) use self::lengths::{Classes, Lengths};
 pub(crate) use self::lingering::RECENT_HALVES;
+use self::numbers::Turns;
 pub(crate) use self::pattern::{Kind, Label, Pattern, Side};
 pub(crate) use self::times::{Head, Lingering, OpenHalf, Times};
 use crate::table::{Keyed, Table, op_key};
@@ -107,11 +109,8 @@ impl<'a> Slicer<'a> {
                 known.len() - 1
             });
             known[..=last].rotate_right(1);
-            let Known { stored, order, bytes, hash, .. } = &mut known[0];
-            if found.is_some() {
-                order.get_or_insert_with(|| Order::of(&stored.kinds, &stored.kind));
-            }
-            block.push(*hash, bytes, |out| draft.times.encode(order.as_ref(), out));
+            let Known { classes, turns, bytes, hash, .. } = &known[0];
+            block.push(*hash, bytes, |out| draft.times.encode((classes, turns), out));
             draft.pattern.clear();
             if *seen != known[0].seen {
                 seen.clone_from(&known[0].seen);
@@ -156,9 +155,8 @@ struct Tables {
 /// A pattern that the group has had.
 struct Known {
     drafted: Pattern,
-    stored: Pattern,
-    /// Of `stored`, once it has come again.
-    order: Option<Order>,
+    classes: Classes,
+    turns: Turns,
     bytes: Vec<u8>,
     hash: u64,
     /// By rank, what it has started within its phase by the end.
@@ -203,7 +201,8 @@ impl Tables {
         let stored = self.listed(drafted);
         let (bytes, seen) = (stored.encode(), seen_after(&stored));
         let hash = u64::from_le_bytes(ChunkHash::of(&bytes).0.as_chunks().0[0]);
-        Known { drafted: drafted.clone(), stored, order: None, bytes, hash, seen }
+        let (classes, turns) = (Classes::of(&stored.kinds, &stored.kind), Turns::of(&stored));
+        Known { drafted: drafted.clone(), classes, turns, bytes, hash, seen }
     }
 }
 

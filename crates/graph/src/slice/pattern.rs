@@ -4,12 +4,11 @@
 
 use std::sync::Arc;
 
-use ripplecast_tile::column::{from_deltas, narrow, to_deltas, widen};
+use ripplecast_tile::column::{from_deltas, narrow, pack, to_deltas, unpack, widen};
 use ripplecast_tile::{RegionId, Seen, compress_lightly, decompress_lightly};
-use ripplecast_trace::Op;
+use ripplecast_trace::{Op, with_newer_instructions};
 use serde::{Deserialize, Serialize};
 
-use super::lengths::{pack_wide, unpack_wide};
 use crate::read::{Doubt, Role};
 use crate::table::{Keyed, Table, mix};
 
@@ -54,6 +53,11 @@ impl Side {
     #[inline]
     pub fn peer(&self, rank: u32) -> u32 {
         Self::base(self.label.role, rank).wrapping_add(self.peer as u32)
+    }
+
+    /// Equal for a rank's sides on one channel, whatever their sizes.
+    pub(super) fn channel_key(&self) -> u64 {
+        Self { bytes: 0, ..*self }.key()
     }
 
     #[inline]
@@ -194,4 +198,35 @@ impl Pattern {
             column.clear();
         }
     }
+}
+
+/// Writes how many halves of 32 bits the values need, and then a column of each.
+fn pack_wide(values: &[i64], out: &mut Vec<u8>) {
+    with_newer_instructions(
+        #[inline(always)]
+        || {
+            let is_long = values.iter().fold(0, |any, value| any | value) >> 32 != 0;
+            out.push(1 + u8::from(is_long));
+            pack(&Vec::from_iter(values.iter().map(|&value| value as u32)), out);
+            if is_long {
+                pack(&Vec::from_iter(values.iter().map(|&value| (value >> 32) as u32)), out);
+            }
+        },
+    );
+}
+
+/// Replaces `values`.
+fn unpack_wide(bytes: &mut &[u8], count: usize, values: &mut Vec<i64>) -> Option<()> {
+    let is_long = *bytes.split_off_first()? > 1;
+    let low = unpack(bytes, count).ok()?;
+    values.clear();
+    with_newer_instructions(
+        #[inline(always)]
+        || values.extend(low.iter().map(|&low| i64::from(low))),
+    );
+    if is_long {
+        let high = unpack(bytes, count).ok()?;
+        values.iter_mut().zip(high).for_each(|(value, high)| *value |= i64::from(high) << 32);
+    }
+    Some(())
 }

@@ -4,12 +4,12 @@
 
 use std::ops::Range;
 
-use ripplecast_tile::column::{from_deltas, pack, to_deltas, unpack};
 use ripplecast_tile::{Phase, RegionId};
 use serde::{Deserialize, Serialize};
 
-use super::lengths::{Lengths, Order};
-use super::pattern::{Kind, Pattern, Side};
+use super::lengths::{Classes, Lengths};
+use super::numbers::Turns;
+use super::pattern::{Kind, Side};
 
 /// Zeros at the end, so that the last number too is read by one load.
 const LOAD_BYTES: usize = 8;
@@ -152,13 +152,13 @@ impl Head {
     }
 }
 
-fn append(value: &impl Serialize, out: &mut Vec<u8>) {
+pub(super) fn append(value: &impl Serialize, out: &mut Vec<u8>) {
     *out = postcard::to_extend(value, std::mem::take(out)).expect("a slice serialises");
 }
 
 impl Draft {
     /// Appends the bytes, and empties the draft.
-    pub fn encode(&mut self, order: Option<&Order>, out: &mut Vec<u8>) {
+    pub(super) fn encode(&mut self, (classes, turns): (&Classes, &Turns), out: &mut Vec<u8>) {
         let most = HEAD_FIELDS * self.heads.len() + self.phases.len() + 1;
         self.bytes.resize(self.bytes.len().max(8 * most), 0);
         let mut writer = Writer { bytes: &mut self.bytes, at: 0 };
@@ -176,11 +176,11 @@ impl Draft {
 
         let first = out.len() + 4;
         out.resize(first, 0);
-        self.lengths.encode(order, out);
+        self.lengths.encode(classes, out);
         let size = (out.len() - first) as u32;
         out[first - 4..first].copy_from_slice(&size.to_le_bytes());
         append(&self.lingering, out);
-        pack(&to_deltas(&self.numbers), out);
+        turns.encode(&self.numbers, out);
         out.extend([0; LOAD_BYTES]);
 
         self.heads.clear();
@@ -222,18 +222,9 @@ impl<'a> Times<'a> {
         Some(Self { heads, phases, calls, lengths, rest })
     }
 
-    /// Replaces `lengths` with those of all its calls. `order` is that of its pattern.
-    pub fn read_lengths(&self, order: &Order, lengths: &mut Lengths) -> Option<()> {
-        (self.calls == order.calls())
-            .then(|| lengths.decode_from((self.calls, || order), self.lengths))?
-    }
-
-    /// The same for a pattern whose order has not been worked out.
-    pub fn lengths(&self, pattern: &Pattern) -> Option<Lengths> {
-        let (order, mut lengths) =
-            (|| Order::of(&pattern.kinds, &pattern.kind), Lengths::default());
-        (self.calls == pattern.kind.len()).then_some(())?;
-        lengths.decode_from((self.calls, order), self.lengths).map(|()| lengths)
+    /// Replaces `lengths` with those of all its calls. `classes` are those of its pattern.
+    pub fn read_lengths(&self, classes: &Classes, lengths: &mut Lengths) -> Option<()> {
+        (self.calls == classes.calls()).then(|| lengths.decode_from(classes, self.lengths))?
     }
 
     /// Of a rank, by its place in the group.
@@ -260,10 +251,10 @@ impl<'a> Times<'a> {
         Some(postcard::take_from_bytes(self.rest).ok()?.0)
     }
 
-    /// What lingers, and the numbers of so many halves.
-    pub fn rest(&self, halves: usize) -> Option<(Vec<Lingering>, Vec<u32>)> {
+    /// What lingers, and the numbers of the halves.
+    pub(super) fn rest(&self, turns: &Turns) -> Option<(Vec<Lingering>, Vec<u32>)> {
         let (lingering, mut rest) = postcard::take_from_bytes(self.rest).ok()?;
-        let numbers = from_deltas(unpack(&mut rest, halves).ok()?);
+        let numbers = turns.decode(&mut rest)?;
         (rest.len() == LOAD_BYTES).then_some((lingering, numbers))
     }
 }

@@ -338,16 +338,16 @@ impl Frontier {
             key.and_then(|_| ShardTemplate::of(&matched, shard, tile, &patterns))
         };
         let shards: Option<Vec<_>> = recipe.plan.shards.par_iter().zip(&tiles).map(rules).collect();
-        let shards = shards.map(|shards| (shards, template::orders(slices, &patterns)));
+        let shards = shards.map(|shards| (shards, template::classes(slices, &patterns)));
         drop(patterns);
         self.carry_over(carry, &collectives);
         let (tiles, encoded) =
             encode_window(tiles, about.cut, shards.is_some()).map_err(ends::failed)?;
-        if let (Some(key), Some((shards, orders)), Some(tiles)) = (key, shards, encoded) {
+        if let (Some(key), Some((shards, classes)), Some(tiles)) = (key, shards, encoded) {
             let calls =
                 if let State::Cut(cut) = &self.state { Some(cut.calls.clone()) } else { None };
             let events = about.events;
-            self.remember(Template { key, tiles, shards, orders, calls, events, uses: 0 });
+            self.remember(Template { key, tiles, shards, classes, calls, events, uses: 0 });
         }
         let whole = |(tile, ends): (Bytes, Vec<u8>)| match ends.is_empty() {
             true => tile,

@@ -24,7 +24,7 @@ use super::ties::Firmness;
 use super::track::{Rest, Track};
 use super::wait::{Edges, FAR_OVER_NS, Source, Wait};
 use super::{Matched, emit};
-use crate::slice::{self, Head, Order, Pattern, Slice, Times, damaged};
+use crate::slice::{self, Classes, Head, Pattern, Slice, Times, damaged};
 use crate::table::{Keyed, Table, mix};
 use crate::windows::Boundary;
 use crate::{BuildError, Groups, Recipe};
@@ -34,7 +34,7 @@ pub(super) struct Template {
     pub tiles: WindowTemplate,
     pub shards: Vec<ShardTemplate>,
     /// By group.
-    pub orders: Vec<Arc<Order>>,
+    pub classes: Vec<Arc<Classes>>,
     /// Those of the cut that the window ends at, if it does.
     pub calls: Option<Arc<CutCalls>>,
     pub events: u64,
@@ -103,15 +103,15 @@ impl Keyed for Rules {
     }
 }
 
-/// The order of each group's lengths. Groups with one pattern share it.
-pub(super) fn orders(slices: &[Slice], patterns: &[Pattern]) -> Vec<Arc<Order>> {
+/// The classes of each group's calls. Groups with one pattern share them.
+pub(super) fn classes(slices: &[Slice], patterns: &[Pattern]) -> Vec<Arc<Classes>> {
     let hashes = slices.iter().map(|slice| slice.hash);
     let distinct: FxHashMap<_, _> = hashes.clone().zip(patterns).collect();
     let of = |(hash, pattern): (u64, &Pattern)| {
-        (hash, Arc::new(Order::of(&pattern.kinds, &pattern.kind)))
+        (hash, Arc::new(Classes::of(&pattern.kinds, &pattern.kind)))
     };
-    let orders: FxHashMap<_, _> = distinct.into_par_iter().map(of).collect();
-    hashes.map(|hash| orders[&hash].clone()).collect()
+    let classes: FxHashMap<_, _> = distinct.into_par_iter().map(of).collect();
+    hashes.map(|hash| classes[&hash].clone()).collect()
 }
 
 /// Names the structure of a window.
@@ -363,7 +363,7 @@ struct Reader<'a> {
     groups: Groups,
     /// By group.
     times: &'a [Times<'a>],
-    orders: &'a [Arc<Order>],
+    classes: &'a [Arc<Classes>],
     /// Empty unless the groups are scattered over the shards, and would each be read many times.
     all: &'a [slice::Lengths],
     group: usize,
@@ -388,7 +388,7 @@ impl Reader<'_> {
         let (group, place) = self.groups.place(rank.0);
         let times = &self.times[group];
         if self.all.is_empty() && std::mem::replace(&mut self.group, usize::MAX) != group {
-            times.read_lengths(&self.orders[group], &mut self.lengths)?;
+            times.read_lengths(&self.classes[group], &mut self.lengths)?;
         }
         self.group = group;
         let lengths = self.all.get(group).unwrap_or(&self.lengths);
@@ -442,19 +442,19 @@ impl Template {
         let times = slices.par_iter().enumerate().with_min_len(64);
         let times = times.map(|(group, slice)| slice.times(groups.ranks(group as u32).len()));
         let times = &times.collect::<Result<Vec<_>, _>>()?;
-        let read = |(times, order): (&Times, &Arc<Order>)| {
+        let read = |(times, classes): (&Times, &Arc<Classes>)| {
             let mut lengths = slice::Lengths::default();
-            times.read_lengths(order, &mut lengths).map(|()| lengths)
+            times.read_lengths(classes, &mut lengths).map(|()| lengths)
         };
-        let all = times.par_iter().zip(&self.orders).take(if recipe.has_scattered_groups() {
+        let all = times.par_iter().zip(&self.classes).take(if recipe.has_scattered_groups() {
             times.len()
         } else {
             0
         });
         let all = &all.map(read).collect::<Option<Vec<_>>>().ok_or_else(damaged)?;
         let reader = || {
-            let (orders, (lengths, starts_ns)) = (&self.orders, Default::default());
-            Reader { groups, times, orders, all, group: usize::MAX, lengths, starts_ns }
+            let (classes, (lengths, starts_ns)) = (&self.classes, Default::default());
+            Reader { groups, times, classes, all, group: usize::MAX, lengths, starts_ns }
         };
         let shards = self.shards.par_iter().zip(&recipe.plan.shards).enumerate();
         let read = shards.map_init(reader, |reader, (id, (own, shard))| {
@@ -503,7 +503,7 @@ impl Template {
             4 * (own.tracks.len() + own.edge_slot.len())
                 + own.rules.iter().map(of_rules).sum::<usize>()
         };
-        let orders = self.orders.iter().map(|order| order.bytes() / Arc::strong_count(order));
-        self.tiles.bytes() + self.shards.iter().map(of_shard).chain(orders).sum::<usize>()
+        let classes = self.classes.iter().map(|order| order.bytes() / Arc::strong_count(order));
+        self.tiles.bytes() + self.shards.iter().map(of_shard).chain(classes).sum::<usize>()
     }
 }

@@ -43,8 +43,12 @@ pub(super) async fn finish(server: Arc<Server>, request: Finish) -> Result<(), B
         super::tiles::forget_generations(&server, spent.0, spent.1.clone()).await;
         Ok(())
     };
-    let onward =
-        |servers: &[ServerId]| Finish { basis, rest, spent: spent.clone(), servers: servers.to_vec() };
+    let onward = |servers: &[ServerId]| Finish {
+        basis,
+        rest,
+        spent: spent.clone(),
+        servers: servers.to_vec(),
+    };
     teams::ask_all(&server, (&servers, LEAST_WAIT), (here, onward), drop).await;
     Ok(())
 }

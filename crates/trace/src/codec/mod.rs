@@ -6,7 +6,7 @@
 
 mod columns;
 mod shapes;
-mod times;
+pub mod times;
 
 use std::cell::RefCell;
 
@@ -243,11 +243,11 @@ fn decode_columns(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeError>
     if events > 0 && body.shape.iter().copied().fold(0, u32::max) as usize >= shapes.len() {
         return Err(Damaged("an event has no shape"));
     }
-    times::read(lengths, &body.shape, &length_codes, &mut body.end)?;
+    times::read(lengths, &body.shape, &length_codes, (&mut body.end, Nanos))?;
     if gap_codes.is_empty() && gaps.is_empty() {
         body.start.clear();
     } else {
-        times::read(gaps, &body.shape, &gap_codes, &mut body.start)?;
+        times::read(gaps, &body.shape, &gap_codes, (&mut body.start, Nanos))?;
     }
     accumulate(origin, &mut body.start, &mut body.end)?;
     (body.notes, body.first_event) = (Notes { report, paths, measures, ..notes }, first_event);

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DecodeError, Nanos};
+use crate::DecodeError;
 
 /// A load of 8 bytes at any bit holds at least this many bits.
 const WORD_BITS: u32 = 56;
@@ -128,22 +128,22 @@ impl BitWriter<'_> {
     }
 }
 
-/// Replaces `values` with one for each of `shape`. A value of 2^63 or more comes out negative.
+/// Replaces `values` with one for each of `shape`, each put through `wrap`. A value of 2^63 or more comes out negative.
 #[inline(always)]
-pub fn read(
+pub fn read<T: Copy>(
     bytes: &[u8],
-    shape: &[u32],
+    shape: &[impl Copy + Into<u32>],
     codes: &[Code],
-    values: &mut Vec<Nanos>,
+    (values, wrap): (&mut Vec<T>, impl Copy + Fn(i64) -> T),
 ) -> Result<(), DecodeError> {
     if codes.is_empty() {
         values.clear();
     }
-    values.resize(shape.len(), Nanos::ZERO);
+    values.resize(shape.len(), wrap(0));
     let is_sound = match codes {
         [] => bytes.is_empty(),
         _ if codes.iter().any(|code| code.order > MAX_ORDER || code.least_ns >> 63 != 0) => false,
-        _ => read_codes(bytes, shape, codes, values)
+        _ => read_codes(bytes, shape, codes, (values, wrap))
             .is_some_and(|bits| bits.div_ceil(8) + PADDING_BYTES == bytes.len()),
     };
     is_sound.then_some(()).ok_or(DecodeError::Damaged("its times do not parse"))
@@ -151,30 +151,41 @@ pub fn read(
 
 /// Returns how many bits were read.
 #[inline(always)]
-fn read_codes(bytes: &[u8], shape: &[u32], codes: &[Code], values: &mut [Nanos]) -> Option<usize> {
+fn read_codes<T>(
+    bytes: &[u8],
+    shape: &[impl Copy + Into<u32>],
+    codes: &[Code],
+    (values, wrap): (&mut [T], impl Copy + Fn(i64) -> T),
+) -> Option<usize> {
     let (mut position, mut done) = (0, 0);
     let short =
         |&Code { least_ns, order }: &Code| (least_ns.wrapping_sub(1 << order), order.into());
     let short: Vec<_> = codes.iter().map(short).collect();
     loop {
-        done += read_short_codes(bytes, &mut position, &shape[done..], &short, &mut values[done..]);
+        done += read_short_codes(
+            bytes,
+            &mut position,
+            &shape[done..],
+            &short,
+            (&mut values[done..], wrap),
+        );
         let Some(value) = values.get_mut(done) else { return Some(position) };
-        let Code { least_ns, order } = *codes.get(shape[done] as usize)?;
+        let Code { least_ns, order } = *codes.get(shape[done].into() as usize)?;
         let above_ns;
         (above_ns, position) = read_any_code(bytes, position, order)?;
-        (value.0, done) = ((least_ns + above_ns) as i64, done + 1);
+        (*value, done) = (wrap((least_ns + above_ns) as i64), done + 1);
     }
 }
 
 /// Reads as far as a code is too long for a word, or too near the end. Returns how many it read.
 /// Each of `codes` is what to add to a number, and the order.
 #[inline(always)]
-fn read_short_codes(
+fn read_short_codes<T>(
     bytes: &[u8],
     position: &mut usize,
-    shape: &[u32],
+    shape: &[impl Copy + Into<u32>],
     codes: &[(u64, u32)],
-    values: &mut [Nanos],
+    (values, wrap): (&mut [T], impl Fn(i64) -> T),
 ) -> usize {
     let Some(first) = load(bytes, *position) else { return 0 };
     // `word` holds at least `bits` of those before the byte `next`. Where the next load is from
@@ -184,7 +195,7 @@ fn read_short_codes(
     let mut count = 0;
     for (value, &shape) in values.iter_mut().zip(shape) {
         let (Some(&(bias_ns, order)), Some(more)) =
-            (codes.get(shape as usize), bytes.get(next..next + 8))
+            (codes.get(shape.into() as usize), bytes.get(next..next + 8))
         else {
             break;
         };
@@ -197,7 +208,7 @@ fn read_short_codes(
             break;
         }
         let highest = 1 << low_bits;
-        value.0 = bias_ns.wrapping_add(word >> (zeros + 1) & (highest - 1) | highest) as i64;
+        *value = wrap(bias_ns.wrapping_add(word >> (zeros + 1) & (highest - 1) | highest) as i64);
         (word, bits, count) = (word >> length, bits - length, count + 1);
     }
     *position = 8 * next - bits as usize;
