@@ -11,8 +11,10 @@
 - The root ends one to six hops after the last entry, depending on whose that is. A broadcast was allowed such a difference, and a reduce or a gather was not, so 8 to 15 us a step were "proven" in the other two.
 
 **Fix.** Every collective that members pass on needs 50 us more for a proof. Its calls, and those that by their meaning need no partner, leave nothing open against a rank's peers unless they prove something or last 500 us.
-With 50 us there, 140000928 kept its finding: the build also leaves longer waits without an edge, and `why` already allowed for that.
 Where the median rank's calls were slower than in the usual step they still do, since a tree does not explain that.
+
+That left 140000928, whatever the length allowed: the scatter of its halos, in another region, was a quarter of the loss and so kept it open.
+So an unproven loss is also cleared if such calls are half of it.
 
 **Rejected.** Clearing all calls under 50 us would hide a slower link that only small messages cross.
 
