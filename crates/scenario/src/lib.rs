@@ -45,7 +45,7 @@ pub enum Costs {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum NoiseClock {
-    /// Noise restarts at those cuts where that changes no timeline's chance.
+    /// Noise is drawn afresh at those waits and cuts where that changes no timeline's chance.
     #[default]
     Restarted,
     /// One unbroken clock for the whole run. It is slower, and is there to check the other.

@@ -26,8 +26,9 @@ fn total_ns(graph: &MemoryGraph, flags: &[(&str, &str)]) -> Result<f64, Failure>
 }
 
 fn measure(graph: &MemoryGraph, jitter: &str, seeds: u32) -> Result<String, Failure> {
-    let segments = model(graph, &[("jitter", jitter)])?.segments().len();
-    if segments == 1 {
+    let usual = model(graph, &[("jitter", jitter)])?;
+    let segments = usual.segments().len();
+    if segments == 1 && !usual.draws_from_waits() {
         return Ok("one clock".to_owned());
     }
     let both = |seed: u32| -> Result<[f64; 2], Failure> {

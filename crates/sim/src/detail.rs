@@ -11,15 +11,17 @@ use bytes::Bytes;
 use itertools::izip;
 use rayon::prelude::*;
 use ripplecast_memo::Bounded;
+use ripplecast_tile::program::{LANES, Mask};
 use ripplecast_tile::{
     Arrival, Detail, Lengths, Part, Phase, Program, ShardId, Structure, Tile, WindowId,
 };
 use ripplecast_trace::Nanos;
 
-use crate::engine::{Alone, Events, Log, Setting, Unreached};
-use crate::noise::{self, Detours, Pattern};
+use crate::engine::{Alone, Events, Log, Passage, Setting, Unreached};
+use crate::model::Rules;
+use crate::noise::{self, Detours};
 use crate::priced::Pricing;
-use crate::vector::Single;
+use crate::vector::{Lanes, Portable, Single};
 use crate::{Model, Read, SimError, Source};
 
 /// About what a window in detail takes for each of its events.
@@ -253,11 +255,28 @@ struct Clock<'a> {
     now_ns: i64,
     /// No detour begins before this.
     quiet_ns: i64,
-    patterns: &'a [Pattern],
+    rules: &'a Rules,
+    /// Those of its bundle, and its own lane in them.
     detours: &'a mut [Detours],
+    lane: Mask,
 }
 
 impl Clock<'_> {
+    #[inline(always)]
+    fn enter(&mut self, phase: Phase) {
+        let (phases, now) = (Lanes::splat(phase.0.into()), Single(self.now_ns));
+        self.rules.enter_phases((self.detours, 0), &phases, now, self.lane);
+        self.quiet_ns = noise::quiet_ns::<Single>(self.detours, self.lane).0;
+    }
+
+    #[inline(always)]
+    fn wait(&mut self, &Passage { ready_ns, event, .. }: &Passage) {
+        let wait = [std::mem::replace(&mut self.now_ns, ready_ns), ready_ns];
+        if !self.detours.is_empty() {
+            self.quiet_ns = redraw((self.rules, self.detours, self.lane), event, wait);
+        }
+    }
+
     /// Gives the end of some work, to which the `active` sources of noise apply.
     #[inline(always)]
     fn work(&mut self, work_ns: i64, active: u32, has_waited: bool) -> Nanos {
@@ -266,7 +285,7 @@ impl Clock<'_> {
             false => {
                 let work = [self.now_ns, self.now_ns + work_ns];
                 [self.now_ns, self.quiet_ns] =
-                    with_detours((self.patterns, self.detours), active, work);
+                    with_detours((self.rules, self.detours, self.lane), active, work);
             }
         }
         Nanos(self.now_ns)
@@ -276,28 +295,41 @@ impl Clock<'_> {
 /// The end of some work, and the next detour's start. It takes no clock, so that stays in registers.
 #[inline(never)]
 fn with_detours(
-    (patterns, detours): (&[Pattern], &mut [Detours]),
+    (rules, detours, lane): (&Rules, &mut [Detours], Mask),
     active: u32,
     work: [i64; 2],
 ) -> [i64; 2] {
-    let end_ns = noise::finish((patterns, detours, 0), active, work.map(Single), 1).0;
-    [end_ns, noise::quiet_ns::<Single>(detours, 1).0]
+    let end_ns = noise::finish((&rules.patterns, detours, 0), active, work.map(Single), lane).0;
+    [end_ns, noise::quiet_ns::<Single>(detours, lane).0]
+}
+
+/// The next detour's start after a wait.
+#[inline(never)]
+fn redraw(
+    (rules, detours, lane): (&Rules, &mut [Detours], Mask),
+    event: i32,
+    wait: [i64; 2],
+) -> i64 {
+    for (source, own) in rules.sources().zip(&mut *detours) {
+        own.end_wait(source, Single(event), wait.map(Single), lane);
+    }
+    noise::quiet_ns::<Single>(detours, lane).0
 }
 
 const NEVER_ENDED: SimError = SimError::Inconsistent("a wait never ended");
 
-/// When each wait ends, track after track, and where each track's begin. One more follows the last.
-fn readies_by_track(tracks: usize, alone: &Alone) -> (Vec<i64>, Vec<usize>) {
+/// The places of the waits among the passages, track after track, and where each track's begin. One more follows the last.
+fn waits_by_track(tracks: usize, alone: &Alone) -> (Vec<u32>, Vec<usize>) {
     let mut next = vec![0; tracks + 2];
     alone.passages().iter().for_each(|wait| next[wait.track as usize + 2] += 1);
     (2..next.len()).for_each(|at| next[at] += next[at - 1]);
-    let mut readies_ns = vec![0; alone.passages().len()];
-    for wait in alone.passages() {
+    let mut places = vec![0; alone.passages().len()];
+    for (at, wait) in (0..).zip(alone.passages()) {
         let next = &mut next[wait.track as usize + 1];
-        (readies_ns[*next], *next) = (wait.ready_ns, *next + 1);
+        (places[*next], *next) = (at, *next + 1);
     }
     next.pop();
-    (readies_ns, next)
+    (places, next)
 }
 
 /// Fills in the events between the waits of the tile that `alone` has just run.
@@ -310,33 +342,35 @@ fn time_entries(
     let (plan, base, began) = (model.plan(), alone.base(), log.began.clocks());
     let Lengths { gap_ns, residual_ns, .. } = &pricing.lengths;
     let waits = Vec::from_iter(tile.actions.iter().map(|action| action.edges > 0));
-    let (readies_ns, firsts) = readies_by_track(tile.tracks.len(), alone);
+    let ((places, firsts), passages) = (waits_by_track(tile.tracks.len(), alone), alone.passages());
     let (mut start, mut end) =
         (vec![Nanos::ZERO; tile.entries()], vec![Nanos::ZERO; tile.entries()]);
-    let (segment, mut detours) = (model.recorded_start(window), Vec::<Detours>::new());
-    let key = |source| (source, rules.source_key(source, segment));
-    let keys: Vec<_> = (0..rules.patterns.len()).map(key).collect();
-    let tracks = tile.track_spans().zip(&plan.shards[shard.index()].ranks).zip(began);
-    for ((((_, entries), &rank), clock), own) in tracks.zip(firsts.windows(2)) {
-        detours.clear();
-        let keys = keys.iter().map(|&key| rules.noise_keys::<Single<i32>>((plan, &[rank]), key));
-        detours.extend(keys.map(|(key, noisy)| Detours::new(key, noisy)));
-        let quiet_ns = noise::quiet_ns::<Single>(&detours, 1).0;
-        let mut clock =
-            Clock { now_ns: clock.0, quiet_ns, patterns: &rules.patterns, detours: &mut detours };
-        let mut readies = readies_ns[own[0]..own[1]].iter();
+    let (mut detours, sources) = (Vec::new(), rules.patterns.len());
+    let state = (&log.began.draws[..], began, 0);
+    rules.begin_detours::<Portable<i32>, _>((model, window, shard), state, &mut detours);
+    for (track, (spans, entries), clock, own) in
+        izip!(0.., tile.track_spans(), began, firsts.windows(2))
+    {
+        let (lane, first) = (1 << (track % LANES), track / LANES * sources);
+        let detours = detours.get_mut(first..first + sources).unwrap_or_default();
+        let mut clock = Clock { now_ns: clock.0, quiet_ns: i64::MIN, rules, detours, lane };
+        let mut places = places[own[0]..own[1]].iter();
         let [gap_ns, residual_ns] = [gap_ns, residual_ns].map(|all| &all[entries.clone()]);
         let (actions, noise) = (&tile.action[entries.clone()], &pricing.noise[entries.clone()]);
         let times = izip!(&mut start[entries.clone()], &mut end[entries.clone()]);
-        for ((start, end), &action, &active, &gap_ns, &ns) in
-            izip!(times, actions, noise, gap_ns, residual_ns)
-        {
-            *start = base + clock.work(gap_ns, active, false);
-            if waits[action as usize] {
-                let Some(&ready_ns) = readies.next() else { return Err(NEVER_ENDED) };
-                clock.now_ns = ready_ns;
+        let mut all = izip!(times, actions, noise, gap_ns, residual_ns);
+        for span in spans {
+            clock.enter(span.phase);
+            for ((start, end), &action, &active, &gap_ns, &ns) in
+                all.by_ref().take(span.entries as usize)
+            {
+                *start = base + clock.work(gap_ns, active, false);
+                if waits[action as usize] {
+                    let Some(&at) = places.next() else { return Err(NEVER_ENDED) };
+                    clock.wait(&passages[at as usize]);
+                }
+                *end = base + clock.work(ns, active, waits[action as usize]);
             }
-            *end = base + clock.work(ns, active, waits[action as usize]);
         }
         if plan.windows[window.index()].cut && !entries.is_empty() {
             end[entries.end - 1] = alone.carry().next().expect("a cut is carried").time;

@@ -101,6 +101,7 @@ impl Model {
                 if last.variants.len() < variants.min(MAX_VARIANTS)
                     && Arc::ptr_eq(last.plan(), next.plan())
                     && last.starts == next.starts
+                    && last.draws_from_waits() == next.draws_from_waits()
                     && last.edges == next.edges
                     && next.costs() == Costs::Anchored =>
             {

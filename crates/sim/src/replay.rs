@@ -157,9 +157,12 @@ impl Replayer {
         }
         let (fresh, first) = (self.model.fresh_start(window), self.model.segment_of(window).start);
         let base = self.outline.window_start(WindowId(first));
-        let mut earlier = (fresh.0 + 1..=window.0).rev();
         // The recording's state before any window is in that window's tiles.
-        let is_recorded = fresh < window && !self.model.touches(self.model.segment_of(window));
+        let is_touched = self.model.touches(first..window.0);
+        let is_recorded = fresh < window && !is_touched;
+        let has_draws = is_touched && self.model.draws_from_waits();
+        let fresh = if has_draws { WindowId(first) } else { fresh };
+        let mut earlier = (fresh.0 + 1..=window.0).rev();
         let recorded = is_recorded
             .then(|| (window.0, Checkpoint::recorded(self.model.recorded_start(window), 1)));
         let kept = recorded

@@ -67,7 +67,7 @@ pub struct ScenarioFlags {
     /// Parameters for --costs model: L=2500ns,o=1500ns,g=1000ns,G=6ns,S=65535
     #[arg(long, value_name = "SETTINGS")]
     loggp: Vec<String>,
-    /// Whether noise may restart at cuts, or keeps one clock, which is slower [default: restarted]
+    /// Whether noise may restart at waits and cuts, or keeps one clock, which is slower [default: restarted]
     #[arg(long, value_name = "CLOCK", value_parser = ["restarted", "exact"])]
     noise_clock: Option<String>,
     /// Which draw of the noise [default: 0]

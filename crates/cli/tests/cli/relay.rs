@@ -67,7 +67,7 @@ fn sweeps_that_overlap_give_the_same_digest_through_faults() {
     // With no delay the servers would split the ranks.
     let site = plans::cluster("--servers 10 --threads 1", 2000);
     site.json("generate split-uncut --name t --ranks 16384 --steps 1 --seed 7");
-    let flags = "--jitter share=2% --slow-compute by=7% --seeds 2";
+    let flags = "--jitter share=2% --noise-clock exact --slow-compute by=7% --seeds 2";
     let alone = site.json(&format!("run t {flags} --partitions 1"));
     let submit = || site.json(&format!("run t {flags} --fresh --detach"));
     let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));
@@ -151,8 +151,8 @@ fn scouts_give_the_same_digest_through_faults() {
 }
 
 #[test]
-fn rehearsals_give_the_same_results_through_faults() {
-    // Only with so many cores do rehearsals pay.
+fn rounds_without_noise_give_the_same_results_through_faults() {
+    // Only with so many cores do they pay.
     let site = plans::cluster("--servers 6 --threads 5", 2000);
     site.json("generate coupled --name t --ranks 512 --steps 700 --seed 9");
     let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));
@@ -173,6 +173,49 @@ fn rehearsals_give_the_same_results_through_faults() {
             assert_eq!(shared[field], alone[field], "{question} after {flags}");
         }
         let again = site.json(&format!("run t {flags} --fresh --detach"));
+        site.signal(server, signal);
+        assert_eq!(wait(again)["variants"], runs[1]["variants"], "{signal:?}");
+        site.signal(3, Signal::CONT);
+    }
+}
+
+#[test]
+fn rounds_give_the_same_results_under_random_noise_and_through_faults() {
+    let site = plans::cluster("--servers 7 --threads 1", 2000);
+    site.json("generate ocean --name ocean --ranks 4096 --steps 60 --seed 8");
+    site.json("generate coupled --name coupled --ranks 512 --steps 300 --seed 9");
+    let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));
+    for (run, server, signal) in [
+        ("run ocean --jitter node=17,share=2%", 3, Signal::STOP),
+        ("run coupled --jitter share=2% --seeds 2", 3, Signal::STOP),
+        (
+            "run coupled --jitter share=9%,region=halo,step=1.. --jitter node=2,share=2%",
+            4,
+            Signal::KILL,
+        ),
+        ("run ocean --jitter share=20%", 5, Signal::KILL),
+    ] {
+        // Several servers shared its one segment, and sent each other neither frames nor batons.
+        let is_shared = |run: &Value| int(&run["servers"]) > 3 && run["effort"]["frames"] == 0;
+        let others = ["--partitions 1", "--protocol ordered"];
+        let [alone, ordered] = others.map(|how| site.json(&format!("{run} {how}")));
+        let runs = [run_as_planned(&site, run, is_shared), alone];
+        let is_difference = 4 * int(&runs[0]["simulated_events"]) < int(&runs[0]["events"]);
+        assert_eq!(is_difference, run.contains("node=17"), "{}", runs[0]);
+        assert_eq!(
+            [&runs[0]["variants"], &ordered["variants"]],
+            [&runs[1]["variants"]; 2],
+            "{run}"
+        );
+        for (question, field) in
+            [("why {} --step 41", "excess_ns"), ("waits {} --steps 31..47", "ranks")]
+        {
+            let [shared, alone] = (runs.each_ref())
+                .map(|run| site.json(&question.replace("{}", run["run"].as_str().unwrap())));
+            assert!(!alone[field].is_null(), "{alone}");
+            assert_eq!(shared[field], alone[field], "{question} after {run}");
+        }
+        let again = site.json(&format!("{run} --fresh --detach"));
         site.signal(server, signal);
         assert_eq!(wait(again)["variants"], runs[1]["variants"], "{signal:?}");
         site.signal(3, Signal::CONT);

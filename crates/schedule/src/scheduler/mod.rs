@@ -213,6 +213,13 @@ impl Scheduler {
         self.has_costly_moves = self.patience > 1;
     }
 
+    /// The same, unless it is more patient already.
+    pub fn handle_least_cost_of_moves(&mut self, cost: Duration) {
+        let patience = self.patience;
+        self.handle_cost_of_moves(cost);
+        self.patience = self.patience.max(patience);
+    }
+
     /// For a while, tasks put up with slow peers and with longer silences.
     pub fn handle_crowding(&mut self, now: Instant) {
         self.crowded_until = Some(now + CROWDING_LASTS);

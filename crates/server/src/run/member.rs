@@ -19,6 +19,7 @@ use ripplecast_schedule::Health;
 use ripplecast_sim::{Baseline, Checkpoint, Frame, Keeps, MODEL_VERSION, Model, Output};
 use ripplecast_sim::{Tally, Task, stop};
 use ripplecast_store::{BlobRef, CacheKey, Owner};
+use ripplecast_tile::WindowId;
 use ripplecast_trace::ServerId;
 use tokio::sync::{OnceCell, oneshot};
 use tokio_util::sync::CancellationToken;
@@ -30,7 +31,8 @@ use super::partition::{Driver, Mail};
 use super::planner::share_bytes;
 use super::record::{self, Stretch, Sums, TaskId};
 use super::relay::Batons;
-use super::state::State;
+use super::rounds::{Shelf, Unpacked};
+use super::state::{State, cache_key};
 use super::stopping::given_up;
 use super::tallies::Packed;
 use crate::Server;
@@ -73,6 +75,7 @@ pub(super) struct AttemptState {
     prepared: OnceCell<Prepared>,
     mailboxes: Mutex<BTreeMap<TaskId, Arc<Mailboxes>>>,
     pub batons: Arc<Batons>,
+    unpacked: Arc<Shelf>,
 }
 
 pub(super) struct Prepared {
@@ -181,7 +184,8 @@ async fn head(server: &Arc<Server>, assignment: Assignment) -> Result<Report, Fa
         shares = try_join_all(assignment.members().into_iter().map(share)) => shares?,
     };
     let (outputs, efforts) = shares.into_iter().unzip();
-    let Assignment { terms, id, pass, task, servers, has_totals, recorded, .. } = assignment;
+    let Assignment { terms, id, pass, task, servers, has_totals, recorded, keeping, .. } =
+        assignment;
     let (mut output, owner) = (merged(server, outputs).await, terms.owner);
     let has_baseline = task.keeps == Keeps::Baseline;
     let (mut baseline, windows, own) = (None, task.windows.clone(), server.clone());
@@ -202,7 +206,8 @@ async fn head(server: &Arc<Server>, assignment: Assignment) -> Result<Report, Fa
         (baseline, output) = server.compute(encode).await;
     }
     let baseline = OptionFuture::from(baseline.map(|own| save_baseline(server, owner, own)));
-    let end = OptionFuture::from(output.end.take().map(|own| State::save(server, owner, own)));
+    let end =
+        OptionFuture::from(output.end.take().map(|own| State::save(server, (owner, keeping), own)));
     let (baseline, end) = tokio::join!(baseline, end);
     let stretch = Stretch {
         windows: task.windows,
@@ -215,12 +220,12 @@ async fn head(server: &Arc<Server>, assignment: Assignment) -> Result<Report, Fa
         task: id,
         owner,
     };
-    let Output { tallies, timetables, traffic, spared_events, .. } = output;
+    let Output { tallies, timetables, marks, traffic, spared_events, .. } = output;
     let tallies = match (pass, tallies.len()) {
-        (0, 1) => Packed::all(pass, tallies),
+        (0, 1) | (_, 0) => Packed::all(pass, tallies),
         _ => server.compute(move || Packed::all(pass, tallies)).await,
     };
-    Ok(Report { stretch, tallies, timetables, traffic, efforts, spared_events })
+    Ok(Report { stretch, tallies, timetables, marks, traffic, efforts, spared_events })
 }
 
 async fn merged(server: &Server, outputs: Vec<Output>) -> Output {
@@ -238,6 +243,8 @@ pub(super) struct Shared {
     pub task: Arc<Task>,
     pub assignment: Assignment,
     pub batons: Arc<Batons>,
+    /// If it is a trial that is swept.
+    pub unpacked: Option<Arc<Unpacked>>,
 }
 
 enum Route {
@@ -301,13 +308,17 @@ async fn simulate(
         let graph = graphs.of(model);
         let model =
             super::measure::in_windows((server, graph), model, task.windows.clone()).await?;
-        let shared = Shared {
+        if task.keeps != Keeps::Marks {
+            attempt.unpacked.clear(assignment.pass);
+        }
+        let mut shared = Shared {
             server: server.clone(),
             graph: graph.clone(),
             model,
             task,
             assignment,
             batons: attempt.batons.clone(),
+            unpacked: None,
         };
         let own = (0..).zip(&shared.assignment.servers).filter(|(_, to)| **to == server.id);
         let bytes = share_bytes(&shared.model, &shared.task, own.map(|(index, _)| index));
@@ -316,6 +327,10 @@ async fn simulate(
         let all_bytes = with_rebuild.min(memory::room_bytes(server.config.memory_bytes)).max(bytes);
         let mut held = reserve(server, &shared.assignment, all_bytes).await?;
         held.lend_beyond(bytes);
+        if shared.assignment.is_swept {
+            let pass = (shared.assignment.pass, shared.model.variants());
+            shared.unpacked = attempt.unpacked.get((server, graph), pass, &shared.task.windows);
+        }
         let mut outlets = BTreeMap::new();
         for peer in shared.assignment.members().into_iter().filter(|&peer| peer != server.id) {
             outlets.insert(
@@ -371,8 +386,7 @@ impl AttemptState {
 }
 
 fn baseline_key(blob: &BlobRef) -> CacheKey {
-    let [a, b] = [0, 1].map(|at| u64::from_le_bytes(blob.hash.0.as_chunks().0[at]));
-    CacheKey { kind: BASELINE_KIND, a, b }
+    cache_key(BASELINE_KIND, blob)
 }
 
 /// Each difference in these windows reads it, so it is kept beside their tiles.
@@ -428,8 +442,17 @@ async fn run_partitions(
     outlets: &BTreeMap<ServerId, Arc<Outlet>>,
 ) -> Result<(Output, Effort), Failure> {
     let (server, assignment) = (shared.server.clone(), &shared.assignment);
+    let lost = || Failure::unavailable(Blame::LostStart, "a task's start was lost".into());
+    let first = WindowId(assignment.task.windows.start);
     let start: Option<Checkpoint> = match &assignment.start {
-        Some(state) => Some(state.load(&server).await?),
+        Some(state) => Some(state.load(&server).await?.ok_or_else(lost)?),
+        // The task before it had lost its own.
+        None if assignment.task.keeps != Keeps::Timetables
+            && assignment.recorded.is_empty()
+            && shared.model.segment_of(first).start < first.0 =>
+        {
+            return Err(lost());
+        }
         None => None,
     };
     let mut recorded = load_recorded(&server, assignment).await?;

@@ -7,13 +7,13 @@ use std::time::Duration;
 use ripplecast_api::{ApiError, Effort, RunId, TraceId};
 use ripplecast_net::{Lane, NetError, Payload, Request};
 use ripplecast_schedule::Limits;
-use ripplecast_sim::{Keeps, SimError, Task, Timetable, Traffic};
+use ripplecast_sim::{Keeps, Mark, Shape, SimError, Task, Timetable, Traffic};
 use ripplecast_store::{BlobRef, Owner};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
 use super::record::{Stretch, TaskId};
-use super::state::State;
+use super::state::{Keeping, State};
 use super::tallies::Packed;
 use crate::Server;
 
@@ -58,6 +58,12 @@ pub(super) struct Assignment {
     /// For each partition.
     pub servers: Vec<ServerId>,
     pub start: Option<State>,
+    /// What becomes of its end.
+    pub keeping: Keeping,
+    /// If it is a trial: the states at which it stops.
+    pub shapes: Vec<(u32, Shape)>,
+    /// Whether that trial should be swept.
+    pub is_swept: bool,
     /// If only what differs is to be simulated: the baselines of the recorded stretches
     /// that hold its windows.
     pub recorded: Vec<BlobRef>,
@@ -90,6 +96,7 @@ pub(super) struct Report {
     pub stretch: Stretch,
     pub tallies: Vec<Packed>,
     pub timetables: Vec<Timetable>,
+    pub marks: Vec<Mark>,
     pub traffic: Traffic,
     pub efforts: Vec<(ServerId, Effort)>,
     pub spared_events: u64,
@@ -107,6 +114,8 @@ pub(super) enum Blame {
     Nobody,
     /// The task only found that too much differs from the recording.
     TooWide,
+    /// The task's start was only cached, and must be found again.
+    LostStart,
     Server(ServerId),
     SlowDisk(ServerId),
     /// The link between the two is broken, silent or slow.
@@ -121,7 +130,7 @@ impl Blame {
     pub fn record(self, leader: &Server) {
         let net = &leader.net;
         match self {
-            Self::Nobody | Self::TooWide => {}
+            Self::Nobody | Self::TooWide | Self::LostStart => {}
             Self::Server(server) => {
                 net.health(|health, now| health.handle_failure(now, server));
                 leader.control.suspect(server);

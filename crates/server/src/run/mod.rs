@@ -4,7 +4,7 @@
 //! ranges of windows. On a large cluster, the heads of `teams` each drive one. A group's head has
 //! every `member` simulate its partitions of the ranks, and reports a **stretch**. Doing a task twice
 //! gives the same result. Only the leader's fenced commit publishes anything. Where segments are few
-//! and long, `timetables`, `rehearsals` or a `relay` find the tasks' starts ahead of them.
+//! and long, `timetables`, `rounds` or a `relay` find the tasks' starts ahead of them.
 
 mod attempt;
 mod calibration;
@@ -23,12 +23,12 @@ mod pass;
 mod planner;
 mod published;
 mod record;
-mod rehearsals;
 mod relay;
 mod removals;
 mod renew;
 mod results;
 mod resume;
+mod rounds;
 mod spec;
 mod speeds;
 mod starts;
@@ -69,6 +69,7 @@ pub(crate) fn register(server: &Arc<Server>) {
     gather::register(server);
     relay::register(server);
     removals::register(server);
+    state::register(server);
     sums::register(server);
     tables::register(server);
     teams::register(server);

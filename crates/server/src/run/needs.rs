@@ -6,7 +6,6 @@ use ripplecast_store::BlobRef;
 use ripplecast_store::backup::{Need, References};
 
 use super::record::{Manifest, Publication, Stretch, Sums, decode_any};
-use super::state::State;
 
 /// None until it is published.
 pub(crate) fn need(catalogue: &Catalogue, run: &Run) -> Option<Result<Need, ApiError>> {
@@ -46,7 +45,7 @@ fn blobs(manifest: &[u8], is_simulated: bool) -> Result<Vec<BlobRef>, ApiError> 
         });
         if is_simulated {
             blobs.push(baseline);
-            blobs.extend([baton, end].into_iter().flatten().map(|State { times: _, rest }| rest));
+            blobs.extend([baton, end].into_iter().flatten().map(|own| own.stored()));
         }
     }
     Ok(blobs.into_iter().flatten().collect())

@@ -14,8 +14,8 @@ use futures::future::try_join_all;
 use ripplecast_api::{ApiError, Effort};
 use ripplecast_net::{FairQueue, Permit, claim};
 use ripplecast_sim::{
-    Baseline, Checkpoint, Frame, Keeps, Output, Partition, Poll, RARITY, Read, SimError, Tally,
-    Timetable,
+    Baseline, Checkpoint, Frame, Keeps, Means, Output, Partition, Poll, RARITY, Read, SimError,
+    Tally, Timetable,
 };
 use ripplecast_tile::{Part, WindowId};
 use ripplecast_trace::Nanos;
@@ -73,7 +73,7 @@ impl Driver<'_> {
         start: Option<&Checkpoint>,
         recorded: Option<(Tally, Baseline)>,
     ) -> Result<(Output, Effort), Failure> {
-        let Shared { assignment, model, task, server, graph, batons } = self.shared;
+        let Shared { assignment, model, task, server, graph, batons, unpacked } = self.shared;
         let (mut effort, mut laps) = (Effort::default(), Laps(Instant::now()));
         let (mut manners, is_alone) = (Manners::new(), task.partitions() == 1);
         if is_alone && !assignment.terms.is_small {
@@ -82,6 +82,15 @@ impl Driver<'_> {
         let mut turn = Some((self.take_turn(), Instant::now()));
         laps.book(&mut effort.queued_ns);
         let mut partition = match recorded {
+            _ if task.keeps == Keeps::Marks => {
+                let means = match (recorded, unpacked) {
+                    (Some((tally, baseline)), _) => Means::Difference(tally, baseline),
+                    (None, Some(own)) => Means::Sweep(own.slab.clone()),
+                    (None, None) => Means::Engine,
+                };
+                let shapes = assignment.shapes.clone();
+                ripplecast_sim::trial(model, (task.windows.clone(), start), means, shapes)?
+            }
             Some(recorded) => {
                 ripplecast_sim::difference(model, (task.windows.clone(), start), recorded, RARITY)?
             }
@@ -148,6 +157,7 @@ impl Driver<'_> {
                     laps.book(&mut effort.waiting_ns);
                 }
                 Poll::Done => {
+                    unpacked.iter().for_each(|own| own.settle());
                     partition.swap_workspace(&mut workspace);
                     kept::keep_workspace(server, graph, (task, self.index), workspace);
                     let output = match assignment.has_totals {

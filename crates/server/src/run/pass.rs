@@ -1,6 +1,7 @@
 //! Drives the [`Scheduler`] for one pass over the graph: sends its tasks, and brings it their replies.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,6 +11,7 @@ use ripplecast_api::ApiError;
 use ripplecast_schedule::{Scheduler, Spread, Workers};
 use ripplecast_sim::{Keeps, Model, Task, Timetable};
 use ripplecast_store::Owner;
+use ripplecast_tile::WindowId;
 use ripplecast_trace::ServerId;
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -17,10 +19,10 @@ use super::leader::{Leader, Role};
 use super::member::dispatch;
 use super::messages::{Assignment, Blame, Failure, GiveUp, Report};
 use super::planner::{GroupPlan, Shape};
-use super::record::Stretch;
+use super::record::{Stretch, Sums};
 use super::relay::{self, RelayPlan, Sweeps};
 use super::resume::until_saving_works;
-use super::state::State;
+use super::state::{Keeping, State};
 use super::timetables::Allowance;
 use super::work::{Goal, Work, gaps};
 use crate::Server;
@@ -33,6 +35,10 @@ const FRAME_TIMEOUT: Duration = Duration::from_secs(8);
 const TICK: Duration = Duration::from_millis(50);
 /// Windows that fail again after this many failures may have nowhere to be saved.
 const DOUBT_AFTER: u32 = 3;
+
+/// What fetching a program costs its two servers, and the longest that a task waits for a holder on that account.
+const MOVING_NS_AN_EVENT: u64 = 20;
+const MOST_MOVE_COST: Duration = Duration::from_secs(1);
 
 /// With this many events for each rank, a task's totals cost little beside it.
 const TOTALS_RANK_EVENTS: u64 = 4096;
@@ -57,24 +63,16 @@ pub(super) async fn follow_difference(
     work: &mut Work,
 ) -> Result<(), ApiError> {
     // A difference's states can be compared with a baton only after a cut.
-    let mut batons = work.done.iter().filter_map(|stretch| stretch.baton.as_ref());
+    let is_at_cut = |at: u32| model.fresh_start(WindowId(at)).0 == at;
+    let mut batons = work.done.iter().filter(|stretch| stretch.baton.is_some());
     if !work.recorded.is_empty()
-        && batons.all(|baton| baton.rest.is_none())
+        && batons.all(|stretch| is_at_cut(stretch.windows.start))
         && !relay::beats_a_difference(leader, model, work)?
     {
         work.done = Pass::new(leader, model, work).await?.run().await?;
     }
     work.recorded.clear();
     Ok(())
-}
-
-/// Gives the stretches of work whose goal is their ends.
-pub(super) async fn rehearse(
-    leader: &Leader<'_>,
-    model: &Model,
-    work: &Work,
-) -> Result<Vec<Stretch>, ApiError> {
-    Pass::new(leader, model, work).await?.run().await
 }
 
 struct Sent {
@@ -162,6 +160,7 @@ impl<'a> Pass<'a> {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut unsaveable = pin!(Fuse::terminated());
         let began = Instant::now();
+        self.set_patience();
         while !self.tasks.scheduler.is_finished() && !self.allowance.is_spent() {
             let may_start = unsaveable.is_terminated();
             if may_start {
@@ -176,6 +175,11 @@ impl<'a> Pass<'a> {
                     None => {}
                     Some((id, Ok(report))) => self.finish(id, report)?,
                     Some((_, Err(Failure { blame: Blame::TooWide, .. }))) => break,
+                    Some((id, Err(Failure { blame: Blame::LostStart, .. }))) => {
+                        if let Some(sent) = self.tasks.succeed(id) {
+                            self.leave_for_later(sent.assignment.task.windows.clone());
+                        }
+                    }
                     Some((id, Err(failure))) => {
                         if self.tasks.note(id).is_some_and(|sent| sent.failures >= DOUBT_AFTER)
                             && let Role::Run(attempt, _) = role
@@ -214,6 +218,13 @@ impl<'a> Pass<'a> {
         self.leader.shared.lock().results.timetables.extend(unknown);
     }
 
+    /// Whoever found their start must find it again.
+    fn leave_for_later(&mut self, windows: Range<u32>) {
+        self.leader.shared.lock().results.lost.push((self.work.pass, windows.clone()));
+        let stretch = Stretch::unsimulated(windows, self.leader.terms.owner, Sums::Simulated);
+        self.done.insert(stretch.windows.start, stretch);
+    }
+
     fn act(&mut self) -> Result<(), ApiError> {
         // A server that has nobody to hand over to must put up with its own disk.
         if self.workers.is_crowded || self.leader.server.config.embedded {
@@ -230,8 +241,18 @@ impl<'a> Pass<'a> {
         Ok(())
     }
 
-    fn replan(&mut self) -> Result<(), ApiError> {
+    /// Sending a task's tiles to a server that lacks them costs both of them many times what the task does.
+    fn set_patience(&mut self) {
+        let slots: usize = self.groups.iter().map(|group| group.slots).sum();
+        let events = self.shape.events_in_scope / slots.max(1) as u64;
+        let is_costly = !self.shape.outweighs_fetching() && self.work.recorded.is_empty();
+        let cost = Duration::from_nanos(if is_costly { events * MOVING_NS_AN_EVENT } else { 0 });
         self.tasks.scheduler.handle_company(self.leader.runs() as u32 - 1);
+        self.tasks.scheduler.handle_least_cost_of_moves(cost.min(MOST_MOVE_COST));
+    }
+
+    fn replan(&mut self) -> Result<(), ApiError> {
+        self.set_patience();
         let workers = self.leader.workers(&self.shape)?;
         if workers != self.workers || !self.knows_speeds {
             self.groups = self
@@ -265,15 +286,24 @@ impl<'a> Pass<'a> {
             .filter(|own| own.windows.start < windows.end && windows.start < own.windows.end);
         let recorded = Vec::from_iter(holding.filter_map(|own| own.baseline));
         let before = self.done.range(..windows.start).next_back().map(|(_, before)| before);
-        // A rehearsal's end is no true start.
+        // A trial's end is no true start.
         let before = before.filter(|_| self.work.goal == Goal::Results);
         let start =
             before.filter(|it| it.windows.end == windows.start).and_then(|it| it.end.clone());
         let swept = self.sweeps.as_ref().and_then(|sweeps| sweeps.start_of(windows.start));
-        let baton = swept
-            .or_else(|| self.work.starts.get(&windows.start).cloned())
-            .filter(|_| start.is_none());
+        let found = swept.or_else(|| self.work.starts.get(&windows.start).cloned());
+        // One that has been found again may lie on other servers.
+        let start = start.filter(|own| !own.is_only_cached() || found.is_none());
+        let baton = found.filter(|_| start.is_none());
         let start = start.or(baton.clone());
+        // Later runs build on the states of the one as recorded.
+        let may_be_lost =
+            matches!(leader.terms.owner, Owner::Run(_)) && !self.work.lost.contains(&windows.end);
+        let keeping = match self.work.starts.get(&windows.end).and_then(|own| own.rest.clone()) {
+            Some(found) if self.work.goal == Goal::Results => Keeping::Found(found),
+            _ if self.work.goal.is_trials() && may_be_lost => Keeping::Cached,
+            _ => Keeping::Stored,
+        };
         // Totals add up to half to a dense task, and most questions are about the run as recorded.
         // A difference has them for next to nothing, and would need a dense task to make them again.
         let is_cheap = self.workers.together.len() == 1
@@ -283,7 +313,7 @@ impl<'a> Pass<'a> {
             && (matches!(leader.terms.owner, Owner::Trace(_)) || is_cheap && !recorded.is_empty());
         let keeps = match leader.terms.keeps {
             _ if self.work.goal == Goal::Timetables => Keeps::Timetables,
-            _ if self.work.goal == Goal::Ends => Keeps::Tallies,
+            _ if self.work.goal.is_trials() => Keeps::Marks,
             Keeps::Summaries if !has_totals => Keeps::Tallies,
             keeps => keeps,
         };
@@ -294,6 +324,9 @@ impl<'a> Pass<'a> {
             is_timeline,
             pass: self.work.pass,
             start,
+            keeping,
+            is_swept: self.work.goal == Goal::SweptTrials,
+            shapes: self.work.shapes_in(&windows).collect(),
             task: Task { windows, bounds, protocol: leader.spec.protocol(), in_flight, keeps },
             recorded,
             servers,

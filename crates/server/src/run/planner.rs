@@ -110,6 +110,7 @@ pub(super) struct Shape {
     /// All of the graph's, and those that are to be planned.
     pub windows: Vec<Window>,
     pub scope: Range<u32>,
+    pub events_in_scope: u64,
     events: u64,
     /// How many segments could be simulated side by side for as long as the largest takes.
     pub parallel_segments: usize,
@@ -153,6 +154,7 @@ impl Shape {
         Self {
             windows,
             scope: scope.clone(),
+            events_in_scope: in_scope,
             events,
             parallel_segments: (in_scope / largest) as usize,
             window_bytes,
@@ -193,11 +195,18 @@ impl Shape {
 
     /// Whether each task is one partition.
     fn is_single(&self) -> bool {
-        self.is_difference || self.goal == Goal::Timetables
+        self.is_difference || self.goal != Goal::Results
     }
 
     pub fn task_sizes(&self, groups: &[GroupPlan]) -> Sizes {
-        if self.goal == Goal::Ends {
+        let (sizes, slots) = (self.usual_sizes(groups), groups.iter().map(|it| it.slots as u64));
+        // Starts have been found so that every slot gets a task, however small.
+        let share = self.events_in_scope / slots.sum::<u64>().max(1) / 2;
+        Sizes { least: if self.has_starts { sizes.least.min(share) } else { sizes.least }, ..sizes }
+    }
+
+    fn usual_sizes(&self, groups: &[GroupPlan]) -> Sizes {
+        if self.goal.is_trials() {
             return Sizes { least: 0, most: 0, longest_segment: u64::MAX };
         }
         let unsplit = (self.goal == Goal::Timetables).then_some(u64::MAX);
@@ -300,7 +309,6 @@ impl Planner<'_> {
         let has_crews = self.rows.iter().any(|row| row.cells.len() > 1);
         match self.shape.partitions {
             _ if self.shape.is_single() => self.singles(),
-            _ if self.shape.goal == Goal::Ends => self.lone_servers(),
             _ if self.shape.is_relayed || self.shape.has_starts && has_crews => self.lone_servers(),
             // Partitions would have no other segment to turn to while they wait for each other.
             _ if self.shape.has_starts && self.shape.parallel_segments >= CORE_SEGMENTS * cores => {

@@ -242,7 +242,7 @@ impl ClusterSource {
         let at = stretches.partition_point(|stretch| stretch.windows.end < window.0);
         let Stretch { windows, end, servers, task, owner, .. } = stretches.get(at)?;
         if windows.end == window.0 {
-            return Some(vec![end.as_ref()?.load(&self.server).await.ok()?]);
+            return Some(vec![end.as_ref()?.load_published(&self.server).await?]);
         }
         if !Task::is_checkpoint(&self.model, window) {
             return None;

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::messages::Report;
 use super::record::{self, AS_SUBMITTED, Finished, Manifest, Publication, Stretch};
+use super::rounds::Trial;
 use super::work::Goal;
 use super::{Spec, failure, notes, resume};
 use crate::Server;
@@ -35,6 +36,9 @@ pub(super) struct Results {
     pub events: u64,
     /// Each with its pass.
     pub timetables: Vec<(u32, Timetable)>,
+    pub trials: Vec<(u32, Trial)>,
+    /// The windows of the tasks whose starts were lost.
+    pub lost: Vec<(u32, Range<u32>)>,
     traffic: Traffic,
     efforts: BTreeMap<ServerId, Effort>,
     simulated_events: u64,
@@ -47,9 +51,16 @@ impl Results {
     }
 
     pub fn add(&mut self, goal: Goal, report: Report, events: u64) {
-        let Report { stretch, tallies, timetables, traffic, efforts, spared_events } = report;
+        let Report { stretch, tallies, timetables, marks, traffic, efforts, spared_events } =
+            report;
         efforts.into_iter().for_each(|(server, effort)| self.add_effort(server, effort));
-        if goal != Goal::Results {
+        if goal.is_trials() {
+            let (server, is_difference) = (stretch.holder(), spared_events > 0);
+            let Stretch { pass, windows, baton: start, end, .. } = stretch;
+            return self
+                .trials
+                .push((pass, Trial { windows, start, marks, end, server, is_difference }));
+        } else if goal == Goal::Timetables {
             return self.timetables.extend(timetables.into_iter().map(|own| (stretch.pass, own)));
         }
         let (finished, simulated_events) = (vec![(stretch, tallies)], events - spared_events);
@@ -64,6 +75,21 @@ impl Results {
         all
     }
 
+    pub fn take_trials(&mut self, pass: u32) -> Vec<Trial> {
+        self.trials.extract_if(.., |own| own.0 == pass).map(|own| own.1).collect()
+    }
+
+    pub fn take_lost(&mut self, pass: u32) -> Vec<Range<u32>> {
+        self.lost.extract_if(.., |own| own.0 == pass).map(|own| own.1).collect()
+    }
+
+    /// Those of the tasks that have ended, and left no stretch.
+    pub fn other_windows(&self) -> impl Iterator<Item = Range<u32>> {
+        let timetables = self.timetables.iter().map(|own| &own.1.windows);
+        let trials = self.trials.iter().map(|own| &own.1.windows);
+        timetables.chain(trials).chain(self.lost.iter().map(|own| &own.1)).cloned()
+    }
+
     /// That of all servers, and the busiest one's.
     pub fn efforts(&self) -> (Effort, Option<(ServerId, Effort)>) {
         let busiest = self.efforts.iter().max_by_key(|(_, own)| own.work_ns + own.reading_ns);
@@ -73,6 +99,8 @@ impl Results {
     pub fn merge(&mut self, other: Self) {
         self.finished.extend(other.finished);
         self.timetables.extend(other.timetables);
+        self.trials.extend(other.trials);
+        self.lost.extend(other.lost);
         self.events += other.events;
         self.traffic += other.traffic;
         self.simulated_events += other.simulated_events;

@@ -6,8 +6,12 @@ use ripplecast_api::ApiError;
 use ripplecast_sim::Model;
 
 use super::leader::Leader;
+use super::rounds::Rounds;
 use super::work::Work;
-use super::{pass, rehearsals, teams, timetables};
+use super::{teams, timetables};
+
+/// After so many times that starts were lost and found again, the run is left to another attempt.
+const MOST_LOSSES: usize = 8;
 
 /// Does all that is left of a pass.
 pub(super) async fn simulate(
@@ -15,23 +19,31 @@ pub(super) async fn simulate(
     model: &Model,
     mut work: Work,
 ) -> Result<(), ApiError> {
-    let (run, pass, began) = (leader.terms.run, work.pass, Instant::now());
+    let (run, pass, mut began) = (leader.terms.run, work.pass, Instant::now());
     if work.is_done() {
         return Ok(());
     } else if let Some(all) = timetables::make(leader, model, &work).await? {
         let made = began.elapsed();
         let gaps = timetables::find_starts(leader, model, &mut work, all).await?;
         tracing::debug!(%run, pass, starts = work.starts.len(), gaps, took = ?began.elapsed() - made, "starts were found");
-    } else if !rehearsals::slabs(leader, model, &work)?.is_empty() {
-        pass::follow_difference(leader, model, &mut work).await?;
-        let slabs = rehearsals::slabs(leader, model, &work)?;
-        if rehearsals::may_settle(leader, &slabs).await {
-            let rounds = rehearsals::find_starts(leader, model, &mut work, &slabs).await?;
+    }
+    let mut rounds = Rounds::plan(leader, model, &mut work).await?;
+    for _ in 0..MOST_LOSSES {
+        if let Some(rounds) = &mut rounds {
+            let rounds = rounds.find_starts(&mut work).await?;
             tracing::debug!(%run, pass, starts = work.starts.len(), ?rounds, took = ?began.elapsed(), "starts were found");
         }
+        began = Instant::now();
+        teams::simulate(leader, model, work.clone()).await?;
+        tracing::debug!(%run, pass, took = ?began.elapsed(), "a pass was simulated");
+        let results = &mut leader.shared.lock().results;
+        let lost = results.take_lost(pass);
+        if lost.is_empty() {
+            return Ok(());
+        }
+        tracing::warn!(%run, pass, ?lost, "the starts of some tasks were lost");
+        work.done = results.stretches().filter(|own| own.pass == pass).cloned().collect();
+        rounds.iter_mut().for_each(|own| own.handle_losses(lost.iter().map(|it| it.start)));
     }
-    let began = Instant::now();
-    teams::simulate(leader, model, work).await?;
-    tracing::debug!(%run, pass, took = ?began.elapsed(), "a pass was simulated");
-    Ok(())
+    Err(ApiError::unavailable("servers keep losing the states that the run's tasks begin from"))
 }

@@ -114,7 +114,12 @@ pub(super) async fn simulate(
     let fit = Vec::from_iter(spare.filter(|id| fit.binary_search(id).is_ok()));
     let Range { start, end } = work.windows;
     let edge = |window: u32| {
-        let can_begin = |&at: &u32| at == end || shape.windows[at as usize].starts_segment;
+        let is_wanted = |at: u32| !work.done.iter().any(|own| own.windows.contains(&at));
+        let can_begin = |&at: &u32| {
+            at == end
+                || shape.windows[at as usize].starts_segment
+                || work.goal.is_trials() && !is_wanted(at)
+        };
         (start..=window.min(end)).rfind(can_begin).unwrap_or(start)
     };
     let teams = form(held, &fit, size, edge);
@@ -171,7 +176,7 @@ async fn delegate(
         };
         let take = |results: Results| {
             let stretch = |own| Stretch::unsimulated(own, leader.terms.owner, Sums::Simulated);
-            work.done.extend(results.timetables.iter().map(|own| stretch(own.1.windows.clone())));
+            work.done.extend(results.other_windows().map(stretch));
             work.done.extend(results.stretches().cloned());
             leader.shared.lock().results.merge(results);
             leader.report("simulating".into());

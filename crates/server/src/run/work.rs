@@ -1,9 +1,9 @@
 //! A part of a pass, as its leader or the head of a team is given it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use ripplecast_sim::Model;
+use ripplecast_sim::{Model, Shape};
 use ripplecast_tile::WindowId;
 use serde::{Deserialize, Serialize};
 
@@ -17,8 +17,16 @@ pub(super) enum Goal {
     Results,
     /// See [`super::timetables`].
     Timetables,
-    /// Only the state after each, as [`super::rehearsals`] need it.
-    Ends,
+    /// See [`super::rounds`].
+    Trials,
+    /// The same by sweeps, where a server has the room.
+    SweptTrials,
+}
+
+impl Goal {
+    pub fn is_trials(self) -> bool {
+        matches!(self, Self::Trials | Self::SweptTrials)
+    }
 }
 
 /// The windows that lie in none of some ascending parts of them.
@@ -42,6 +50,10 @@ pub(super) struct Work {
     pub goal: Goal,
     /// By window, the states that have been found ahead of the tasks.
     pub starts: BTreeMap<u32, State>,
+    /// By window, those at which a trial stops.
+    pub shapes: BTreeMap<u32, Shape>,
+    /// The windows before which a trial's end has been lost once. It is then stored, and not only cached.
+    pub lost: BTreeSet<u32>,
 }
 
 impl Work {
@@ -49,7 +61,7 @@ impl Work {
     pub fn can_begin(&self, model: &Model, window: u32) -> bool {
         match self.goal {
             Goal::Timetables => model.fresh_start(WindowId(window)).0 == window,
-            Goal::Results | Goal::Ends => {
+            Goal::Results | Goal::Trials | Goal::SweptTrials => {
                 model.segment_of(WindowId(window)).start == window
                     || self.starts.contains_key(&window)
             }
@@ -68,11 +80,18 @@ impl Work {
             recorded: own(&self.recorded),
             starts: self
                 .starts
-                .range(windows.clone())
+                .range(windows.start..=windows.end)
                 .map(|(&at, own)| (at, own.clone()))
                 .collect(),
+            shapes: self.shapes_in(windows).collect(),
+            lost: self.lost.clone(),
             ..*self
         }
+    }
+
+    /// Those after any of some windows.
+    pub fn shapes_in(&self, windows: &Range<u32>) -> impl Iterator<Item = (u32, Shape)> {
+        self.shapes.range(windows.start + 1..windows.end + 1).map(|(&at, &own)| (at, own))
     }
 
     /// By window, the states that the stretches which are done have left.

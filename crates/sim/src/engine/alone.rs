@@ -70,6 +70,8 @@ pub struct Passage {
     /// The slot that set that time, unless its own start did.
     pub(super) binding: u32,
     pub is_cut: bool,
+    /// The event's number, plus its rank's salt.
+    pub(crate) event: i32,
 }
 
 /// Runs tiles one after another, and shows the last.
@@ -129,6 +131,7 @@ impl Log {
         let mut given = slots.zip(self.given.iter().zip(&other.given));
         let is_alike = self.began.clocks == other.began.clocks
             && self.began.fractions == other.began.fractions
+            && self.began.draws == other.began.draws
             && self.began.carried == other.began.carried
             && given.all(|(slot, (own, other))| own == other || Some(slot) == cut_slot);
         let is_watched = self.cut.is_none() || self.cut_waits.len() == wiring.tracks as usize;
@@ -163,6 +166,7 @@ impl Log {
             log.tile.len()
                 + size_of_val(&*log.began.clocks)
                 + size_of_val(&*log.began.carried)
+                + size_of_val(&*log.began.draws)
                 + size_of_val(&*log.given)
                 + size_of_val(&*log.cut_waits)
         });

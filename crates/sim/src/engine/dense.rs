@@ -208,7 +208,7 @@ impl Dense {
                 ledger: Ledger::probed(
                     model.plan(),
                     model.probe.clone(),
-                    !matches!(task.keeps, Keeps::Tallies | Keeps::Detail),
+                    !matches!(task.keeps, Keeps::Tallies | Keeps::Detail | Keeps::Marks),
                 ),
                 spares: Spares::default(),
                 tallies: vec![Tally::default(); variants],
@@ -253,11 +253,16 @@ impl Dense {
         Ok(true)
     }
 
-    fn end(self) -> (Output, Ledger) {
-        let Self { context, ends, traffic, .. } = self;
-        let goes_on = !ends[0].is_empty();
-        let (own, next) = ((&*context.model, context.shards.clone()), context.task.windows.end);
-        let end = goes_on.then(|| checkpoint(own, WindowId(next), ends));
+    /// The state after its last window, once it is done, unless the segment ends there.
+    pub fn take_end(&mut self) -> Option<Checkpoint> {
+        let Context { model, task, shards, .. } = &self.context;
+        let ends = std::mem::take(&mut self.ends);
+        let goes_on = ends.first().is_some_and(|own| !own.is_empty());
+        goes_on.then(|| checkpoint((model, shards.clone()), WindowId(task.windows.end), ends))
+    }
+
+    fn end(mut self) -> (Output, Ledger) {
+        let (end, Self { context, traffic, .. }) = (self.take_end(), self);
         let Context { tallies, ledger, baseline, detail, .. } = context;
         (Output { tallies, traffic, end, baseline, detail, ..Output::default() }, ledger)
     }
@@ -292,7 +297,7 @@ impl Dense {
             return;
         }
         if stream.turn.variant == 0
-            && context.task.keeps != Keeps::Detail
+            && !matches!(context.task.keeps, Keeps::Detail | Keeps::Marks)
             && Task::is_checkpoint(&context.model, next)
         {
             self.checkpoints.push_back((
@@ -341,7 +346,10 @@ pub(super) fn checkpoint(
     states: Vec<Vec<ShardState>>,
 ) -> Checkpoint {
     if model.fresh_start(window) == window {
-        return Checkpoint::AfterCut(states.iter().map(|all| all[0].carried[0].time).collect());
+        return Checkpoint::after_cut(states.into_iter().map(|all| {
+            let time = all[0].carried[0].time;
+            (time, shards.clone().map(ShardId).zip(all.into_iter().map(|own| own.draws)))
+        }));
     }
     let mut states: Vec<_> = states.into_iter().map(Vec::into_iter).collect();
     let of_shard = |shard| (ShardId(shard), states.iter_mut().filter_map(Iterator::next).collect());

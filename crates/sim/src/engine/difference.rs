@@ -25,7 +25,7 @@ use super::baseline::{Baseline, CutTops, Entries, Section};
 use super::budget::Budget;
 use super::dense::Turn;
 use super::memory::{Spares, Workspace};
-use super::state::Wave;
+use super::state::{ShardState, Wave};
 use super::tile_run::Setting;
 use super::{Checkpoint, Frame, Output, Partition, Poll, Read, SimError, Task};
 use crate::model::Rules;
@@ -50,53 +50,23 @@ pub fn difference(
     recorded: (Tally, Baseline),
     rarity: u32,
 ) -> Result<Box<dyn Partition>, SimError> {
-    let (plan, window, variants) = (model.plan(), WindowId(windows.start), model.variants());
-    let first = model.segment_of(window).start;
-    let waves = match start {
-        _ if !model.has_only_rules() => return Err(SimError::TooWide),
-        Some(Checkpoint::Waves(waves)) if waves.len() == variants => waves.clone(),
-        Some(Checkpoint::AfterCut(times)) if times.len() == variants => {
-            let wave = |&time| Wave { offset: time - plan.window_start(window), ..Wave::default() };
-            times.iter().map(wave).collect()
-        }
-        // The segment begins here, or was taken from the recording so far: nothing differs yet.
-        _ if !model.touches(first..window.0) => {
-            let offset = Nanos::ZERO - plan.window_start(WindowId(first));
-            vec![Wave { offset, ..Wave::default() }; variants]
-        }
-        _ => return Err(SimError::TooWide),
-    };
-    let events = windows.clone().map(|at| plan.windows[at as usize].events).sum();
-    Ok(Box::new(Difference {
-        model: model.clone(),
-        as_recorded: Rules::none(plan),
-        recorded,
-        turn: Turn { window, variant: 0 },
-        end: WindowId(windows.end),
-        events,
-        sections: Arc::default(),
-        selected: Vec::new(),
-        section: None,
-        after: Nanos::ZERO,
-        waves,
-        tallies: vec![Tally::default(); variants],
-        tiles: BTreeMap::new(),
-        decoder: Decoder::default(),
-        sleepers: BTreeMap::new(),
-        awake: BTreeMap::new(),
-        resting: BTreeMap::new(),
-        queue: BinaryHeap::new(),
-        ledgers: [Ledger::new(plan), Ledger::new(plan)],
-        spares: Spares::default(),
-        shifts: Vec::new(),
-        budget: Budget::new(rarity, events * variants as u64),
-        checkpoint: None,
+    Ok(Box::new(Difference::new(model, (windows, start), recorded, rarity)?))
+}
+
+/// After a cut it is the very one that a dense partition gives.
+fn checkpoint(model: &Model, window: WindowId, waves: Vec<Wave>) -> Checkpoint {
+    if model.fresh_start(window) != window {
+        return Checkpoint::Waves(waves);
+    }
+    Checkpoint::after_cut(waves.into_iter().map(|Wave { offset, states }| {
+        let draws = states.into_iter().map(|(shard, own)| (shard, own.draws));
+        (model.plan().window_start(window) + offset, draws)
     }))
 }
 
 type Woken = BTreeMap<ShardId, Box<Awake>>;
 
-struct Difference {
+pub(super) struct Difference {
     model: Arc<Model>,
     as_recorded: Rules,
     recorded: (Tally, Baseline),
@@ -130,6 +100,62 @@ struct Difference {
 }
 
 impl Difference {
+    pub fn new(
+        model: &Arc<Model>,
+        (windows, start): (Range<u32>, Option<&Checkpoint>),
+        recorded: (Tally, Baseline),
+        rarity: u32,
+    ) -> Result<Self, SimError> {
+        let (plan, window, variants) = (model.plan(), WindowId(windows.start), model.variants());
+        let first = model.segment_of(window).start;
+        let waves = match start.and_then(|own| own.waves(plan, window)) {
+            _ if !model.has_only_rules() => return Err(SimError::TooWide),
+            Some(waves) if waves.len() == variants => waves,
+            // The segment begins here, or was taken from the recording so far: nothing differs yet.
+            _ if !model.touches(first..window.0) => {
+                let offset = Nanos::ZERO - plan.window_start(WindowId(first));
+                vec![Wave { offset, ..Wave::default() }; variants]
+            }
+            _ => return Err(SimError::TooWide),
+        };
+        let events = windows.clone().map(|at| plan.windows[at as usize].events).sum();
+        Ok(Self {
+            model: model.clone(),
+            as_recorded: Rules::none(plan),
+            recorded,
+            turn: Turn { window, variant: 0 },
+            end: WindowId(windows.end),
+            events,
+            sections: Arc::default(),
+            selected: Vec::new(),
+            section: None,
+            after: Nanos::ZERO,
+            waves,
+            tallies: vec![Tally::default(); variants],
+            tiles: BTreeMap::new(),
+            decoder: Decoder::default(),
+            sleepers: BTreeMap::new(),
+            awake: BTreeMap::new(),
+            resting: BTreeMap::new(),
+            queue: BinaryHeap::new(),
+            ledgers: [Ledger::new(plan), Ledger::new(plan)],
+            spares: Spares::default(),
+            shifts: Vec::new(),
+            budget: Budget::new(rarity, events * variants as u64),
+            checkpoint: None,
+        })
+    }
+
+    /// It is done before this window, until it is given a later one.
+    pub fn pause_at(&mut self, window: WindowId) {
+        self.end = window;
+    }
+
+    /// That after the window that it has just finished, unless the segment ends there.
+    pub fn state(&self) -> Option<Checkpoint> {
+        self.goes_on().then(|| checkpoint(&self.model, self.turn.window, self.waves.clone()))
+    }
+
     fn wave(&mut self) -> &mut Wave {
         &mut self.waves[self.turn.variant as usize]
     }
@@ -376,14 +402,27 @@ impl Difference {
             own.changed.run.check_end(&own.changed.cursor)?;
             let setting = self.turn.setting(model, shard);
             let (was, is) = (own.recorded.run.end(setting), own.changed.run.end(setting));
-            if (&was.clocks, &was.fractions, &was.carried)
-                != (&is.clocks, &is.fractions, &is.carried)
+            if (&was.clocks, &was.fractions, &was.carried, &was.draws)
+                != (&is.clocks, &is.fractions, &is.carried, &is.draws)
             {
                 self.wave().states.insert(shard, is);
             }
             own.close(&mut self.spares);
         }
-        std::mem::take(&mut self.resting).into_values().for_each(|own| own.close(&mut self.spares));
+        let (plan, next) = (model.plan(), WindowId(self.turn.window.0 + 1));
+        let rules = &model.variants[self.turn.variant as usize];
+        let cut = plan.windows[self.turn.window.index()].cut && rules.draws_from_waits();
+        let cut = cut.then(|| plan.window_start(next) + self.wave().offset);
+        for (shard, own) in std::mem::take(&mut self.resting) {
+            if let Some(time) = cut
+                && let draws = own.changed.run.draws(rules, cut)
+                && !draws.is_empty()
+            {
+                let state = ShardState { draws, ..ShardState::fresh(plan, shard, next, time) };
+                self.wave().states.insert(shard, state);
+            }
+            own.close(&mut self.spares);
+        }
         self.section = None;
         self.turn.variant = (self.turn.variant + 1) % self.waves.len() as u32;
         if self.turn.variant == 0 {
@@ -391,19 +430,14 @@ impl Difference {
             self.tiles.clear();
             let next = self.turn.window;
             if self.goes_on() && Task::is_checkpoint(model, next) {
-                self.checkpoint = Some((next, Checkpoint::Waves(self.waves[..1].to_vec())));
+                self.checkpoint = Some((next, checkpoint(model, next, self.waves[..1].to_vec())));
             }
         }
         Ok(())
     }
 
     fn end(self) -> (Output, [Ledger; 2]) {
-        let (next, goes_on) = (self.turn.window, self.goes_on());
-        let time = |wave: &Wave| self.model.plan().window_start(next) + wave.offset;
-        let end = goes_on.then(|| match self.model.fresh_start(next) == next {
-            true => Checkpoint::AfterCut(self.waves.iter().map(time).collect()),
-            false => Checkpoint::Waves(self.waves),
-        });
+        let end = self.state();
         let Self { tallies, shifts, budget, events, ledgers, .. } = self;
         (
             Output {

@@ -100,6 +100,7 @@ struct Kernel<'a, W> {
     rules: &'a Rules,
     ledger: &'a mut Ledger,
     detours: &'a mut [Detours<W>],
+    before_work: &'a mut Vec<Detours<W>>,
     slots: &'a mut Slots<W>,
     link_ns: &'a [W],
     by_kind: &'a mut ByKind<W>,
@@ -115,6 +116,8 @@ struct Kernel<'a, W> {
     until: u32,
     /// Whether every piece of work is [`Self::interrupted`], so that a probe gets the unlinked calls.
     logs_unlinked: bool,
+    /// Whether the tile has noise, and that is drawn from waits.
+    redraws: bool,
 }
 
 /// Some lanes of the bundle at an index.
@@ -129,7 +132,7 @@ impl<'a, W: Word> Kernel<'a, W> {
     fn new(
         (wiring, rules, ledger, until): (&'a Wiring, &'a Rules, &'a mut Ledger, u32),
         State { prices, accounts, passages, posts_end }: &'a mut State,
-        Memory { bundles, detours, slots, link_ns, by_kind }: &'a mut Memory<W>,
+        Memory { bundles, detours, before_work, slots, link_ns, by_kind }: &'a mut Memory<W>,
         overflow: &'a mut Option<Overflow>,
     ) -> (Self, &'a mut [Bundle<W>]) {
         let sources = if detours.is_empty() { 0 } else { rules.patterns.len() };
@@ -142,10 +145,11 @@ impl<'a, W: Word> Kernel<'a, W> {
         if logs_unlinked {
             bundles.iter_mut().for_each(|own| own.quiet_ns = Lanes::splat(-latest_ns::<W>()));
         }
+        let redraws = sources > 0 && rules.draws_from_waits();
         #[rustfmt::skip]
         let kernel = Self {
             wiring, rules, ledger, slots, link_ns, by_kind, prices, accounts, passages, overflow,
-            detours, posts, sources, computes, until, logs_unlinked,
+            detours, before_work, posts, sources, computes, until, logs_unlinked, redraws,
         };
         (kernel, bundles)
     }
@@ -237,9 +241,10 @@ impl<'a, W: Word> Kernel<'a, W> {
         &Overflow { row: (index, mask), work, work_ns, has_waited }: &Overflow,
     ) -> Tape<'t, PART> {
         let row = &mut Row { index, mask, bundle: &mut bundles[index] };
-        self.detours[index * self.sources..][..self.sources]
-            .iter_mut()
-            .for_each(Detours::forget_places);
+        if !self.redraws {
+            let own = &mut self.detours[index * self.sources..][..self.sources];
+            own.iter_mut().for_each(Detours::forget_places);
+        }
         self.interrupted(row, (work, has_waited), V::load(&work_ns.map(|ns| ns), work.mask));
         self.leg(&mut tape, row, V::load(&row.bundle.clock, row.mask));
         tape
@@ -352,6 +357,12 @@ impl<'a, W: Word> Kernel<'a, W> {
         let start = V::load(&row.bundle.clock, row.mask);
         let mut end = start + work_ns;
         let detours = &mut self.detours[row.index * self.sources..][..self.sources];
+        if W::BITS < 64 && self.redraws {
+            self.before_work.clear();
+            for own in &*detours {
+                self.before_work.push(*own);
+            }
+        }
         // Work of no length takes no time, but a wait cannot end inside a detour.
         let mut left = if has_waited { work.mask } else { V::splat(0).less(work_ns, work.mask) };
         while left != 0 {
@@ -362,6 +373,9 @@ impl<'a, W: Word> Kernel<'a, W> {
         }
         if W::BITS < 64 && V::splat(latest_ns::<W>()).less(end, work.mask) != 0 {
             cold_path();
+            if self.redraws {
+                detours.copy_from_slice(self.before_work);
+            }
             let work_ns = Portable::load(&work_ns.lanes().map(|ns| ns), 0).only(work.mask).lanes();
             *self.overflow =
                 Some(Overflow { row: (row.index, row.mask), work, work_ns, has_waited });
@@ -426,6 +440,7 @@ impl<'a, W: Word> Kernel<'a, W> {
                         ready_ns: zero_ns + ready.get(lane),
                         binding: binding.get(lane) as u32,
                         is_cut: wait.code == Code::Cut,
+                        event: own.event.0[lane % LANES],
                     };
                     match mask {
                         Mask::MAX => log.all.extend((0..LANES).map(passage)),
@@ -470,6 +485,18 @@ impl<'a, W: Word> Kernel<'a, W> {
             let tile = (&*self.by_kind, &self.slots.origins[..], &self.wiring.classes[..]);
             self.accounts.book_wait(self.ledger, (bundle, wait.operand), tile, waiting);
         }
+        if self.redraws {
+            let detours = &mut self.detours[row.index * self.sources..][..self.sources];
+            for (source, own) in self.rules.sources().zip(&mut *detours) {
+                match wait.code {
+                    Code::Cut => own.enter_cut(source, start, mask),
+                    _ => own.end_wait(source, event, [start, ready], mask),
+                }
+            }
+            if !self.logs_unlinked {
+                noise::quiet_ns::<V>(detours, mask).store_all(&mut bundle.quiet_ns, mask);
+            }
+        }
         if self.prices.scales {
             V::Narrow::splat(HALF).store(&mut bundle.fraction, mask);
         }
@@ -488,6 +515,14 @@ impl<'a, W: Word> Kernel<'a, W> {
         V::load(&bundle.clock, mask).store(&mut bundle.booked, mask);
         phases.store(&mut bundle.phase, mask);
         bundle.in_span |= mask;
+        if self.redraws {
+            let detours = &mut self.detours[index * self.sources..][..self.sources];
+            let now = V::load(&bundle.clock, mask);
+            self.rules.enter_phases((detours, self.slots.zero_ns), &bundle.phase, now, mask);
+            if !self.logs_unlinked {
+                noise::quiet_ns::<V>(detours, mask).store_all(&mut bundle.quiet_ns, mask);
+            }
+        }
         if self.prices.effects.varies {
             let setting = (self.rules, &self.wiring.classes[..], self.slots.naming);
             self.prices.choose_profiles(setting, bundle, mask);

@@ -54,6 +54,8 @@ pub(super) struct Memory<W> {
     pub bundles: Vec<Bundle<W>>,
     /// By bundle, then by source. Empty if no rank here has noise.
     pub detours: Vec<Detours<W>>,
+    /// One bundle's, as they were before some work that may outgrow the lanes.
+    pub before_work: Vec<Detours<W>>,
     pub slots: Slots<W>,
     /// For each link, its dearest cost before any slow-down.
     pub link_ns: Vec<W>,
@@ -100,6 +102,7 @@ impl Width {
         *self = Self::Wide(Memory {
             bundles: bundles.iter().map(bundle).collect(),
             detours: detours.iter().map(|own| own.moved(0)).collect(),
+            before_work: Vec::new(),
             slots: slots.widened(),
             link_ns: link_ns.iter().map(|&ns| ns.into()).collect(),
             by_kind: Box::default(),

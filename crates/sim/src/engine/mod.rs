@@ -26,6 +26,7 @@ mod tape;
 mod tile_run;
 mod timestamps;
 mod timetable;
+mod trial;
 
 use std::ops::{AddAssign, Range};
 use std::sync::Arc;
@@ -45,6 +46,7 @@ pub use state::Checkpoint;
 pub use sweep::{Pruning, Scratch, Slab, Unpacker};
 pub(crate) use tile_run::{Events, Setting};
 pub use timetable::{OPEN_WINDOWS, Timetable, timetables};
+pub use trial::{KeptSlab, Mark, Means, Shape, trial};
 
 use crate::{Costs, Model, ScenarioError, Tally, Totals};
 
@@ -101,6 +103,8 @@ pub enum Keeps {
     Detail,
     /// Nothing but its [`timetables`].
     Timetables,
+    /// Nothing but the marks and the end of a [`trial`].
+    Marks,
 }
 
 /// Some tiles of one window.
@@ -145,7 +149,8 @@ impl Task {
     /// Whether a run keeps the state at the start of this window.
     pub fn is_checkpoint(model: &Model, window: WindowId) -> bool {
         let into = window.0 - model.fresh_start(window).0;
-        into > 0 && into.is_multiple_of(CHECKPOINT_WINDOWS)
+        let has_draws = model.draws_from_waits() && model.segment_of(window).start < window.0;
+        (into > 0 || has_draws) && into.is_multiple_of(CHECKPOINT_WINDOWS)
     }
 
     pub fn goes_by_timestamp(&self, model: &Model) -> bool {
@@ -237,6 +242,8 @@ pub struct Output {
     pub end: Option<Checkpoint>,
     /// All that [`timetables`] gives.
     pub timetables: Vec<Timetable>,
+    /// Those of a [`trial`].
+    pub marks: Vec<Mark>,
     /// By shard, on the segment's clock.
     #[serde(skip)]
     pub detail: Vec<Log>,

@@ -45,6 +45,32 @@ pub(super) mod times {
     }
 }
 
+pub(super) mod draws {
+    use super::{Deserialize, Deserializer, PackedColumn, Serialize, Serializer};
+    use crate::noise::Draw;
+
+    pub fn serialize<S: Serializer>(all: &[Draw], to: S) -> Result<S::Ok, S::Error> {
+        let skipped = PackedColumn::of((0..).zip(all).map(|(at, own)| i64::from(own.place) - at));
+        let starts = PackedColumn::of(all.iter().map(|own| own.start_ns));
+        let counters = PackedColumn::of(all.iter().map(|own| own.counter.into()));
+        let marks = PackedColumn::of(all.iter().map(|own| own.marks.into()));
+        [skipped, starts, counters, marks].serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Draw>, D::Error> {
+        let [skipped, starts, counters, marks] =
+            <[PackedColumn; 4]>::deserialize(from)?.map(PackedColumn::values);
+        let all = itertools::izip!(0.., skipped, starts, counters, marks);
+        let draw = |(at, skipped, start_ns, counter, marks): (i64, i64, i64, i64, i64)| Draw {
+            place: skipped.wrapping_add(at) as u32,
+            start_ns,
+            counter: counter as i32,
+            marks: marks as u8,
+        };
+        Ok(all.map(draw).collect())
+    }
+}
+
 pub(super) mod arrivals {
     use ripplecast_tile::{Arrival, RegionId};
     use ripplecast_trace::{Nanos, RankId};

@@ -10,7 +10,7 @@ use ripplecast_trace::{Nanos, RankId, with_newer_instructions};
 use serde::{Deserialize, Serialize};
 
 use super::SimError;
-use crate::noise::Detours;
+use crate::noise::{Detours, Draw};
 
 pub(super) const STALE: SimError = SimError::Inconsistent("a checkpoint does not fit the graph");
 
@@ -28,7 +28,10 @@ pub struct ShardState {
     pub(super) carried: Vec<Arrival>,
     /// Under model costs, for each node that has its first rank here.
     pub(super) nics: Vec<Calendar>,
-    /// By bundle, then by source. It is only a cache, and may be empty.
+    /// Of noise that is drawn from waits.
+    #[serde(with = "super::packed_state::draws")]
+    pub(crate) draws: Vec<Draw>,
+    /// Of noise on the clock, by bundle and then by source. It is only a cache, and may be empty.
     #[serde(skip)]
     pub(super) detours: Vec<Detours>,
 }
@@ -40,6 +43,7 @@ impl ShardState {
             clocks: self.clocks.clone(),
             fractions: self.fractions.clone(),
             carried: self.carried.clone(),
+            draws: self.draws.clone(),
             ..Self::default()
         }
     }
@@ -125,6 +129,10 @@ impl Wave {
     }
 }
 
+/// All that a shard takes over a cut, if its noise is drawn from waits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Draws(#[serde(with = "super::packed_state::draws")] Vec<Draw>);
+
 /// The state at the start of a window, on its segment's clock.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Checkpoint {
@@ -134,12 +142,48 @@ pub enum Checkpoint {
     Shards(BTreeMap<ShardId, Vec<ShardState>>),
     /// For each variant. The rest is in the window's tiles.
     Waves(Vec<Wave>),
+    /// The same as `AfterCut`, with the draws of at least one shard, by variant and shard.
+    AfterNoisyCut(Vec<Nanos>, BTreeMap<(u32, ShardId), Draws>),
 }
 
 impl Checkpoint {
+    /// Takes each variant's time, and its shards' draws.
+    pub(super) fn after_cut<D: Iterator<Item = (ShardId, Vec<Draw>)>>(
+        variants: impl Iterator<Item = (Nanos, D)>,
+    ) -> Self {
+        let (mut times, mut all) = (Vec::new(), BTreeMap::new());
+        for (variant, (time, draws)) in (0..).zip(variants) {
+            times.push(time);
+            let draws = draws.filter(|(_, own)| !own.is_empty());
+            all.extend(draws.map(|(shard, own)| ((variant, shard), Draws(own))));
+        }
+        if all.is_empty() { Self::AfterCut(times) } else { Self::AfterNoisyCut(times, all) }
+    }
+
+    /// How each variant differs from the recording before a window, unless it has whole shards.
+    pub(super) fn waves(&self, plan: &GraphPlan, window: WindowId) -> Option<Vec<Wave>> {
+        let (times, draws) = match self {
+            Self::Shards(_) => return None,
+            Self::Waves(waves) => return Some(waves.clone()),
+            Self::AfterCut(times) => (times, None),
+            Self::AfterNoisyCut(times, draws) => (times, Some(draws)),
+        };
+        let wave = |&time| Wave { offset: time - plan.window_start(window), ..Wave::default() };
+        let mut waves = Vec::from_iter(times.iter().map(wave));
+        for &(variant, shard) in draws.into_iter().flat_map(BTreeMap::keys) {
+            let state = self.restore(plan, (window, shard), variant as usize).ok()?;
+            waves[variant as usize].states.insert(shard, state);
+        }
+        Some(waves)
+    }
+
+    /// Adds the part of other shards.
     pub fn merge(&mut self, other: Self) {
-        if let (Self::Shards(own), Self::Shards(other)) = (self, other) {
-            own.extend(other);
+        match (self, other) {
+            (Self::Shards(own), Self::Shards(other)) => own.extend(other),
+            (Self::AfterNoisyCut(_, own), Self::AfterNoisyCut(_, other)) => own.extend(other),
+            (own @ Self::AfterCut(_), other @ Self::AfterNoisyCut(..)) => *own = other,
+            _ => {}
         }
     }
 
@@ -158,7 +202,7 @@ impl Checkpoint {
     /// become equal. [`Self::later`] undoes it.
     pub fn take_times(&mut self) -> Vec<Nanos> {
         let times = match self {
-            Self::AfterCut(times) => times.clone(),
+            Self::AfterCut(times) | Self::AfterNoisyCut(times, _) => times.clone(),
             Self::Waves(waves) => waves.iter().map(|wave| wave.offset).collect(),
             Self::Shards(shards) => {
                 let first = shards.values().take(1).flatten();
@@ -177,7 +221,9 @@ impl Checkpoint {
 
     fn delay(&mut self, by: &[Nanos]) {
         match self {
-            Self::AfterCut(times) => times.iter_mut().zip(by).for_each(|(time, &by)| *time += by),
+            Self::AfterCut(times) | Self::AfterNoisyCut(times, _) => {
+                times.iter_mut().zip(by).for_each(|(time, &by)| *time += by)
+            }
             Self::Shards(shards) => {
                 let all = shards.values_mut().flat_map(|own| own.iter_mut().zip(by));
                 all.for_each(|(own, &by)| own.delay(by));
@@ -193,9 +239,12 @@ impl Checkpoint {
 
     /// About what it takes in memory.
     pub fn bytes(&self) -> usize {
-        let bytes = |own: &ShardState| 8 * size_of_val(&*own.clocks) + size_of_val(&*own.carried);
+        let bytes = |own: &ShardState| {
+            8 * size_of_val(&*own.clocks) + size_of_val(&*own.carried) + size_of_val(&*own.draws)
+        };
         match self {
             Self::AfterCut(_) => 0,
+            Self::AfterNoisyCut(_, all) => all.values().map(|own| size_of_val(&*own.0)).sum(),
             Self::Shards(shards) => shards.values().flatten().map(bytes).sum(),
             Self::Waves(waves) => waves.iter().flat_map(|own| own.states.values()).map(bytes).sum(),
         }
@@ -215,6 +264,10 @@ impl Checkpoint {
             Self::AfterCut(times) => {
                 times.get(variant).map(|&time| ShardState::fresh(plan, shard, window, time))
             }
+            Self::AfterNoisyCut(times, all) => times.get(variant).map(|&time| ShardState {
+                draws: all.get(&(variant as u32, shard)).map_or(Vec::new(), |own| own.0.clone()),
+                ..ShardState::fresh(plan, shard, window, time)
+            }),
             Self::Shards(shards) => shards.get(&shard).and_then(|all| all.get(variant)).cloned(),
             Self::Waves(_) => None,
         };

@@ -18,7 +18,7 @@ use super::tape::{Cursor, Tape};
 use crate::digest::salt;
 use crate::effects::HALF;
 use crate::model::Rules;
-use crate::noise::{Detours, Pattern, quiet_ns};
+use crate::noise::{Draw, Pattern, quiet_ns};
 use crate::priced::Pricing;
 use crate::scenario::limits;
 use crate::span::{EDGE_NS, FIRST_NS, LATEST_NS, WORK_NS};
@@ -238,10 +238,14 @@ impl TileRun {
                     values.for_each(|(lane, more)| event[lane] = event[lane].wrapping_add(more));
                 }
                 Code::Enter => {
-                    either!(&mut self.memory, Memory { bundles, slots, .. } => {
+                    either!(&mut self.memory, Memory { bundles, detours, slots, .. } => {
                         let own = &mut bundles[index];
                         values.for_each(|(lane, phase)| own.phase.0[lane] = phase);
                         own.in_span |= mask;
+                        // Only phases that no source selects are skipped.
+                        if let Some(all) = detours.chunks_mut(rules.patterns.len().max(1)).nth(index) {
+                            rules.sources().zip(all).for_each(|(_, it)| it.leave_phases(mask));
+                        }
                         let setting = (rules, &self.program.wiring.classes[..], slots.naming);
                         self.state.prices.choose_profiles(setting, own, mask);
                     })
@@ -287,8 +291,23 @@ impl TileRun {
         if is_whole { Ok(()) } else { Err(SimError::Inconsistent("a tile's times are damaged")) }
     }
 
+    /// What its noise takes into the next window. If this one ends at a `cut`, that may be given.
+    pub fn draws(&self, rules: &Rules, cut: Option<Nanos>) -> Vec<Draw> {
+        let mut all = Vec::new();
+        either!(&self.memory, Memory { bundles, detours, slots, .. } => {
+            let mut detours = detours.iter().enumerate();
+            for Bundle { clock, event, .. } in bundles {
+                let clock = cut.map_or(*clock, |at| Lanes::splat(at.0.wrapping_sub(slots.zero_ns)));
+                for (source, (index, own)) in rules.sources().zip(&mut detours) {
+                    own.save((source, index), (&clock, event), &mut all);
+                }
+            }
+        });
+        all
+    }
+
     /// The shard's state for its next window. It is empty if the segment ends here.
-    pub fn end(&mut self, Setting { model, window, .. }: Setting<'_>) -> ShardState {
+    pub fn end(&mut self, Setting { model, rules, window, .. }: Setting<'_>) -> ShardState {
         if model.segment_of(window).end == window.0 + 1 {
             return ShardState::default();
         }
@@ -302,9 +321,12 @@ impl TileRun {
                     state.fractions.extend(fraction.0.map(|own| i64::from(own as u32)));
                 }
             }
-            state.detours.extend(detours.iter().map(|own| own.moved(slots.zero_ns)));
+            if !rules.draws_from_waits() {
+                state.detours.extend(detours.iter().map(|own| own.moved(slots.zero_ns)));
+            }
             state
         });
+        state.draws = self.draws(rules, None);
         let ShardState { clocks, fractions, carried, .. } = &mut state;
         let tracks = self.program.wiring.tracks as usize;
         clocks.truncate(tracks);
@@ -372,16 +394,9 @@ fn prepare<'t, V: Vector>(
     }
     detours.clear();
     detours.extend(state.detours.iter().map(|own| own.moved(zero_ns.wrapping_neg())));
-    let sources = rules.patterns.len();
-    if detours.is_empty() && rules.in_shard(shard).next().is_some_and(|(at, _)| at < sources) {
-        let key = |source| (source, rules.source_key(source, model.recorded_start(window)));
-        let keys: Vec<_> = (0..sources).map(key).collect();
-        for ranks in ranks.chunks(LANES) {
-            for &key in &keys {
-                let (key, noisy) = rules.noise_keys::<V::Narrow>((plan, ranks), key);
-                detours.push(Detours::new(key, noisy));
-            }
-        }
+    if detours.is_empty() {
+        let clocks = (&state.draws[..], &state.clocks[..], zero_ns);
+        rules.begin_detours::<V::Narrow, _>((model, window, shard), clocks, detours);
     }
     let sources = detours.len() / bundles.len().max(1);
     for (index, bundle) in bundles.iter_mut().enumerate() {

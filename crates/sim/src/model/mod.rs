@@ -4,6 +4,7 @@
 
 mod notes;
 mod segments;
+mod sources;
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -273,8 +274,7 @@ pub struct Model {
     pub(crate) variants: Vec<Rules>,
     /// The first window of each segment.
     pub(crate) starts: Arc<[u32]>,
-    /// The same for the windows that need only a time from the past: under anchored costs, all
-    /// that follow a cut.
+    /// The same for the windows that all ranks begin at one time: under anchored costs, all that follow a cut.
     pub(crate) fresh_starts: Arc<[u32]>,
     /// Shards that have ranks of a node on both sides of their end, if nodes share NICs.
     straddled: Vec<bool>,
@@ -339,6 +339,11 @@ impl Model {
         notes.dedup();
         notes.extend(plan.reshaping.iter().flat_map(|own| own.notes.clone()));
         noise::stack(&mut patterns, &Vec::from_iter(rules.iter().map(|rule| &*rule.selection)));
+        if (changes.noise_clock, changes.costs) == (NoiseClock::Restarted, Costs::Anchored)
+            && sources::suit_waits(&plan, &rules, &patterns)
+        {
+            patterns.iter_mut().for_each(Pattern::draw_from_waits);
+        }
         if changes.changes_off_node_path() && plan.nodes.len() == 1 {
             notes.push("The trace ran on one node, so --network changes nothing.".to_owned());
         }
@@ -486,7 +491,8 @@ impl Model {
         self.plan.window_start(WindowId(self.segment_of(window).start))
     }
 
-    /// The latest window, up to this one, that needs nothing from the past but the time.
+    /// The latest window, up to this one, that all ranks begin at one time. It needs nothing else from the
+    /// past, but for a few draws if the model [draws from waits](Self::draws_from_waits).
     pub fn fresh_start(&self, window: WindowId) -> WindowId {
         WindowId(self.fresh_starts[self.fresh_starts.partition_point(|&at| at <= window.0) - 1])
     }
@@ -569,7 +575,9 @@ impl Model {
             let detours = own.detours_a_ns(&self.plan) * window_ns as f64;
             detours > 0. && detours < 0.5 || Pattern::only_cycle(&own.patterns).is_some()
         };
-        2 * cuts > self.plan.windows.len() && self.variants.iter().all(is_quiet)
+        2 * cuts > self.plan.windows.len()
+            && !self.draws_from_waits()
+            && self.variants.iter().all(is_quiet)
     }
 
     /// Whether the segments in these windows can differ from the recording.
@@ -595,21 +603,5 @@ impl Model {
             false => Err((a, b)),
         };
         self.segments().filter(is_same).coalesce(join).collect()
-    }
-
-    /// One source's detours for a rank, in order, on the clock of the segment that holds `window`.
-    /// Sources are numbered as the `--jitter` clauses are.
-    pub fn detours(
-        &self,
-        source: usize,
-        rank: RankId,
-        window: WindowId,
-    ) -> impl Iterator<Item = Range<Nanos>> {
-        let (rules, segment) = (&self.variants[0], self.recorded_start(window));
-        let key = (source, rules.source_key(source, segment));
-        let (key, noisy) = rules.noise_keys::<Single<i32>>((&self.plan, &[rank]), key);
-        noise::each_detour(&rules.patterns[source], key)
-            .take(if noisy == 0 { 0 } else { usize::MAX })
-            .map(|ns| Nanos(ns.start)..Nanos(ns.end))
     }
 }

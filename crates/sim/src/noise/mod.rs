@@ -1,12 +1,14 @@
 //! Noise: detours on the predicted clock, during which a rank does nothing.
 //!
-//! A source's detours are a function of its key and the time alone. [`Detours`] is only a cache of
-//! where some ranks are in them, so no checkpoint holds it. Draws use integers, and floats that are
-//! only added and multiplied, which gives the same bits on every processor.
+//! Most random noise is [drawn from each wait's end](redraw). Any other source lies on the clock: its
+//! detours are a function of its key and the time alone, and [`Detours`] is only a cache of where some
+//! ranks are in them. Draws use integers and the four basic operations on floats, which gives the same
+//! bits on every processor.
 
 mod cycle;
 mod leap;
 mod mix;
+mod redraw;
 pub(crate) mod restart;
 mod stack;
 #[cfg(test)]
@@ -21,6 +23,8 @@ use serde::Serialize;
 
 pub(crate) use self::cycle::{Charges, Cycle, Ramp};
 use self::leap::{Lane, OWN_BITS, Reel};
+use self::redraw::Marks;
+pub(crate) use self::redraw::{Draw, Origin, Source};
 pub(crate) use self::stack::stack;
 use crate::digest::mix;
 use crate::scenario::ScenarioError;
@@ -80,6 +84,8 @@ pub(crate) enum Pattern {
         #[serde(skip)]
         reel: Option<Arc<Reel>>,
         stacks: bool,
+        /// If so, it has no cells.
+        from_waits: bool,
     },
     /// Detours that repeat. The key is how far into the period a segment starts, in 2^32 parts.
     Cycle(Arc<Cycle>),
@@ -91,7 +97,8 @@ impl Pattern {
         let cell_bits = (mean_gap_ns * CELL_DETOURS).min(WORK_NS).ilog2();
         let is_fine = mean_gap_ns * CELL_DETOURS <= WORK_NS;
         let reel = is_fine.then(|| Reel::shared((detour_ns, mean_gap_ns, cell_bits)));
-        Self::Random { detour_ns, mean_gap_ns, cell_bits, lead_ns: 0, reel, stacks: false }
+        let (lead_ns, stacks, from_waits) = Default::default();
+        Self::Random { detour_ns, mean_gap_ns, cell_bits, lead_ns, reel, stacks, from_waits }
     }
 
     pub fn cycle(detours: Vec<(i64, i64)>, period_ns: i64) -> Result<Self, ScenarioError> {
@@ -129,6 +136,7 @@ pub(crate) struct Detours<W = i64> {
     /// For random noise, the counter of the last draw. For a cycle, the index of the detour.
     place: Lanes<i32>,
     key: Lanes<i32>,
+    marks: Marks,
 }
 
 impl<W: Word> Detours<W> {
@@ -141,7 +149,7 @@ impl<W: Word> Detours<W> {
     pub fn new(key: Lanes<i32>, noisy: Mask) -> Self {
         let start_ns =
             Lanes::of(|lane| if noisy >> lane & 1 == 1 { Self::LOST } else { Self::NEVER });
-        Self { start_ns, place: Lanes::splat(0), key }
+        Self { start_ns, place: Lanes::splat(0), key, marks: Marks::default() }
     }
 
     /// Takes those that start before `until_ns` out of some work.
@@ -153,6 +161,9 @@ impl<W: Word> Detours<W> {
         until_ns: V,
         mask: Mask,
     ) {
+        if let Some(source) = pattern.of_waits() {
+            return self.take_drawn(source, work, until_ns, mask);
+        }
         let (start_ns, place) = (V::load(&self.start_ns, mask), V::Narrow::load(&self.place, mask));
         let mut cursor = Cursor { key: &self.key, start_ns, place, zero_ns };
         cursor.take(pattern, work, until_ns, mask);
@@ -184,7 +195,7 @@ impl<W: Word> Detours<W> {
             }
             _ => Detours::<T>::LOST,
         });
-        Detours { start_ns, place: self.place, key: self.key }
+        Detours { start_ns, place: self.place, key: self.key, marks: self.marks }
     }
 }
 

@@ -91,7 +91,16 @@ impl Pattern {
                     detour_ns = (ns as i64).clamp(1, detour_ns);
                 }
                 let reel = reel.as_ref().map(|_| Reel::shared((detour_ns, mean_gap_ns, cell_bits)));
-                Self::Random { detour_ns, mean_gap_ns, cell_bits, lead_ns, reel, stacks: true }
+                let (stacks, from_waits) = (true, false);
+                Self::Random {
+                    detour_ns,
+                    mean_gap_ns,
+                    cell_bits,
+                    lead_ns,
+                    reel,
+                    stacks,
+                    from_waits,
+                }
             }
         }
     }

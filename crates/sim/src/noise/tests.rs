@@ -24,6 +24,21 @@ fn draws_are_exponential() {
 }
 
 #[test]
+fn draws_from_waits_are_the_logarithms_of_their_words() {
+    let mut short = 0;
+    for counter in (0..20_000_000u32).map(|at| at.wrapping_mul(STRIDE as u32)) {
+        let word = (counter ^ (counter >> 16)).wrapping_mul(0x21f0_aaad);
+        let word = (word ^ (word >> 15)).wrapping_mul(0x735a_2d97);
+        let exact = -libm::log1p(-f64::from(word >> 1 | 1) / f64::from(1u32 << 31));
+        let drawn = f64::from(redraw::exponential(counter));
+        assert!((drawn / exact - 1.).abs() < 1e-6, "{drawn} for {exact}");
+        short += u32::from(drawn < 0.02);
+    }
+    let expected = 2e7 * (1. - libm::exp(-0.02));
+    assert!((f64::from(short) - expected).abs() < 4. * expected.sqrt(), "{short}");
+}
+
+#[test]
 fn detours_take_their_share_of_the_time() {
     let periodic = Pattern::cycle(vec![(0, 1_000)], 50_000).unwrap();
     let cases = [

@@ -139,6 +139,15 @@ impl Selection {
         [self.ranks.is_some(), self.phases.is_some(), self.regions.is_some()]
     }
 
+    /// Whether no rank comes back to a selected step once it has left them.
+    pub fn has_unbroken_steps(&self, plan: &GraphPlan) -> bool {
+        let goes_on = |pair: &[RangeInclusive<Phase>]| {
+            let (last, next) = (*pair[0].end(), *pair[1].start());
+            last.0 + 1 == next.0 || plan.group_at(last) != plan.group_at(next)
+        };
+        self.phases.as_ref().is_none_or(|ranges| ranges.windows(2).all(goes_on))
+    }
+
     pub fn has_any_phase(&self, first: Phase, last: Phase) -> bool {
         self.phases.as_ref().is_none_or(|ranges| overlaps(ranges, &(first..=last)))
     }

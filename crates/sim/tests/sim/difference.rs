@@ -63,7 +63,10 @@ fn compare(graph: &MemoryGraph, recorded: &Output, flags: &str, rarity: u32) -> 
     Some(source.1.into_inner())
 }
 
-const CHANGES: [&str; 8] = [
+const CHANGES: [&str; 11] = [
+    "--jitter rank=1..2,share=60% --slow-compute rank=2,by=-90%",
+    "--jitter rank=0..1,step=1,share=50%,detour=3ms --seeds 2",
+    "--jitter rank=3,step=1..,share=30% --jitter rank=0,share=20%,detour=40ms",
     "--jitter rank=1..3,detour=200us,period=9ms --seeds 2",
     "--jitter rank=1,share=5%,detour=200us --seeds 2",
     "--jitter rank=2..3,detour=30us,period=1ms",

@@ -389,7 +389,8 @@ fn the_model_gives_the_digests_of_its_version() {
     }
     let pinned = [
         ("", "e784738aa51b495d3c616ce04f45c661"),
-        ("--jitter share=2% --seed 3", "2c76dfe29ed9f6168c553a7ecead4036"),
+        ("--jitter share=2% --seed 3", "fe98d8a9fbc8bc359d764529e7c2619c"),
+        ("--jitter share=2% --seed 3 --noise-clock exact", "2c76dfe29ed9f6168c553a7ecead4036"),
         (
             "--jitter node=1,detour=50us,period=1ms --slow-compute rank=2,by=7%",
             "ac1061e2622cdac1326bbc3f7854c00d",

@@ -16,6 +16,7 @@ mod oracle;
 mod range;
 mod remedies;
 mod reshape;
+mod rounds;
 mod scenarios;
 mod support;
 mod sweep;

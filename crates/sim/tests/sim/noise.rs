@@ -157,13 +157,14 @@ fn restarted_noise_gives_the_oracles_timeline_in_any_windows_and_partitions() {
         (vec!["share=40%,detour=20us,shared=all"], true),
         (vec!["share=2%,shared=all"], true),
     ] {
-        let mut digests = Vec::new();
+        let (mut digests, mut is_redrawn) = (Vec::new(), restarts);
         for exact_clock in [false, true] {
             let case = Case { jitter: jitter.clone(), exact_clock, ..Case::default() };
             let expected = oracle::replay(&graphs[0], &case);
             for (graph, protocol) in graphs.iter().zip([Protocol::Ordered, Protocol::Ahead]) {
                 let run = graph.run(&case.scenario(), 3, protocol).unwrap();
                 let segments = run.replayer.model().segments().len();
+                is_redrawn |= run.replayer.model().draws_from_waits();
                 assert!(
                     if exact_clock || !restarts { segments == 1 } else { segments > 3 },
                     "{case:?}"
@@ -173,7 +174,9 @@ fn restarted_noise_gives_the_oracles_timeline_in_any_windows_and_partitions() {
             }
             digests.push(expected.digest);
         }
-        assert_eq!(digests[0] != digests[1], restarts);
+        let has_own_detours = |it: &&str| !it.contains("pattern") && !it.contains("shared");
+        assert_eq!(is_redrawn, restarts || jitter.iter().all(has_own_detours));
+        assert_eq!(digests[0] != digests[1], is_redrawn);
     }
 }
 
@@ -332,7 +335,8 @@ fn assert_adds_what_the_exact_clock_does(
         });
         return assert_eq!(usual, exact, "{flags}");
     };
-    assert!(model(graph, &flags).segments().len() > 4, "{flags}");
+    let usual = model(graph, &flags);
+    assert!(usual.segments().len() > 4 || usual.draws_from_waits(), "{flags}");
     let (quiet, count) = (outlines(change)[0].total(), seeds as f64);
     let added = |clock: &str| {
         let batch = |seed| outlines(&format!("{flags} {clock} --seed {seed} --seeds {BATCH}"));
@@ -355,9 +359,9 @@ fn assert_adds_what_the_exact_clock_does(
 fn restarts_move_what_noise_adds_to_lockstep_by_under_a_hundredth() {
     let (few, crowd) = (cut_lockstep(4, &[105_000_000], 1), cut_lockstep(256, &[720_000], 1));
     for (graph, jitter, seeds) in [
-        (&few, "share=2%", None),
+        (&few, "share=2%", Some(128)),
         (&few, "share=2%,shared=all", Some(256)),
-        (&crowd, "share=6%,detour=100us", None),
+        (&crowd, "share=6%,detour=100us", Some(1_152)),
     ] {
         assert_adds_what_the_exact_clock_does(graph, (jitter, ""), seeds);
     }
@@ -369,22 +373,31 @@ fn restarts_move_the_time_that_noise_adds_by_under_a_hundredth() {
     let exchanges_first = cut_at_each_step(&ring(16, 640, 8, 30_000_000), 672, 16);
     let work_first = cut_at_each_step(&ring(16, 640, 0, 30_000_000), 416, 16);
     for (graph, jitter, change, seeds) in [
-        (&exchanges_first, "share=4%", "", None),
-        (&exchanges_first, "rank=1..,share=4%", "", None),
+        (&exchanges_first, "share=4%", "", Some(192)),
+        (&exchanges_first, "rank=1..,share=4%", "", Some(1_920)),
         (&exchanges_first, "rank=1..,share=4%,shared=all", "", None),
-        (&exchanges_first, "share=4%", "--slow-compute by=-99.9%", None),
-        (&exchanges_first, "share=4%,region=halo", "", None),
+        (&exchanges_first, "share=4%,region=halo", "", Some(1_344)),
         (&exchanges_first, "share=4%,region=halo,shared=all", "", None),
         (&exchanges_first, "rank=1..,share=4%,step=100..400", "", Some(2_688)),
-        (&exchanges_first, "share=20%", "--slow-compute by=-90%", None),
-        (&exchanges_first, "share=70%", "--slow-compute by=-99%", None),
+        (&exchanges_first, "share=20%", "--slow-compute by=-90%", Some(160)),
+        (&exchanges_first, "share=70%", "--slow-compute by=-99%", Some(64)),
         (&exchanges_first, "share=70%,shared=all", "--slow-compute by=-99%", Some(1_024)),
-        (&work_first, "share=2%", "", None),
+        (&work_first, "share=2%", "", Some(384)),
         (&work_first, "share=2%,shared=all", "", Some(384)),
-        (&work_first, "share=70%", "--slow-compute by=-99.9%", None),
+        (&work_first, "share=70%", "--slow-compute by=-99.9%", Some(128)),
     ] {
         assert_adds_what_the_exact_clock_does(graph, (jitter, change), seeds);
     }
+}
+
+#[test]
+fn drawing_from_waits_keeps_what_noise_adds_to_steps_that_are_far_shorter_than_its_detours() {
+    let graph = cut_at_each_step(&ring(16, 640, 8, 30_000_000), 672, 16);
+    assert_adds_what_the_exact_clock_does(
+        &graph,
+        ("share=4%", "--slow-compute by=-99.9%"),
+        Some(9_600),
+    );
 }
 
 #[test]

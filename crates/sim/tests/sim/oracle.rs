@@ -18,6 +18,8 @@ pub struct Case {
     pub jitter: Vec<&'static str>,
     /// A region, to which the first of them is limited.
     pub jitter_in: Option<&'static str>,
+    /// The first and the last step, to which the first of them is limited.
+    pub jitter_steps: Option<(u32, u32)>,
     /// Whether two of them are fine, so that work pays for each source's detours in full.
     pub stacks: bool,
     pub seed: u64,
@@ -66,6 +68,21 @@ impl Case {
                 ..none()
             },
             Self { jitter: vec!["share=2%,detour=100us,pattern=periodic,shared=node"], ..none() },
+            Self {
+                jitter: vec!["share=40%,detour=700us", "rank=2,share=30%,detour=30ms"],
+                jitter_in: Some("halo"),
+                ..none()
+            },
+            Self {
+                jitter: vec!["share=50%", "rank=1,share=9%"],
+                jitter_steps: Some((0, 0)),
+                ..none()
+            },
+            Self {
+                jitter: vec!["share=45%", "rank=1..2,share=9%,detour=60ms"],
+                slow_compute: Some((1, 7)),
+                ..none()
+            },
             Self { slow_comm: Some(("halo", 20)), ..none() },
             Self { slow_compute: Some((17, 50)), more_latency_ns: 1000, ..none() },
             Self { delay: Some((5, 0, 300_000_000)), slow_compute: Some((2, -30)), ..none() },
@@ -93,7 +110,12 @@ impl Case {
         let mut flags = vec![("seed", self.seed.to_string())];
         for (index, clause) in self.jitter.iter().enumerate() {
             let region = self.jitter_in.filter(|_| index == 0).map(|at| format!(",region={at}"));
-            flags.push(("jitter", format!("{clause}{}", region.unwrap_or_default())));
+            let steps = self.jitter_steps.filter(|_| index == 0);
+            let steps = steps.map(|(first, last)| format!(",step={first}..{last}"));
+            flags.push((
+                "jitter",
+                [Some(clause.to_string()), region, steps].into_iter().flatten().collect(),
+            ));
         }
         let step = self.slow_in.map(|step| format!(",step={step}")).unwrap_or_default();
         flags.extend(
@@ -179,9 +201,14 @@ struct Rank<'a> {
     /// The detours of each source that may still matter.
     detours: Vec<std::iter::Peekable<Detours<'a>>>,
     stacks: bool,
+    /// If noise is drawn from waits: the sources that select the rank's phase.
+    drawing: Vec<bool>,
 }
 
 struct Oracle<'a> {
+    model: &'a Model,
+    /// The segment's first window, and when it began.
+    segment: (WindowId, i64),
     case: &'a Case,
     plan: &'a GraphPlan,
     network: Network,
@@ -255,6 +282,8 @@ pub fn replay(graph: &MemoryGraph, case: &Case) -> Replayed {
     let (phase_ends, timeline) = (vec![0; plan.phases()], vec![Vec::new(); plan.rank_start.len()]);
     let replayed = Replayed { phase_ends, timeline, ..Replayed::default() };
     let mut oracle = Oracle {
+        model: &model,
+        segment: (WindowId(0), 0),
         case,
         plan,
         network,
@@ -275,13 +304,18 @@ pub fn replay(graph: &MemoryGraph, case: &Case) -> Replayed {
             if first.0 == 0 { 0 } else { ranks.iter().map(|rank| rank.clock).max().unwrap() };
         for (id, rank) in (0..).zip(&mut ranks) {
             let source = |source| {
+                if model.draws_from_waits() {
+                    return no_detours();
+                }
                 let all = model.detours(source, RankId(id), first);
                 let all: Detours<'_> =
                     Box::new(all.map(move |d| (base + d.start.0, base + d.end.0)));
                 all.peekable()
             };
             rank.detours = (0..case.jitter.len()).map(source).collect();
+            rank.drawing = vec![false; case.jitter.len()];
         }
+        oracle.segment = (first, base);
         oracle.bookings.clear();
         for window in segment {
             oracle.open(graph, WindowId(window), &mut ranks, &recorded);
@@ -295,6 +329,10 @@ pub fn replay(graph: &MemoryGraph, case: &Case) -> Replayed {
         }
     }
     oracle.replayed
+}
+
+fn no_detours<'a>() -> std::iter::Peekable<Detours<'a>> {
+    (Box::new(std::iter::empty()) as Detours<'a>).peekable()
 }
 
 impl Rank<'_> {
@@ -335,7 +373,51 @@ impl Rank<'_> {
     }
 }
 
-impl Oracle<'_> {
+impl<'a> Oracle<'a> {
+    /// A source's detours from an origin at `now`, without those that start before `since`.
+    fn drawn(
+        &self,
+        (source, id): (usize, RankId),
+        origin: Result<u64, Phase>,
+        [since, now]: [i64; 2],
+    ) -> std::iter::Peekable<Detours<'a>> {
+        let all = self.model.drawn_detours((source, id, self.segment.0), origin);
+        let all = all.map(move |own| (now + own.start.0, now + own.end.0));
+        (Box::new(all.skip_while(move |own| own.0 < since)) as Detours<'a>).peekable()
+    }
+
+    /// Sources begin to draw as a rank enters their steps, and stop as it leaves them.
+    fn enter(&self, (id, phase): (RankId, Phase), rank: &mut Rank<'a>) {
+        for source in (0..rank.drawing.len()).filter(|_| self.model.draws_from_waits()) {
+            let selects = !self.is_outside_steps(phase) || source > 0;
+            if std::mem::replace(&mut rank.drawing[source], selects) != selects {
+                let has_lead = self.model.begins_within_detours(source);
+                let since = if has_lead { i64::MIN } else { self.segment.1 };
+                rank.detours[source] = match selects {
+                    true => self.drawn((source, id), Err(phase), [since, rank.clock]),
+                    false => no_detours(),
+                };
+            }
+        }
+    }
+
+    fn is_outside_steps(&self, phase: Phase) -> bool {
+        let step = self.plan.step_of(phase);
+        (self.case.jitter_steps)
+            .is_some_and(|(first, last)| step.is_none_or(|it| !(first..=last).contains(&it.0)))
+    }
+
+    /// Each source draws afresh, unless the wait began within one of its detours.
+    fn end_wait(&self, id: RankId, rank: &mut Rank<'a>, [start, ready]: [i64; 2]) {
+        for source in (0..rank.drawing.len()).filter(|&source| rank.drawing[source]) {
+            let own = &mut rank.detours[source];
+            while own.next_if(|&(_, end)| end <= start).is_some() {}
+            if own.peek().is_some_and(|&(first, _)| first >= start) {
+                *own = self.drawn((source, id), Ok(rank.events), [start, ready]);
+            }
+        }
+    }
+
     fn open(
         &mut self,
         graph: &MemoryGraph,
@@ -407,7 +489,7 @@ impl Oracle<'_> {
     }
 
     /// Lets every rank do what it can, and every NIC take the sends that are next; and so on.
-    fn run(&mut self, ranks: &mut [Rank]) {
+    fn run(&mut self, ranks: &mut [Rank<'a>]) {
         let mut moved = true;
         while std::mem::take(&mut moved) {
             for (id, rank) in (0..).zip(ranks.iter_mut()) {
@@ -479,11 +561,13 @@ impl Oracle<'_> {
     }
 
     /// Starts or ends a rank's next entry, if it can.
-    fn step(&mut self, id: RankId, rank: &mut Rank) -> Option<()> {
+    fn step(&mut self, id: RankId, rank: &mut Rank<'a>) -> Option<()> {
         let &Entry { index, action, phase, first_edge, post } = rank.entries.last()?;
         let (shard, before) = (rank.shard, rank.clock);
-        let quiet = usize::from(self.case.jitter_in.is_some_and(|at| !self.is_in(&action, at)));
+        let is_elsewhere = self.case.jitter_in.is_some_and(|at| !self.is_in(&action, at));
+        let quiet = usize::from(is_elsewhere || self.is_outside_steps(phase));
         if !std::mem::replace(&mut rank.started, true) {
+            self.enter((id, phase), rank);
             let gap =
                 self.compute((id, phase), self.tiles[shard].gap.get_ns(index), &mut rank.left);
             if gap > 0 {
@@ -534,6 +618,9 @@ impl Oracle<'_> {
         if let Some((_, step, ns)) = self.case.delay.filter(|&(rank, ..)| rank == id.0) {
             let here = action.op == Op::Compute && self.plan.step_of(phase) == Some(Step(step));
             residual += if here && self.delayed.insert(id) { (ns - owed).max(0) } else { 0 };
+        }
+        if action.edges > 0 {
+            self.end_wait(id, rank, [before, ready]);
         }
         if residual > 0 || action.edges > 0 {
             rank.clock = rank.work(ready, residual, quiet);

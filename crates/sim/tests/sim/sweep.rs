@@ -146,6 +146,8 @@ fn matches_the_oracle(graph: &MemoryGraph, cases: &[Case], name: &str) -> Counts
     let mut counts = Counts::default();
     for (case, size) in cases.iter().filter(|case| !case.model_costs).zip([1, 3, 2].iter().cycle())
     {
+        let is_swept = Unpacker::suits(&Model::new(graph.plan.clone(), &case.scenario()).unwrap());
+        let case = &Case { exact_clock: case.exact_clock || !is_swept, ..case.clone() };
         let (place, scenario) = (format!("{name}: {case:?}, slabs of {size}"), case.scenario());
         let model = Arc::new(Model::new(graph.plan.clone(), &scenario).unwrap());
         let (Output { tallies, totals, traffic, .. }, relayed) =
@@ -341,7 +343,7 @@ fn line(ranks: u32, length_ns: i64, are_open: bool) -> MemoryTrace {
 fn a_slab_ends_its_first_strips_before_it_has_the_start_of_its_last() {
     let none = Case::default;
     let cases = [
-        Case { jitter: vec!["share=9%,detour=70us"], ..none() },
+        Case { jitter: vec!["share=9%,detour=70us"], exact_clock: true, ..none() },
         Case { slow_compute: Some((170, 13)), ..none() },
         // Times outgrow narrow lanes in the middle of a slab, and strips start far apart.
         Case {

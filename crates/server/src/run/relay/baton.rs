@@ -189,7 +189,9 @@ pub(super) async fn receive(
             return Ok(());
         }
     };
-    parts.send(record::encode(&state.load(server).await?)).ok();
+    let start =
+        state.load(server).await?.ok_or(ApiError::unavailable("a sweep's start was lost"))?;
+    parts.send(record::encode(&start)).ok();
     begun.cancel();
     Ok(())
 }

@@ -23,7 +23,7 @@ use crate::memory::{self, Reservation, User};
 use crate::run::member::{Prepared, mailboxes};
 use crate::run::messages::{Failure, Terms};
 use crate::run::planner::window_bytes;
-use crate::run::state::State;
+use crate::run::state::{Keeping, State};
 use crate::run::stopping::given_up;
 use crate::run::{failure, kept, measure, record};
 
@@ -215,7 +215,7 @@ impl Sweeper<'_> {
         drop(held);
         effort.frame_bytes = state.len() as u64;
         let state = self.server.compute(move || record::decode(&state)).await?;
-        let end = State::save(self.server, terms.owner, state).await?;
+        let end = State::save(self.server, (terms.owner, Keeping::Stored), state).await?;
         baton.send_replace(vec![Baton::Saved(end.clone())]);
         Ok(Swept { end, took: began.elapsed().saturating_sub(waited), sweeping_ns, lag, effort })
     }

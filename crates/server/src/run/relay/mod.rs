@@ -26,7 +26,7 @@ pub(super) use self::baton::Batons;
 use self::baton::{Known, Place, Source};
 pub(super) use self::member::register;
 use self::member::{SweepSlab, Swept};
-pub(super) use self::plan::{RelayPlan, beats_a_difference, plan, wiring};
+pub(super) use self::plan::{RelayPlan, beats_a_difference, passes_of_groups, plan, wiring};
 use super::leader::Leader;
 use super::messages::Failure;
 use super::record::Stretch;

@@ -160,21 +160,33 @@ pub(in crate::run) fn beats_a_difference(
     let cores: u64 = members.map(|member| u64::from(member.cores)).sum();
     Ok(shape.may_be_relayed()
         && cores >= DIFFERENCE_CORES * shape.parallel_segments.max(1) as u64
+        && Unpacker::suits(model)
         && model.is_mostly_passed_over())
 }
 
-/// `None` if the `groups` are as fast.
-pub(in crate::run) async fn plan(
+/// How many times as long worker groups take as one pass that all cores share evenly.
+pub(in crate::run) async fn passes_of_groups(
     leader: &Leader<'_>,
-    (model, shape): (&Model, &Shape),
+    model: &Model,
+    shape: &Shape,
+) -> Result<f64, ApiError> {
+    let groups = leader.planning(model, shape, &leader.workers(shape)?, |it| it.groups())?;
+    Ok(measure(leader, (model, shape), (&groups, &[])).await.map_or(1., |(own, groups, _)| {
+        let shared_ns = own.all_events() * own.sample.instructions * ENGINE_NS / own.cores as f64;
+        own.groups_ns(groups) / shared_ns
+    }))
+}
+
+/// `None` if the `groups` leave nothing to gain. It also gives their members.
+async fn measure<'a>(
+    leader: &Leader<'a>,
+    (model, shape): (&Model, &'a Shape),
     (groups, unwanted): (&[GroupPlan], &[Range<u32>]),
-) -> Option<RelayPlan> {
-    if !shape.may_be_relayed() || !Unpacker::suits(model) {
-        return None;
-    }
+) -> Option<(Setting<'a>, Groups, Vec<Arc<Member>>)> {
     let (catalogue, chains) = (leader.server.control.catalogue(), chains(&shape.windows, unwanted));
     let servers = BTreeSet::from_iter(groups.iter().flat_map(|group| &group.servers));
-    let members = Vec::from_iter(servers.iter().filter_map(|id| catalogue.members.get(id)));
+    let members =
+        Vec::from_iter(servers.iter().filter_map(|id| catalogue.members.get(id).cloned()));
     let cores: u64 = members.iter().map(|member| u64::from(member.cores)).sum();
     let first = &groups[0];
     let groups = Groups {
@@ -185,7 +197,8 @@ pub(in crate::run) async fn plan(
     let sized = Vec::from_iter(chains.iter().map(|own| (events(&shape.windows, own), own)));
     let (&(most, longest), all) =
         (sized.iter().max_by_key(|own| own.0)?, sized.iter().map(|own| own.0).sum::<u64>());
-    if most < LEAST_EVENTS || groups.is_one_server && most * cores <= all * groups.partitions {
+    // Finding starts at least doubles the work.
+    if most < LEAST_EVENTS || groups.is_one_server && most * cores <= 2 * all * groups.partitions {
         return None;
     }
     let middle = WindowId(longest.start + longest.len() as u32 / 2);
@@ -203,6 +216,22 @@ pub(in crate::run) async fn plan(
         sample,
         round_trip_ns: round_trip.as_nanos() as f64,
     };
+    Some((setting, groups, members))
+}
+
+/// `None` if the `groups` are as fast.
+pub(in crate::run) async fn plan(
+    leader: &Leader<'_>,
+    (model, shape): (&Model, &Shape),
+    (groups, unwanted): (&[GroupPlan], &[Range<u32>]),
+) -> Option<RelayPlan> {
+    if !shape.may_be_relayed() || !Unpacker::suits(model) {
+        return None;
+    }
+    let (setting, groups, members) = measure(leader, (model, shape), (groups, unwanted)).await?;
+    let most = setting.chains.iter().map(|own| events(&shape.windows, own)).max()?;
+    let (sample, all, sharing) = (setting.sample, setting.all_events() as u64, sharing(leader));
+    let (cores, round_trip) = (setting.cores, setting.round_trip_ns);
     let slabs = setting.slabs();
     let largest = slabs.iter().map(|slab| slab.events).max().unwrap_or(0);
     let slab_bytes = (largest as f64 * sample.instructions * UNPACKED_BYTES * 1.25) as u64;

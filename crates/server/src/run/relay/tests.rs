@@ -8,7 +8,7 @@ use ripplecast_synth::Pattern;
 
 use crate::run::record::{self, Finished};
 use crate::run::results::Results;
-use crate::run::state::State;
+use crate::run::state::{Rest, State};
 use crate::run::{self, Spec};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -39,7 +39,7 @@ async fn a_saved_slab_that_began_from_a_wrong_baton_is_never_published() {
     // The later slabs were saved by one attempt, and a team's head sends the rest to the next.
     let at = stretches.iter().position(|own| own.baton.is_some()).expect("it was relayed");
     let (window, owner) = (stretches[at].windows.start, stretches[at].owner);
-    let rest = Some(server.store.put(owner, "another state".into()).await.unwrap());
+    let rest = Some(Rest::Inline("another state".into()));
     stretches[at].baton = Some(State { rest, ..stretches[at].baton.clone().unwrap() });
     let mut finished = Vec::from_iter(stretches.into_iter().map(|own| (own, Vec::new())));
     let saved: Vec<Finished> = record::decode(&record::encode(&finished.split_off(at))).unwrap();

@@ -63,23 +63,25 @@ impl Course {
         let Boundary { bundles, entering, starts, entered, .. } = &mut self.boundary;
         let values = start.carried.iter().chain(start.carried.last().into_iter().cycle());
         entered[lanes(&entering[shard])].iter_mut().zip(values).for_each(|(to, own)| *to = *own);
-        let pieces = std::mem::take(&mut self.pieces[shard]);
-        rounding::correct(&pieces, &mut self.windows, (bundles[shard].start, &start.fractions));
+        // That of an earlier sweep is undone.
+        for (start, sign) in [(&starts[shard], -1), (&start, 1)] {
+            let began = (bundles[shard].start, &start.fractions[..]);
+            rounding::correct(&self.pieces[shard], &mut self.windows, began, sign);
+        }
         starts[shard] = start;
         Ok(())
     }
 
-    /// A shard's state at the end, given its clocks and its values. It can be had once.
+    /// A shard's state at the end, given its clocks and its values.
     pub fn take_end(
-        &mut self,
+        &self,
         shard: usize,
         clocks: impl Iterator<Item = Nanos>,
         values: &[Arrival],
     ) -> ShardState {
-        let mut end = std::mem::take(&mut self.states[shard]);
+        let mut end = self.states[shard].clone();
         end.clocks.iter_mut().zip(clocks).for_each(|(own, clock)| *own = clock);
         end.carried.iter_mut().zip(values).for_each(|(own, value)| *own = *value);
-        end.detours.clear();
         let unrounded = &self.unrounded[self.boundary.bundles[shard].clone()];
         if unrounded.iter().any(|&lanes| lanes != 0) {
             let began = &self.boundary.starts[shard].fractions;

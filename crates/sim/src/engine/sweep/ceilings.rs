@@ -170,6 +170,7 @@ impl<W: Word> Ceilings<W> {
                         (*clock, latest) = (end.lanes(), latest.max(end));
                     }
                 }
+                Column::Waits(_) => unreachable!("noise that is drawn from waits is swept in full"),
                 Column::Join(count) => {
                     let (first, mut last) = (self.edges.len() as u32, V::splat(0));
                     for edge in &edges[..count as usize] {

@@ -10,8 +10,9 @@ use ripplecast_trace::Nanos;
 
 use super::boundary::{Boundary, lanes};
 use super::delays::Follower;
+use super::draws::{self, Origins};
 use super::kernel::{self, Bundle, Noise, Operations, Ring};
-use super::route::{Column, Mark};
+use super::route::{BATCH_ROWS, Column, Mark};
 use super::skeleton::skim;
 use super::unpack::{Course, Window};
 use crate::engine::state::ShardState;
@@ -86,7 +87,7 @@ impl<W: Word> Memory<W> {
     /// The values that are handed on lie from the `first` of the carried ones on.
     pub fn take_end(
         &self,
-        course: &mut Course,
+        course: &Course,
         shard: usize,
         (first, joins): (usize, &[Arrival]),
     ) -> ShardState {
@@ -129,7 +130,7 @@ impl<W: Word> Memory<W> {
             ((Default::default(), route.columns.len()), (patterns, &mut detours[..], *zero_ns));
         V::apart(
             #[inline(always)]
-            || section::<V>(window, all, (bundles, ring), noise),
+            || section::<V>((window, &[]), all, (bundles, ring), noise),
         )?;
         carried.clear();
         carried.extend(route.carry.iter().map(|&place| ring.get(place)));
@@ -280,7 +281,13 @@ impl Sweep<'_> {
         memory.zero_ns = zero_ns;
         memory.move_zero::<V>(0);
         memory.carried.resize(course.boundary.entered.len(), V::Word::default());
-        shards.clone().for_each(|shard| memory.take_start(&course.boundary, shard));
+        let origins = &course.origins_of_draws[..];
+        for shard in shards.clone() {
+            memory.take_start(&course.boundary, shard);
+            if !origins.is_empty() {
+                memory.take_draws::<V>(course, self.patterns, shard);
+            }
+        }
         // The next cut, counted through all windows, and its time if it is to go on from there.
         let (mut next, mut leap, mut first) = (0, self.is_rehearsal.then_some(0), 0);
         if let Some((cut, time_ns)) = course.skimmed {
@@ -332,12 +339,12 @@ impl Sweep<'_> {
                 } else {
                     ring.enter(0, carried);
                 }
-                let cut = route.cuts.get(next - first);
+                let cut = route.cuts[..cuts.len()].get(next - first);
                 let until = cut.map_or(route.columns.len(), |cut| cut.mark.columns);
                 let (own, noise) = (&mut ring, (self.patterns, &mut detours[..], *zero_ns));
                 V::apart(
                     #[inline(always)]
-                    || section::<V>(window, (from, until), (bundles, own), noise),
+                    || section::<V>((window, origins), (from, until), (bundles, own), noise),
                 )?;
                 let time = |place: &u32| zero_ns.wrapping_add(ring.get(*place).into());
                 let Some(cut) = cut else {
@@ -364,7 +371,13 @@ impl Sweep<'_> {
             first += cuts.len();
         }
         let joins = course.origins.joins(&course.boundary.entered, &noted);
-        swept.ends = shards.map(|shard| memory.take_end(self.course, shard, (0, &joins))).collect();
+        for shard in shards {
+            let mut end = memory.take_end(course, shard, (0, &joins));
+            if !origins.is_empty() {
+                end.draws = memory.draws(course, self.patterns, shard);
+            }
+            swept.ends.push(end);
+        }
         Some(swept)
     }
 }
@@ -372,17 +385,28 @@ impl Sweep<'_> {
 /// Runs a window's columns from a mark, with the place of its lengths, up to another's.
 #[inline(always)]
 fn section<V: Vector>(
-    Window { route, lengths, .. }: &Window,
+    (Window { route, lengths, .. }, origins): (&Window, &[Origins]),
     ((mark, mut next), until): ((Mark, usize), usize),
     (bundles, ring): (&mut [Bundle<V::Word>], &mut Ring<'_, V::Word>),
     mut noise: Noise<'_, V::Word>,
 ) -> Option<()> {
     const WHOLE: &str = "a column has its operations";
     let (mut edges, mut works) = (&route.edges[mark.edges..], &route.works[mark.works..]);
+    let (mut waits, mut open, mut starts) = (&route.waits[..], None, Vec::new());
+    starts.reserve(if waits.is_empty() { 0 } else { BATCH_ROWS });
     for &column in &route.columns[mark.columns..until] {
         let mut edges = |count| edges.split_off(..count as usize).expect(WHOLE);
         let mut lengths = |count| lengths.at(lengths.column(&mut next, count));
         let own = match column {
+            Column::Waits(count) => {
+                let own = waits.split_off(..count as usize).expect(WHOLE);
+                starts.clear();
+                for wait in own {
+                    starts.push(bundles[wait.bundle as usize].clock);
+                }
+                open = Some((own, lengths(count)));
+                continue;
+            }
             Column::Edges(count) => Operations::Edges(edges(count), lengths(count)),
             Column::Join(count) => Operations::Join(edges(count)),
             Column::Works(count) => {
@@ -391,6 +415,13 @@ fn section<V: Vector>(
         };
         own.prefetch(AHEAD_OPERATIONS);
         kernel::run::<V>(own, &route.places, (bundles, ring), &mut noise)?;
+        if let Some((waits, events)) = open.take() {
+            let (bundles, noise) = ((&mut *bundles, origins), (noise.0, &mut *noise.1));
+            V::apart(
+                #[inline(always)]
+                || draws::end_waits::<V>((waits, events, &starts), bundles, noise),
+            );
+        }
     }
     Some(())
 }

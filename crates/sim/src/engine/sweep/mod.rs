@@ -9,6 +9,7 @@ mod boundary;
 mod ceilings;
 mod clocks;
 mod delays;
+mod draws;
 mod kernel;
 mod lengths;
 mod origins;
@@ -43,6 +44,7 @@ use self::wavefront::Wavefront;
 use super::dense::{Turn, checkpoint};
 use super::state::ShardState;
 use super::{Checkpoint, Read, SimError, Task};
+use crate::model::{Rule, Rules};
 use crate::{Costs, Model};
 
 /// Makes a slab, a window at a time.
@@ -87,9 +89,13 @@ fn state(
 
 impl Unpacker {
     /// Under model costs a send's cost depends on the clocks, so nothing can be priced ahead. Nor can the
-    /// links of some nodes, since a sweep's values have no origins.
+    /// links of some nodes, since a sweep's values have no origins. Noise that is drawn from waits must apply to all of a rank's work.
     pub fn suits(model: &Model) -> bool {
-        model.costs() == Costs::Anchored && model.variants.iter().all(|it| it.node_links.is_none())
+        let is_limited = |own: &Rule| matches!(own.selection.limits(), [_, true, _] | [.., true]);
+        let suits = |own: &Rules| {
+            own.node_links.is_none() && !own.rules[..own.sources().count()].iter().any(is_limited)
+        };
+        model.costs() == Costs::Anchored && model.variants.iter().all(suits)
     }
 
     /// If the `start` is known already, it [takes](Self::takes_more) any window.
@@ -149,6 +155,7 @@ impl Unpacker {
     /// goes in strips, is pruned to the paths that can be the longest, or follows only the delays.
     pub fn finish(self, urgent: Option<Pruning>) -> Slab {
         let Self { model, windows, scratch, mut tools, variants } = self;
+        let urgent = urgent.filter(|_| !model.draws_from_waits());
         let mut variants = Vec::from_iter(variants.into_iter().map(Unpacking::finish));
         let (mut strips, mut wavefronts) = (Vec::new(), Vec::new());
         let is_local = |own: &Course| {
@@ -232,6 +239,15 @@ impl Slab {
             });
             course.scouts = scouts;
         }
+    }
+
+    /// Sweeps all of it from a start, as often as wanted. It must not be urgent.
+    pub(super) fn sweep_from(&mut self, start: Option<Checkpoint>) -> Result<Checkpoint, SimError> {
+        if std::mem::take(&mut self.done) > 0 {
+            self.variants.iter_mut().for_each(|own| own.memory.bundles.clear());
+        }
+        self.start = start;
+        self.poll_part()?.ok_or(SimError::Inconsistent("a slab lacks a part of its start"))
     }
 
     /// Takes its start, or that of some more shards. One that begins a segment needs none.

@@ -6,6 +6,7 @@
 use ripplecast_tile::edges::{Runs, Sources};
 use ripplecast_tile::program::{Code, Instruction, Mask};
 
+use super::draws::Origins;
 use super::lengths::Lengths;
 use super::rounding::Unrounded;
 use super::route::BATCH_ROWS;
@@ -27,6 +28,8 @@ pub(super) struct Piece {
     pub noise: u32,
     pub mask: Mask,
     pub waited: Mask,
+    /// In a row's first: the lanes of its wait, if they draw noise from that.
+    pub draws: Mask,
     pub posts: bool,
     pub begins_batch: bool,
     pub ends_row: bool,
@@ -67,6 +70,8 @@ pub(super) struct Price<'a> {
     pub first_bundle: usize,
     /// For each of its bundles, the lanes that are still in a leg whose fraction is not known.
     pub unrounded: &'a mut [Mask],
+    /// For each of its bundles, if noise is drawn from waits.
+    pub origins: &'a mut [Origins],
 }
 
 impl Vectorised for Price<'_> {
@@ -74,7 +79,7 @@ impl Vectorised for Price<'_> {
 
     #[inline(always)]
     fn run<V: Vector<Word = i64>>(self) -> Cursor {
-        let Self { priced, rules, run, first_bundle, unrounded } = self;
+        let Self { priced, rules, run, first_bundle, unrounded, origins } = self;
         let TileRun { program, memory, state, start, .. } = run;
         let prices = &mut state.prices;
         let mut noises =
@@ -82,7 +87,8 @@ impl Vectorised for Price<'_> {
         let plain_noise =
             (!prices.scales && !prices.effects.varies).then(|| noises.next()).flatten();
         let plain_noise = plain_noise.filter(|&first| noises.all(|own| own == first));
-        let rows = Rows { priced, rules, program, prices, first_bundle, unrounded, plain_noise };
+        let rows =
+            Rows { priced, rules, program, prices, first_bundle, unrounded, origins, plain_noise };
         match memory {
             Width::Narrow(memory) => rows.price::<V::Narrow>(memory, *start),
             Width::Wide(memory) => rows.price::<V>(memory, *start),
@@ -128,6 +134,8 @@ impl<W: Word> Open<W> {
 /// Rows of ascending bundles, none of which reads what another posts.
 #[derive(Default)]
 struct Batch<W> {
+    /// The numbers of the events whose waits draw noise.
+    events: Open<i32>,
     edges: Open<W>,
     works: Vec<Open<W>>,
     rows: usize,
@@ -140,6 +148,9 @@ impl<W: Word> Batch<W> {
     /// All but its first `edges` are those of the next batch's first row.
     #[inline(always)]
     fn close<V: Vector<Word = W>>(&mut self, edges: usize, priced: &mut Priced) {
+        if !self.events.masks.is_empty() {
+            self.events.close::<V::Narrow>(self.events.masks.len(), priced);
+        }
         if edges > 0 {
             self.edges.close::<V>(edges, priced);
         }
@@ -191,6 +202,7 @@ struct Rows<'a> {
     prices: &'a mut Prices,
     first_bundle: usize,
     unrounded: &'a mut [Mask],
+    origins: &'a mut [Origins],
     /// The noise of all work, if that is alike and none is scaled.
     plain_noise: Option<u32>,
 }
@@ -232,6 +244,9 @@ impl Rows<'_> {
             tape.save(program, &mut cursor, stage.instructions);
             self.priced.stages.push(self.priced.lengths.used);
         }
+        for (own, bundle) in self.origins.iter_mut().zip(&memory.bundles) {
+            (own.salt, own.last_event) = (bundle.salt, bundle.event);
+        }
         cursor
     }
 
@@ -239,17 +254,21 @@ impl Rows<'_> {
     fn row<V: Vector>(
         &mut self,
         tape: &mut Tape<'_, false>,
-        (Memory { bundles, slots, link_ns, .. }, index): (&mut Memory<V::Word>, usize),
+        (Memory { bundles, detours, slots, link_ns, .. }, index): (&mut Memory<V::Word>, usize),
         batch: &mut Batch<V::Word>,
     ) {
         tape.prefetch(512, 128);
         let (bundle, edges) = (&mut bundles[index], batch.edges.masks.len());
         let mut begins_batch = batch.rows % BATCH_ROWS == 0 || index <= batch.last_bundle;
-        let mut has_waited = false;
+        let (mut has_waited, mut draws) = (false, 0);
         if matches!(tape.code(), Code::Wait | Code::Cut) {
             let wait = tape.take();
             has_waited = tape.code() == Code::Edge;
-            tape.even_times::<V::Narrow>(wait.mask);
+            let events = tape.even_times::<V::Narrow>(wait.mask);
+            if !self.origins.is_empty() && !detours.is_empty() {
+                bundle.event.add(events, wait.mask);
+                draws = wait.mask;
+            }
             begins_batch |= self.wait::<V>(tape, (bundle, link_ns), wait, batch);
             if self.prices.scales {
                 V::Narrow::splat(HALF).store(&mut bundle.fraction, wait.mask);
@@ -261,6 +280,10 @@ impl Rows<'_> {
             batch.first_post = tape.post;
         }
         (batch.rows, batch.last_bundle) = (batch.rows + 1, index);
+        if draws != 0 {
+            let salt = V::Narrow::load(&bundle.salt, draws);
+            batch.events.push(V::Narrow::load(&bundle.event, draws) - salt, draws);
+        }
         let (first, mut work) = (self.priced.pieces.len(), Pending::<V>::none());
         loop {
             if let Some(noise) = self.plain_noise
@@ -281,7 +304,12 @@ impl Rows<'_> {
                 self.flush((&mut work, batch, first), index);
             } else if code == Code::Enter {
                 let mask = tape.take().mask;
-                tape.times::<V::Narrow>(mask).store(&mut bundle.phase, mask);
+                let phases = tape.times::<V::Narrow>(mask);
+                phases.store(&mut bundle.phase, mask);
+                if let Some(own) = self.origins.get_mut(index) {
+                    phases.store(&mut own.first_phase, mask & !own.entered);
+                    own.entered |= mask;
+                }
                 if self.prices.effects.varies {
                     let setting = (self.rules, &self.program.wiring.classes[..], slots.naming);
                     self.prices.choose_profiles(setting, bundle, mask);
@@ -295,6 +323,7 @@ impl Rows<'_> {
             self.flush((&mut work, batch, first), index);
         }
         self.priced.pieces[first].begins_batch = begins_batch;
+        self.priced.pieces[first].draws = draws;
         self.priced.pieces.last_mut().expect("a row has a piece").ends_row = true;
     }
 

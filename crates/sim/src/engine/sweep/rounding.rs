@@ -22,10 +22,12 @@ pub(super) struct Unrounded {
 }
 
 /// Puts one shard's pieces right, given its first bundle and the fractions that it truly began with.
+/// A `sign` of -1 undoes that.
 pub(super) fn correct(
     pieces: &[Unrounded],
     windows: &mut [Window],
     (first, began): (usize, &[i64]),
+    sign: i64,
 ) {
     // How much longer each leg has been so far.
     let mut more_ns = vec![0i8; began.len()];
@@ -34,7 +36,7 @@ pub(super) fn correct(
             let track = (bundle - first) * LANES + lane;
             let Some(more_ns) = more_ns.get_mut(track) else { continue };
             let now_ns = (i64::from(left.0[lane] as u32) + began[track] - HALF) >> 32;
-            windows[window].lengths.add(place, lane, now_ns - i64::from(*more_ns));
+            windows[window].lengths.add(place, lane, sign * (now_ns - i64::from(*more_ns)));
             *more_ns = now_ns as i8;
         }
     }

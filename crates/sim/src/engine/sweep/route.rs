@@ -27,10 +27,19 @@ pub(super) const BATCH_ROWS: usize = u64::BITS as usize;
 /// So many of the route's next edges, or of its next works.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Column {
+    /// Of its next waits, which the next column's edges end. Only noise that is [drawn](super::draws) needs them.
+    Waits(u32),
     Edges(u32),
     /// It posts the latest cause at the edges' `bundle`, in every lane. It has no lengths.
     Join(u32),
     Works(u32),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Wait {
+    pub bundle: u32,
+    pub mask: Mask,
+    pub is_cut: bool,
 }
 
 /// A lane's cause lies at its own number plus the first of `starts`, or the second if it is among `second`.
@@ -111,6 +120,7 @@ pub(super) struct Route {
     /// Its stages, as they are counted through all tiles.
     pub stages: Vec<u32>,
     pub columns: Vec<Column>,
+    pub waits: Vec<Wait>,
     pub edges: Vec<Edge>,
     pub places: Vec<Lanes<i32>>,
     pub works: Vec<Work>,
@@ -129,7 +139,10 @@ pub(super) struct Route {
 impl Route {
     pub fn bytes(&self) -> usize {
         let Self { stages, columns, edges, places, works, cuts, carry, noted, origins, .. } = self;
-        let lists = size_of_val(&**columns) + size_of_val(&**edges) + size_of_val(&**works);
+        let lists = size_of_val(&*self.waits)
+            + size_of_val(&**columns)
+            + size_of_val(&**edges)
+            + size_of_val(&**works);
         let rest = size_of_val(&**places) + 2 * size_of_val(&**cuts) + origins.bytes();
         lists + rest + 4 * (stages.len() + carry.len() + noted.len())
     }

@@ -11,7 +11,7 @@ use ripplecast_trace::RankId;
 
 use super::origins::{Origins, Poster, Posters};
 use super::pricing::Piece;
-use super::route::{Column, Cut, Edge, FIRST_PLACE, Mark, Route, Work, first_post};
+use super::route::{Column, Cut, Edge, FIRST_PLACE, Mark, Route, Wait, Work, first_post};
 use crate::Model;
 use crate::engine::SimError;
 use crate::engine::causes::{entries, in_runs};
@@ -164,7 +164,16 @@ impl Vectorised for Make<'_> {
         }
         let naming = Naming::of(model.plan());
         let (head, batch) = (first_post(entering), Vec::new());
-        let mut writer = Writer { route, posters, naming, head, batch, columns: 0, edges_done: 0 };
+        let mut writer = Writer {
+            route,
+            posters,
+            naming,
+            head,
+            batch,
+            columns: 0,
+            edges_done: 0,
+            waits_done: 0,
+        };
         let mut cuts = tiles.first().map_or(&[][..], |tile| &tile.wiring.cuts);
         for (level, at) in order.into_iter().map(|(level, at)| (level, at as usize)) {
             if cuts.first().is_some_and(|cut| cut.wait_level <= level) {
@@ -211,6 +220,7 @@ struct Writer<'a> {
     columns: usize,
     /// Those of the route that are in a column.
     edges_done: usize,
+    waits_done: usize,
 }
 
 #[inline(always)]
@@ -229,7 +239,9 @@ impl Writer<'_> {
 
     #[inline(always)]
     fn end_batch(&mut self) {
-        let Route { columns, edges, works, .. } = &mut self.route;
+        let Route { columns, waits, edges, works, .. } = &mut self.route;
+        let own = waits.len() - std::mem::replace(&mut self.waits_done, waits.len());
+        columns.extend((own > 0).then_some(Column::Waits(own as u32)));
         let own = edges.len() - std::mem::replace(&mut self.edges_done, edges.len());
         columns.extend((own > 0).then_some(Column::Edges(own as u32)));
         for column in &mut self.batch[..std::mem::take(&mut self.columns)] {
@@ -283,6 +295,9 @@ impl Writer<'_> {
                 self.end_batch();
             }
             let bundle = first_bundle as u32 + operand;
+            if let mask @ 1.. = walk.pieces[0].draws {
+                self.route.waits.push(Wait { bundle, mask, is_cut: code(rest) == Code::Cut });
+            }
             let one = |slot: u32| places[(slot as usize).min(places.len() - 1)];
             if code(rest) == Code::Cut {
                 let mask = rest.split_off_first().map_or(0, |cut| cut.mask);

@@ -11,6 +11,7 @@ use ripplecast_trace::{Nanos, RankId};
 use super::boundary::{Boundary, rows};
 use super::clocks::Memory as Clocks;
 use super::delays::DelayGraph;
+use super::draws;
 use super::lengths::Lengths;
 use super::origins::Origins;
 use super::pricing::Price;
@@ -34,7 +35,7 @@ use crate::{Model, stop};
 pub(super) struct Window {
     pub route: Arc<Route>,
     pub lengths: Lengths,
-    /// Where the lengths go on after each of the route's cuts.
+    /// Where the lengths go on after each of the route's cuts, if the sweep may begin afresh at those.
     pub cuts: Vec<usize>,
     /// Whether the one before it ended at a cut.
     pub follows_cut: bool,
@@ -53,6 +54,8 @@ pub(super) struct Course {
     pub lanes: Vec<Mask>,
     /// By bundle, then by source, with their places yet to be found.
     pub detours: Vec<Detours>,
+    /// By bundle. It is empty unless noise is drawn from waits.
+    pub origins_of_draws: Vec<draws::Origins>,
     /// For each cut, its time after the first one's if no rank meets a detour.
     pub quiet_cuts_ns: Vec<i64>,
     /// For each cut, that of the section before it, until it is used. It is empty unless the slab is pruned.
@@ -86,12 +89,17 @@ impl Course {
         self.windows.iter().map(|window| window.cuts.len()).sum()
     }
 
+    pub fn ends_at_cut(&self) -> bool {
+        self.windows.last().is_some_and(|last| last.ends_at_cut)
+    }
+
     pub fn bytes(&self) -> u64 {
         let states = self.states.iter().map(|own| 40 * own.clocks.len() + 48 * own.carried.len());
         let windows = self.windows.iter().map(|own| own.lengths.used + 16 * own.cuts.len());
         let rest = self.pieces.iter().map(|own| size_of_val(&**own)).sum::<usize>()
             + 2 * size_of_val(&*self.detours)
             + self.skeletons.iter().flatten().map(|own| size_of_val(&*own.hops)).sum::<usize>()
+            + size_of_val(&*self.origins_of_draws)
             + self.delays.bytes()
             + self.route_bytes;
         (states.chain(windows).sum::<usize>() + rest) as u64
@@ -124,6 +132,9 @@ impl Unpacking {
                 ..ShardState::default()
             });
         }
+        if rules.draws_from_waits() {
+            course.origins_of_draws = vec![draws::Origins::default(); course.lanes.len()];
+        }
         Self { turn, course }
     }
 
@@ -141,6 +152,7 @@ impl Unpacking {
     }
 
     pub fn finish(mut self) -> Course {
+        self.course.states.iter_mut().for_each(|own| own.detours = Vec::new());
         let Course { windows, origins, .. } = &mut self.course;
         let first = origins.skip_unneeded(windows.iter().map(|own| own.route.noted.len()));
         windows[first..].iter_mut().for_each(|own| own.is_noted = !own.route.noted.is_empty());
@@ -175,11 +187,13 @@ impl Unpacking {
         }
         let (first_piece, first_bundle) = (priced.pieces.len(), router.first_bundles[at]);
         let (rules, unrounded) = (setting.rules, &mut course.unrounded[first_bundle..]);
-        let end =
-            model.instructions.run(Price { priced, rules, run: &mut run, first_bundle, unrounded });
+        let origins = course.origins_of_draws.get_mut(first_bundle..).unwrap_or_default();
+        let price = Price { priced, rules, run: &mut run, first_bundle, unrounded, origins };
+        let end = model.instructions.run(price);
         run.check_end(&end)?;
         course.states[at] = run.end(setting);
         course.states[at].carried.fill(Arrival::default());
+        course.states[at].draws.clear();
         spares.keep(run.memory);
         let ripplecast_tile::Program { wiring, inlets, outlets, .. } = run.program;
         Ok(Wired { first_piece, inlets, outlets, wiring })
@@ -221,7 +235,8 @@ impl Unpacking {
             course.origins.pass_cut(route.carry.len(), after_cut(Nanos::ZERO));
             course.unrounded.fill(0);
         }
-        let cuts = route.cuts.iter().map(|cut| places[cut.mark.stages]).collect();
+        let cuts = route.cuts.iter().filter(|_| course.origins_of_draws.is_empty());
+        let cuts = cuts.map(|cut| places[cut.mark.stages]).collect();
         if !course
             .windows
             .iter()

@@ -138,6 +138,7 @@ impl Phases<'_> {
                         self.add(column, at, phase);
                     }
                 }
+                Column::Waits(_) => unreachable!("noise that is drawn from waits is swept in full"),
                 Column::Join(count) => {
                     let own = &route.edges[edges as usize..][..count as usize];
                     let row = row_of(own[0].bundle);

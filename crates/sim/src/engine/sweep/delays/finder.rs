@@ -238,6 +238,7 @@ impl Finder<'_> {
                         self.wait(edge, arrival, tags.causes(edge, &route.places));
                     }
                 }
+                Column::Waits(_) => unreachable!("noise that is drawn from waits is swept in full"),
                 Column::Join(count) => {
                     let own = edges.split_off(..count as usize).expect(WHOLE);
                     for edge in own {

@@ -1,0 +1,57 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use ripplecast_api::RunRequest;
+use ripplecast_control::{Caller, Catalogue, JobId};
+use ripplecast_sim::Scenario;
+use ripplecast_store::Owner;
+use ripplecast_synth::{Pattern, Spec};
+
+use crate::run::state::{STATE_KIND, State};
+use crate::run::{self, summary};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_run_whose_cached_starts_keep_vanishing_finds_them_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let spec = Spec::new(Pattern::Coupled, 128, 500, 5);
+    let (server, trace) = crate::testing::server_with(folder.path(), &spec).await;
+    let run = async |partitions| {
+        let mut scenario = Scenario::default();
+        scenario.add_flag("jitter", "share=2%").unwrap();
+        let request = RunRequest { scenario, partitions, fresh: true, ..RunRequest::default() };
+        let id = run::submit(&server, Caller::admin(), &trace, request).await.unwrap();
+        let ended = |all: &Arc<Catalogue>| {
+            all.runs.get(&id).filter(|_| !all.jobs.contains_key(&JobId::Run(id)))
+        };
+        let digest = summary(&*server.control.until(ended).await).unwrap().digest;
+        let stretches = run::open(&server, id).await.unwrap().stretches.clone();
+        (digest, Vec::from_iter(stretches.into_iter().filter_map(|own| own.baton)))
+    };
+    let ((expected, _), (digest, starts)) = (run(Some(1)).await, run(None).await);
+    assert_eq!(digest, expected);
+    assert!(starts.len() > 1 && starts.iter().all(State::is_only_cached), "{starts:?}");
+
+    let (store, is_over) = (server.store.clone(), Arc::new(AtomicBool::new(false)));
+    let over = is_over.clone();
+    let thief = std::thread::spawn(move || {
+        while !over.load(Relaxed) {
+            let runs = store.cache().owners().into_iter().filter(|it| matches!(it, Owner::Run(_)));
+            runs.for_each(|owner| store.cache().free_kind(owner, STATE_KIND));
+            std::thread::sleep(std::time::Duration::from_micros(100));
+        }
+    });
+    // Only a state that has been lost is stored.
+    let mut has_lost = false;
+    for _ in 0..50 {
+        let (digest, starts) = run(None).await;
+        assert_eq!(digest, expected);
+        has_lost = starts.iter().any(|own| own.stored().is_some());
+        if has_lost {
+            break;
+        }
+    }
+    is_over.store(true, Relaxed);
+    thief.join().unwrap();
+    assert!(has_lost);
+    server.stop().await;
+}
