@@ -191,12 +191,6 @@ impl Recipe {
         self.boundaries.get(window as usize).is_some_and(|boundary| boundary.quiet)
     }
 
-    /// About how many collectives have an eighth of the ranks or more.
-    pub fn wide_collectives(&self) -> u64 {
-        let wide = self.communicators.iter().filter(|own| own.members >= self.plan.ranks() / 8);
-        wide.map(|own| u64::from(own.collectives)).sum()
-    }
-
     /// How many stretches each of `servers` should run side by side.
     pub fn stretches_at_once(&self, threads: u32, memory_bytes: u64, servers: usize) -> u32 {
         stretches_at_once(

@@ -24,12 +24,6 @@ pub(super) const SERVER_CUTS: usize = 4;
 /// So many others can each take over a part of a server's work, if that has some windows.
 const SERVER_ROWS: usize = 3;
 pub(super) const ROW_WINDOWS: usize = 4;
-/// A relay through more servers than this waits for its sweeps, which overlap only if slabs are short
-/// and neighbours lie on different servers. Repeating noise makes one relay of all crews. So they take
-/// their whole windows in several rounds, unless most slabs would have a wide collective, behind which none overlap.
-const LONG_RELAY: usize = 12;
-const ROUNDS: usize = 4;
-const ROUND_WINDOWS: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cell {
@@ -132,19 +126,14 @@ impl Placement {
             let near = Some(whole).filter(|_| whole != index && Some(whole) != apart);
             [Some(index), apart, near].into_iter().flatten().map(|at| servers[at].id).collect()
         };
-        let may_overlap =
-            recipe.wide_collectives() < u64::from(windows) / (4 * ROUND_WINDOWS as u64);
         let (mut rows, mut next) = (Vec::new(), 0);
         for (rows_after, pair) in (0..bounds.len() - 1).rev().zip(bounds.windows(2)) {
             let fair = (count * pair[1] as usize + windows as usize / 2) / windows as usize;
             let crew = next..fair.clamp(next + 1, count - rows_after);
             next = crew.end;
             let cuts = recipe.shard_bounds(crew.len());
-            let rounds =
-                ((pair[1] - pair[0]) as usize / crew.len() / ROUND_WINDOWS).clamp(1, ROUNDS);
-            let turns = crew.len() * if count > LONG_RELAY && may_overlap { rounds } else { 1 };
-            for (at, member) in crew.clone().cycle().take(turns).enumerate() {
-                let own = share(pair[1] - pair[0], turns, at);
+            for (at, member) in crew.clone().enumerate() {
+                let own = share(pair[1] - pair[0], crew.len(), at);
                 let cell = |(shards, index): (&[u32], usize)| Cell {
                     shards: shards[0]..shards[1],
                     holders: holders(index, member),
