@@ -12,6 +12,7 @@ use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use super::crew::{call, lot};
 use super::excerpts::{self, Arrivals, in_background, unavailable};
@@ -143,7 +144,9 @@ impl Examine {
         let bytes = memory_bytes(&selection, job.header.ranks);
         let memory = memory::reserve_spare(server, bytes).await;
         let most_events = events * MOST_EVENTS.0 + MOST_EVENTS.1;
+        let began = Instant::now();
         let ranks = excerpts::gather(server, &job, &selection, most_events).await?;
+        let (name, gathering) = (job.name.clone(), began.elapsed());
         // Half of the idle cores stay for other jobs.
         let more = (events / THREAD_EVENTS).min(cores.available_permits() as u64 / 2);
         cores.try_acquire_many_owned(more as u32).into_iter().for_each(|more| core.merge(more));
@@ -153,7 +156,10 @@ impl Examine {
             ripplecast_excerpt::examine(chunks, &job.header, &selection, ranks)
         };
         tokio::select! {
-            found = in_background((threads, LOOK_PRIORITY), examine) => found,
+            found = in_background((threads, LOOK_PRIORITY), examine) => {
+                tracing::debug!(trace = name, events, ?gathering, in_all = ?began.elapsed(), "a look has ended");
+                found
+            }
             () = memory::shortage(server) => {
                 Err(Error::Unavailable("other work needs the memory".into()))
             }

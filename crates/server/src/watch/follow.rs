@@ -29,6 +29,8 @@ use crate::{Server, snapshot, upgrade};
 
 /// Reports are read so far apart, or up to the second time, so as to follow the ranks' next save.
 const LISTEN_EVERY: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(6)];
+/// The owner sees only its own ranks' saves come in. It reads again so soon and so often if others' had not.
+const AMID_SAVE: (Duration, u32) = (Duration::from_secs(1), 2);
 /// If it has long been silent, and only gauges are asked for. A job that was killed stays open for ever.
 const UNWANTED_LISTEN_EVERY: Duration = Duration::from_secs(60);
 /// A whole job's trace is sealed by then, unless its last client has died.
@@ -153,10 +155,14 @@ impl Follower {
     }
 
     async fn listen(&self) {
-        let mut retries = RETRIES;
+        let (mut retries, mut early_reads) = (RETRIES, 0);
         loop {
             let (began, heard) = (time_of_day(), self.sight().await);
-            let retry = heard.is_err().then(|| retries.next_pause());
+            let is_early =
+                early_reads < AMID_SAVE.1 && heard.as_ref().is_ok_and(Sighting::is_amid_save);
+            early_reads = if is_early { early_reads + 1 } else { 0 };
+            let retry =
+                heard.is_err().then(|| retries.next_pause()).or(is_early.then_some(AMID_SAVE.0));
             retries = if heard.is_ok() { RETRIES } else { retries };
             self.known.send_modify(|known| {
                 known.listening_error = heard.as_ref().err().cloned();

@@ -44,6 +44,12 @@ impl Sighting {
                 .then(|| all().all(|it| it.doing == Doing::Finalized)),
         }
     }
+
+    /// Whether the latest save of some ranks had arrived, and that of others had not.
+    pub fn is_amid_save(&self) -> bool {
+        let apart = self.newest.zip(self.oldest).map(|(newest, oldest)| (newest - oldest).0);
+        apart.is_some_and(|ns| (RankReport::EVERY.0 / 2..3 * RankReport::EVERY.0 / 2).contains(&ns))
+    }
 }
 
 /// Reports are clients' data, so this keeps their times where no sum overflows.
