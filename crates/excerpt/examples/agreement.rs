@@ -36,7 +36,9 @@ fn compare(seed: u64) -> Vec<String> {
                 );
             }
         };
-        let [excerpt, snapshot] = [&found.diagnosis, &job.diagnose_snapshot(&found)];
+        let (excerpt, Some(snapshot)) = (&found.diagnosis, &job.diagnose_snapshot(&found)) else {
+            return "the snapshot ends earlier".into();
+        };
         let outcome = match (blamed(excerpt), blamed(snapshot)) {
             (own, _) if faults(excerpt) == faults(snapshot) && own.is_empty() => {
                 return "no fault in either".into();

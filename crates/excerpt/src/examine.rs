@@ -1,14 +1,15 @@
 //! Joins the ranks of an excerpt, builds its graph in memory, and diagnoses its judged steps.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use ripplecast_blame::answer::{Diagnosis, Interval, StepTime};
+use ripplecast_blame::answer::{Diagnosis, Finding, Interval, StepTime};
 use ripplecast_blame::{Run, Summary};
 use ripplecast_graph::{BuildError, MemoryGraph, Tuning, build_snapshot};
 use ripplecast_sim::{Protocol, Scenario};
 use ripplecast_tile::GraphPlan;
-use ripplecast_trace::{Chunk, ChunkBody, ChunkSink, MemoryTrace, Nanos, TraceHeader};
+use ripplecast_trace::{Chunk, ChunkBody, ChunkSink, MemoryTrace, Nanos, Step, TraceHeader};
 use serde::{Deserialize, Serialize};
 
 use crate::originals::Originals;
@@ -24,6 +25,8 @@ pub struct Examination {
     /// Those of the main group. From `first_judged` on, they are the ones that `diagnosis` is about.
     pub steps: Vec<StepTime>,
     pub first_judged: usize,
+    /// Steps beside the judged ones that are long at a fixed period, and were set aside.
+    pub periodic: Vec<Step>,
     /// It has only the ranks' nodes and step groups, and whether the steps were found.
     pub plan: GraphPlan,
     pub diagnosis: Diagnosis,
@@ -99,7 +102,7 @@ pub fn examine(
     let recorded = graph.run(&Scenario::default(), 1, Protocol::Ahead).map_err(unavailable)?;
     let originals = Originals { job, has_cpu_times: header.is_recording(), omitted };
     let run = Run::alone(recorded.replayer).of_trace(Arc::new(originals));
-    let steps = Examination::steps_of(&run.summary, false);
+    let mut steps = Examination::steps_of(&run.summary, false);
     let first_judged = match &selection.judged {
         Some(judged) => steps.partition_point(|it| it.step < judged.start),
         None => Examination::first_recent(&steps),
@@ -114,9 +117,53 @@ pub fn examine(
     if selection.judged.is_some() && judged.is_empty() {
         return Err(Error::Unavailable("some ranks have not saved their latest steps yet".into()));
     }
-    let diagnosis = run.diagnose_steps(Examination::interval(judged)).map_err(unavailable)?;
+    let (judged, periodic, diagnosis) = judge(&run, judged, &selection.periodic)?;
+    steps.truncate(first_judged + judged.end);
+    let first_judged = first_judged + judged.start;
     let plan = Examination::places_of(&graph.plan);
-    Ok(Examination { steps, first_judged, plan, diagnosis })
+    Ok(Examination { steps, first_judged, periodic, plan, diagnosis })
+}
+
+/// Gives the indices of the steps that the diagnosis is about, and the `periodic` ones if they were set aside.
+///
+/// A fault that lies only in those may be the job's own work, and only their omitted likes could tell. The steps
+/// between them are then judged instead: the latest stretch that is long enough, unless only another has a fault.
+fn judge(
+    run: &Run,
+    steps: &[StepTime],
+    periodic: &[Step],
+) -> Result<(Range<usize>, Vec<Step>, Diagnosis)> {
+    let diagnose = |own: &Range<usize>| {
+        run.diagnose_steps(Examination::interval(&steps[own.clone()])).map_err(unavailable)
+    };
+    // Rank 0 may have waited for it only in the next step.
+    let is_periodic = |step: u32| periodic.iter().any(|it| (step..=step + 1).contains(&it.0));
+    let is_in_doubt = |finding: &Finding| {
+        let mut own = finding.steps.iter().flat_map(|&[first, last]| first..=last).peekable();
+        own.peek().is_some() && own.all(is_periodic)
+    };
+    let faults = |diagnosis: &Diagnosis| {
+        Vec::from_iter(diagnosis.findings.iter().filter(|it| it.kind.is_fault()).map(is_in_doubt))
+    };
+    let (all, mut stretches, mut start) = (diagnose(&(0..steps.len()))?, Vec::new(), 0);
+    for between in steps.split(|it| is_periodic(it.step.0)) {
+        stretches.extend((!between.is_empty()).then_some(start..start + between.len()));
+        start += between.len() + 1;
+    }
+    let enough = |own: &&Range<usize>| own.len().min(FEWEST_JUDGED_STEPS as usize);
+    let Some(usual) = stretches.iter().max_by_key(enough).filter(|_| faults(&all).contains(&true))
+    else {
+        return Ok((0..steps.len(), Vec::new(), all));
+    };
+    let others = stretches.iter().rev().filter(|&own| own != usual);
+    let (of_usual, has_others) = (diagnose(usual)?, faults(&all).contains(&false));
+    for own in others.filter(|_| has_others && faults(&of_usual).is_empty()) {
+        let diagnosis = diagnose(own)?;
+        if !faults(&diagnosis).is_empty() {
+            return Ok((own.clone(), periodic.to_vec(), diagnosis));
+        }
+    }
+    Ok((usual.clone(), periodic.to_vec(), of_usual))
 }
 
 fn unavailable(error: impl ToString) -> Error {

@@ -8,6 +8,7 @@
 mod cut;
 mod examine;
 mod originals;
+mod periodic;
 mod pilot;
 
 use std::ops::Range;
@@ -27,6 +28,8 @@ pub struct Selection {
     pub omitted: Option<Range<Step>>,
     /// None if the excerpt is all that the job has saved. Its last half minute is then judged.
     pub judged: Option<Range<Step>>,
+    /// The judged steps that are long at a fixed period, if some steps are omitted.
+    pub periodic: Vec<Step>,
     /// About how many events it has of each rank.
     pub rank_events: u64,
     /// How many of those have not been judged before.

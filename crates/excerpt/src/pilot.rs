@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use ripplecast_trace::{ChunkBody, Nanos, RankId, Step};
 
+use crate::periodic::LongSteps;
 use crate::{Error, Job, Result, Selection};
 
 /// A fault fills the judged steps well within a minute, and one that is over leaves them.
@@ -42,6 +43,7 @@ pub struct Pilot {
     events: u64,
     /// Ascending. It has the first and the latest, and of many steps only some others.
     starts: Vec<Start>,
+    long_steps: LongSteps,
 }
 
 impl Pilot {
@@ -56,7 +58,10 @@ impl Pilot {
                 Some(body) => self.take(&body, number),
                 // It may only be late.
                 None if is_read && end - number <= 2 => return Ok(()),
-                None => self.step = None,
+                None => {
+                    self.step = None;
+                    self.long_steps.pass_over();
+                }
             }
             self.next_chunk = number + 1;
         }
@@ -69,6 +74,7 @@ impl Pilot {
         for (index, &step) in body.step.iter().enumerate() {
             if self.step.replace(step).is_some_and(|before| before != step) && step != Step::NONE {
                 let event = body.first_event + index as u64;
+                self.long_steps.take(step, body.start[index]);
                 starts.push(Start { step, time: body.start[index], event });
             }
         }
@@ -122,6 +128,7 @@ impl Pilot {
         let whole = Selection {
             omitted: None,
             judged: None,
+            periodic: Vec::new(),
             rank_events: self.events,
             new_rank_events: self.events,
         };
@@ -146,9 +153,14 @@ impl Pilot {
         let resumed = judged.saturating_sub(1);
         let omitted = (omitted < resumed).then(|| starts[omitted]..starts[resumed]);
         let left_out = omitted.as_ref().map_or(0, |it| it.end.event - it.start.event);
+        let judged_steps = starts[judged].step..end.step;
         let selection = Selection {
+            periodic: omitted
+                .iter()
+                .flat_map(|_| self.long_steps.periodic(judged_steps.clone()))
+                .collect(),
             omitted: omitted.map(|it| it.start.step..it.end.step),
-            judged: Some(starts[judged].step..end.step),
+            judged: Some(judged_steps),
             rank_events: end.event - left_out,
             new_rank_events: end.event - starts[due.max(judged)].event,
         };

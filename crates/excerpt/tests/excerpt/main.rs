@@ -53,7 +53,8 @@ fn the_patterns_have_the_faults_of_their_snapshots() {
             let found = job
                 .examine(&spliced(46..58))
                 .unwrap_or_else(|it| panic!("{pattern} {named:?}: {it}"));
-            let (own, snapshot) = (faults(&found.diagnosis), job.diagnose_snapshot(&found));
+            let (own, snapshot) =
+                (faults(&found.diagnosis), job.diagnose_snapshot(&found).unwrap());
             assert_eq!(own, faults(&snapshot), "{pattern}");
             assert!(
                 named.is_none_or(|named| own.iter().any(|it| it.starts_with(named))),
@@ -180,4 +181,35 @@ fn the_judged_steps_are_the_new_ones_within_limits_and_end_with_the_slowest_rank
     assert_eq!(judged(1 << 18, None, 100), Some(369..399));
     assert_eq!(judged(1 << 18, Some(390), 380), Some(380..390));
     assert!(matches!(pilot.select(1 << 22, None, None), Err(Error::Unsuited(_))));
+}
+
+#[test]
+fn periodic_work_is_no_fault_though_its_likes_are_omitted_and_hides_none() {
+    let cases = [("work", 4), ("output", 4), ("output", 1)];
+    for ((region, writers), stalled) in
+        cases.into_iter().flat_map(|it| [0, 292, 299, 315].map(|step| (it, step)))
+    {
+        let extra_ns = |is_due: bool, ms: i64| if is_due { ms * MS } else { 0 };
+        let (output_ns, stall_ns) = (
+            |step| extra_ns(step % 50 == 49, 500),
+            |step| extra_ns(step > 0 && step == stalled, 2000),
+        );
+        let work = |own: &mut RankBuilder, rank: u32, step: u32| {
+            own.compute(90 * MS + if rank == 2 { stall_ns(step) } else { 0 });
+            if output_ns(step) > 0 && rank < writers {
+                own.region(region).compute(output_ns(step));
+            }
+        };
+        let trace = stepping(320, |step| 91 * MS + output_ns(step) + stall_ns(step), work);
+        let (job, mut pilot) = (Saved::of(&trace, |_, _| {}), Pilot::default());
+        pilot.follow(&*job).unwrap();
+        let found = job.examine(&pilot.select(1 << 19, None, Some(Step(290))).unwrap()).unwrap();
+        let (case, faults) =
+            (format!("{region} on {writers}, stall in {stalled}"), faults(&found.diagnosis));
+        match stalled {
+            0 => assert_eq!((faults, found.periodic), (Vec::new(), vec![Step(299)]), "{case}"),
+            299 => assert!(faults.contains(&"Stall [2] work".into()), "{case}: {faults:?}"),
+            _ => assert_eq!(faults, ["Stall [2] work"], "{case}"),
+        }
+    }
 }

@@ -53,7 +53,8 @@ impl Saved {
     }
 
     /// What `diagnose --steps` says of the judged steps, on a snapshot of all up to the step after them.
-    pub fn diagnose_snapshot(&self, found: &Examination) -> Diagnosis {
+    /// None if that ends earlier.
+    pub fn diagnose_snapshot(&self, found: &Examination) -> Option<Diagnosis> {
         let (judged, trace) = (&found.steps[found.first_judged..], MemoryTrace::default());
         let (next, end) =
             (judged[judged.len() - 1].step.0 + 1, judged[judged.len() - 1].step.0 + 2);
@@ -79,7 +80,7 @@ impl Saved {
         let graph = ripplecast_graph::build_snapshot(&trace, Default::default()).unwrap();
         let graph = MemoryGraph::encoded(graph.plan, graph.tiles);
         let run = Run::alone(graph.run(&Scenario::default(), 1, Protocol::Ahead).unwrap().replayer);
-        run.diagnose_steps(Examination::interval(judged)).unwrap()
+        run.diagnose_steps(Examination::interval(judged)).ok()
     }
 }
 
@@ -88,6 +89,7 @@ pub fn spliced(judged: Range<u32>) -> Selection {
     Selection {
         omitted: Some(Step(10)..Step(judged.start - 1)),
         judged: Some(Step(judged.start)..Step(judged.end)),
+        periodic: Vec::new(),
         rank_events: 1 << 16,
         new_rank_events: 0,
     }

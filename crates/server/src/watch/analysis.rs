@@ -31,12 +31,11 @@ pub(super) enum Stage {
 
 pub(super) enum Source {
     /// Of a snapshot, or of the job's own trace.
-    Run {
-        trace: String,
-        run: RunId,
-    },
+    Run { trace: String, run: RunId },
     Excerpt {
         omitted: Option<Range<Step>>,
+        /// As in an [`Examination`].
+        periodic: Vec<Step>,
     },
 }
 
@@ -92,7 +91,7 @@ impl Analysis {
 
     /// The lengths of omitted steps are those on rank 0, which the `pilot` has.
     pub fn of_excerpt(
-        Examination { steps, first_judged, plan, diagnosis }: Examination,
+        Examination { steps, first_judged, periodic, plan, diagnosis }: Examination,
         (omitted, pilot): (Option<Range<Step>>, &Pilot),
         (begun, reached): (Nanos, Option<Nanos>),
     ) -> Self {
@@ -110,7 +109,7 @@ impl Analysis {
             *before = spans(judged.first_step, 1).next();
             *history = spans(Step(judged.last_step.0 + 1), MOST_SPANS as u32).collect();
         }
-        let (source, stage) = (Source::Excerpt { omitted }, Stage::Running);
+        let (source, stage) = (Source::Excerpt { omitted, periodic }, Stage::Running);
         Self { source, stage, plan, begun, reached, trend, diagnosis }
     }
 }

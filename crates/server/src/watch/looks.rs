@@ -224,7 +224,8 @@ impl Planner<'_> {
         let mut state = self.state.lock();
         let analysis = Analysis::of_excerpt(found, (selection.omitted, &state.pilot), times);
         let judged = analysis.trend.as_ref().map(|trend| trend.judged);
-        let passed_over = state.judged_until.zip(judged).map(|(first, it)| first..it.first_step);
+        let first = selection.judged.map(|it| it.start).or(judged.map(|it| it.first_step));
+        let passed_over = state.judged_until.zip(first).map(|(from, until)| from..until);
         state.judged_until = judged.map(|it| Step(it.last_step.0 + 1));
         state.under_way -= 1;
         if state.under_way == 0 {

@@ -102,7 +102,8 @@ impl Known {
                 Source::Run { trace, run } => {
                     (status.snapshot, status.run) = (Some(trace.clone()), Some(*run));
                 }
-                Source::Excerpt { omitted } => {
+                Source::Excerpt { omitted, periodic } => {
+                    status.notes.extend(periodic.last().map(set_aside));
                     status.omitted = omitted.as_ref().map(|it| [it.start, Step(it.end.0 - 1)]);
                 }
             }
@@ -126,7 +127,7 @@ impl Known {
         let is_launch = job.header.is_recording();
         let subject = if is_launch { "The recorded MPI launch" } else { "The job" };
         status.answer = self.answer(&status, verdict, (subject, stage));
-        status.notes = self.notes(&status, is_open, ended_whole);
+        status.notes.extend(self.notes(&status, is_open, ended_whole));
         status.notes.extend(self.notes_on_load(now).filter(|_| stage == Stage::Running));
         status.notes.extend((is_launch && state == JobState::Ended).then(|| ONE_LAUNCH.into()));
         status
@@ -222,6 +223,13 @@ impl Known {
     }
 }
 
+fn set_aside(step: &Step) -> String {
+    format!(
+        "Step {step} was long, as others were before it at a fixed period, so it is not judged. \
+         `diagnose` on a snapshot tells whether that is the job's own work or a fault."
+    )
+}
+
 /// `ending` says what was amiss at the last reports.
 fn silence(lasted: Nanos, ending: &str) -> String {
     if lasted == Nanos::ZERO {
@@ -261,7 +269,8 @@ fn the_findings_on_an_ended_job_are_not_ready_before_an_analysis_that_began_afte
     let (job, now) = (catalogue.find_trace(&Caller::admin(), "job").unwrap(), Nanos::ZERO);
     for doing in [Doing::Finalized, Doing::OutsideMpi] {
         let mut known = Known::default();
-        let (source, diagnosis) = (Source::Excerpt { omitted: None }, Default::default());
+        let (source, diagnosis) =
+            (Source::Excerpt { omitted: None, periodic: Vec::new() }, Default::default());
         let (stage, plan, reached, trend) = (known.stage(true), Default::default(), None, None);
         let diagnosis = ripplecast_api::queries::Diagnosis { lost_ns: Nanos(7), ..diagnosis };
         let running = Analysis { source, stage, plan, begun: now, reached, trend, diagnosis };
