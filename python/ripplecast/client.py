@@ -118,6 +118,7 @@ class Client:
 
         Keywords are the flags of `ripplecast run`, each with its text, a dict or a list of those:
         `jitter="node=417,share=2%"`, `slow_comm={"region": "halo", "by": "20%"}`, `seeds=8`.
+        A file goes as its text: `place={"hosts": "cn1\\ncn1\\ncn2\\ncn2"}`.
         """
         if isinstance(flags, str):
             raise TypeError("flags are a list of words, as from shlex.split")

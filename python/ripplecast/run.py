@@ -138,7 +138,7 @@ class Run:
     def export(
         self,
         path: str | os.PathLike[str],
-        format: Literal["csv", "parquet", "perfetto", "goal"],
+        format: Literal["csv", "parquet", "perfetto", "goal", "hostfile"],
         steps: Steps = None,
         *,
         ranks: Ranks = None,

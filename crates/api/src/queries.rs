@@ -28,6 +28,8 @@ pub enum ExportFormat {
     Perfetto,
     /// A schedule for LogGOPSim.
     Goal,
+    /// Each rank's host, a line each, for `srun --distribution=arbitrary`.
+    Hostfile,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]

@@ -117,6 +117,9 @@ pub struct RestepRequest {
     pub steps: StepChoice,
     /// Left out, 1.
     pub first_step: Option<u32>,
+    /// The text of Slurm's `topology.conf`. Left out, that of the stored trace.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub topology: Option<String>,
 }
 
 /// The name of the trace, or the id of the run, that is now gone.

@@ -5,7 +5,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use ripplecast_sim::Walk;
-use ripplecast_tile::{Phase, WindowId};
+use ripplecast_tile::{Edit, Phase, RegionId, WindowId};
 use ripplecast_trace::{Nanos, Op, RankId};
 
 use crate::{Result, Run};
@@ -22,6 +22,10 @@ pub struct Timed {
     /// How long it waited for the last of its partners to begin, and if it did, that partner.
     pub waited: Nanos,
     pub awaited: RankId,
+    /// With what it is, if a changed program adds it. It then has no events.
+    pub edit: Edit,
+    pub op: Op,
+    pub region: RegionId,
 }
 
 impl Timed {
@@ -77,6 +81,10 @@ impl Run {
 }
 
 impl Retimer<'_> {
+    pub fn is_done(&self) -> bool {
+        self.windows.is_empty()
+    }
+
     /// The next whole windows, until they hold `entries` between them. Ranks come in order.
     pub fn next_batch(&mut self, entries: usize) -> Result<Option<Vec<Retimed>>> {
         if self.windows.is_empty() {
@@ -112,7 +120,7 @@ impl Retimer<'_> {
                         opened.waited += need.arrival.time - Nanos(call.start_ns);
                         opened.awaited = need.arrival.rank;
                     }
-                    if call.action.events > 0 {
+                    if call.action.has_residual() {
                         if own.entries.is_empty() {
                             own.first_event = call.event;
                         }
@@ -126,6 +134,9 @@ impl Retimer<'_> {
                             phase,
                             waited,
                             awaited,
+                            edit: call.action.edit,
+                            op: call.action.op,
+                            region: call.action.region,
                         });
                         next_event = call.event + u64::from(events);
                         held += 1;

@@ -64,6 +64,9 @@ pub struct Provenance {
     pub labels: Labels,
     /// When the job began, if anyone has said.
     pub recorded_at: Option<Timestamp>,
+    /// The text of a `topology.conf`, on its way to a server. The catalogue keeps it apart.
+    #[serde(skip)]
+    pub topology: Option<std::sync::Arc<str>>,
 }
 
 impl Provenance {
@@ -74,7 +77,8 @@ impl Provenance {
     #[must_use]
     pub fn merged(&self, later: &Self) -> Self {
         let labels = self.labels.clone().into_iter().chain(later.labels.clone()).collect();
-        Self { labels, recorded_at: later.recorded_at.or(self.recorded_at) }
+        let topology = later.topology.clone().or_else(|| self.topology.clone());
+        Self { labels, recorded_at: later.recorded_at.or(self.recorded_at), topology }
     }
 
     /// Whether the two give one label, or the time, different values.

@@ -15,6 +15,7 @@
 
 mod answers;
 mod case;
+mod changed;
 mod check;
 mod counts;
 mod disguise;
@@ -39,6 +40,7 @@ mod vain;
 
 pub use answers::Answers;
 pub use case::Case;
+pub use changed::{ChangeScore, score_changes, summarise_changes};
 pub use check::{Checker, Claim, FalseClaim, Rows};
 pub use counts::Counts;
 pub use disguise::Disguise;

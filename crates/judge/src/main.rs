@@ -11,6 +11,7 @@ use rayon::prelude::*;
 use ripplecast_judge::trial::{self, JobKind, Trial};
 use ripplecast_judge::{
     Case, Checker, Counts, Disguise, Interpreter, Mixed, Mpi, Pair, PairScore, Product, examine,
+    score_changes, summarise_changes,
 };
 
 #[derive(Parser)]
@@ -31,6 +32,12 @@ enum Command {
     },
     /// Scores `diff` on two runs of each seed's program, with known changes
     Pairs {
+        ripplecast: PathBuf,
+        #[arg(value_parser = seeds)]
+        seeds: Range<u64>,
+    },
+    /// Scores --overlap, --drop, --merge, --place and --network switch= against each seed's program, so changed
+    Changes {
         ripplecast: PathBuf,
         #[arg(value_parser = seeds)]
         seeds: Range<u64>,
@@ -70,6 +77,9 @@ fn main() -> Result<ExitCode> {
             seeds.map(run).inspect(print_flaws).collect()
         }
         Command::Pairs { ripplecast, seeds } => return pairs(&Product::start(&ripplecast)?, seeds),
+        Command::Changes { ripplecast, seeds } => {
+            return changes(&Product::start(&ripplecast)?, seeds);
+        }
         Command::Show { seed, folder } => return show(seed, folder).map(|()| ExitCode::SUCCESS),
         Command::Check { ripplecast, trace, flags } => {
             let (product, trace) = (Product::start(&ripplecast)?, trace.canonicalize()?);
@@ -134,6 +144,18 @@ fn pairs(product: &Product, seeds: Range<u64>) -> Result<ExitCode> {
         scores.iter().map(|it| it.contradictions).sum::<usize>()
     );
     Ok(u8::from(10 * scores.iter().filter(|it| it.holds()).count() < 9 * scores.len()).into())
+}
+
+fn changes(product: &Product, seeds: Range<u64>) -> Result<ExitCode> {
+    let score = |seed| {
+        let scores = score_changes(product, seed).with_context(|| format!("seed {seed}"))?;
+        scores.iter().filter(|it| it.counts() && !it.holds()).for_each(|miss| println!("{miss}"));
+        Ok(scores)
+    };
+    let scores: Vec<_> = seeds.par_bridge().map(score).collect::<Result<_>>()?;
+    let (text, meets_the_aim) = summarise_changes(&scores.concat());
+    print!("\n{text}");
+    Ok(u8::from(!meets_the_aim).into())
 }
 
 fn print_flaws(trial: &Trial) {

@@ -32,6 +32,7 @@ mod start;
 mod stuck;
 #[cfg(test)]
 mod testing;
+mod topology;
 mod upgrade;
 mod watch;
 pub mod web;

@@ -235,10 +235,11 @@ fn reshaper(
 ) -> Result<Reshaper, ApiError> {
     let bytes = (server.config.memory_bytes / CACHE_PART) as usize;
     let cache = || Arc::new(Cache::new(bytes, server.config.threads));
+    let catalogue = server.control.catalogue();
     let recording = Recording {
         plan: recorded.plan.clone(),
         key: recorded.key(),
-        topology: None,
+        topology: catalogue.trace(recorded.trace).ok().and_then(|it| catalogue.topology_of(it)),
         cache: server.state::<Kept>().cache.get_or_init(cache).clone(),
     };
     Reshaper::new(recording, reshape, likeliest).map_err(failure)

@@ -74,10 +74,13 @@ export const clausesOf = (scenario) =>
 /** In double quotes if a flag would not read it back as it is. @param {string} value @param {RegExp} divider */
 const plain = (value, divider) => (divider.test(value) || /^["\s]|\s$|\p{Cc}/u.test(value) ? JSON.stringify(value) : value);
 
+/** The settings that hold a file's text, and what a command line calls that file. @type {Record<string, string>} */
+export const FILES = { detours: 'DETOURS', hosts: 'MAP', topology: 'TOPOLOGY' };
+
 /** The flags that would make a scenario. Empty for the recording. @param {Scenario} scenario */
 export function flags(scenario) {
   const { costs, noise_clock: clock, seed, seeds, sweep } = scenario;
-  const setting = (/** @type {[string, string]} */ [key, value]) => (key === 'detours' ? 'file=DETOURS' : `${key}=${plain(value, /,\s*\p{Alphabetic}*\s*=/u)}`);
+  const setting = (/** @type {[string, string]} */ [key, value]) => (key in FILES ? `file=${FILES[key]}` : `${key}=${plain(value, /,\s*\p{Alphabetic}*\s*=/u)}`);
   const pairs = [
     ...clausesOf(scenario).map(([kind, clause]) => [kind, Object.entries(clause).map(setting).join(',')]),
     ['costs', costs === 'model' ? costs : undefined],

@@ -11,17 +11,33 @@ use crate::process::warn;
 pub(super) const FILE: &str = "ripplecast-labels.json";
 pub(super) const DRAFT: &str = "ripplecast-labels.json.new";
 
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+struct Stored {
+    #[serde(flatten)]
+    provenance: Provenance,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    topology: Option<std::sync::Arc<str>>,
+}
+
 /// Nothing if the folder has no such file, as those of earlier releases do not.
 pub fn read(folder: &Path) -> Result<Provenance, SpoolError> {
     let bytes = if_present(fs::read(folder.join(FILE)));
     let bytes = bytes.map_err(|error| SpoolError::Read(folder.join(FILE), error))?;
     // A host that lost power may have left it empty.
-    Ok(serde_json::from_slice(&bytes.unwrap_or_default()).unwrap_or_default())
+    let Stored { provenance, topology } =
+        serde_json::from_slice(&bytes.unwrap_or_default()).unwrap_or_default();
+    Ok(Provenance { topology, ..provenance })
 }
 
 pub fn write(folder: &Path, provenance: &Provenance) -> io::Result<()> {
     let draft = folder.join(DRAFT);
-    fs::write(&draft, serde_json::to_vec(provenance)?)?;
+    fs::write(
+        &draft,
+        serde_json::to_vec(&Stored {
+            provenance: provenance.clone(),
+            topology: provenance.topology.clone(),
+        })?,
+    )?;
     fs::rename(draft, folder.join(FILE))
 }
 
@@ -29,14 +45,14 @@ pub fn write(folder: &Path, provenance: &Provenance) -> io::Result<()> {
 pub(crate) fn begin(spool: &Path, folder: &Path) -> Provenance {
     let given = read(spool)
         .inspect_err(|error| warn(&format!("the job's labels wait for an import: {error}")));
-    let Ok(Provenance { mut labels, .. }) = given else { return Provenance::default() };
+    let Ok(Provenance { mut labels, topology, .. }) = given else { return Provenance::default() };
     if folder != spool {
         labels.remove(Provenance::SLURM_JOB_ID);
     }
     if let Some(id) = std::env::var("SLURM_JOB_ID").ok().and_then(|id| id.parse::<u64>().ok()) {
         labels.entry(Provenance::SLURM_JOB_ID.into()).or_insert(id.to_string());
     }
-    let provenance = Provenance { labels, recorded_at: Some(Timestamp::now()) };
+    let provenance = Provenance { labels, recorded_at: Some(Timestamp::now()), topology };
     if let Err(error) = write(folder, &provenance) {
         warn(&format!("the spool will lack the job's start and id: {error}"));
     }

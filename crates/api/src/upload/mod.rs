@@ -34,6 +34,9 @@ pub struct UploadRequest {
     /// When the job began.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub recorded_at: Option<Timestamp>,
+    /// The switches between its nodes, as the text of Slurm's `topology.conf`. A trace keeps its first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub topology: Option<String>,
     /// The job uploads as it runs. If this request makes the trace, its chunks go to few servers.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub running: bool,

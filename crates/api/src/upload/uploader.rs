@@ -282,6 +282,7 @@ impl Uploader {
             key: self.key.clone(),
             labels: self.provenance.labels.clone(),
             recorded_at: self.provenance.recorded_at,
+            topology: self.provenance.topology.as_deref().map(str::to_owned),
             running: self.is_running,
         };
         let info: UploadInfo = match self.client.post("/v1/uploads", &request) {

@@ -53,6 +53,9 @@ enum Format {
     Perfetto,
     /// A schedule for LogGOPSim
     Goal,
+    /// Each rank's host, for SLURM_HOSTFILE and `srun --distribution=arbitrary`
+    #[value(alias = "hosts")]
+    Hostfile,
 }
 
 impl Export {
@@ -100,6 +103,7 @@ impl Export {
             Some(Format::Parquet) => ExportFormat::Parquet,
             Some(Format::Perfetto) => ExportFormat::Perfetto,
             Some(Format::Goal) => ExportFormat::Goal,
+            Some(Format::Hostfile) => ExportFormat::Hostfile,
         };
         ExportQuery {
             format,

@@ -1,13 +1,38 @@
-//! The flags that label a new trace.
+//! The flags that label a new trace, and say what it ran on.
+
+use std::path::PathBuf;
 
 use clap::Args;
 use ripplecast_api::{ApiError, Label, Provenance, Timestamp};
+use ripplecast_trace::Topology;
+
+use super::scenario::read_text;
 
 #[derive(Clone, Debug, Args)]
 pub struct LabelFlags {
     /// Give the trace a label, by which `traces --label` finds it. May be repeated
     #[arg(long = "label", value_name = "KEY=VALUE")]
     labels: Vec<Label>,
+    #[command(flatten)]
+    topology: TopologyFlag,
+}
+
+#[derive(Clone, Debug, Args)]
+pub struct TopologyFlag {
+    /// The switches between the nodes, as in Slurm's topology.conf, for `run --network switch=NAME`
+    #[arg(long, value_name = "FILE")]
+    topology: Option<PathBuf>,
+}
+
+impl TopologyFlag {
+    pub fn read(&self) -> Result<Option<String>, ApiError> {
+        let read = |path: &PathBuf| {
+            let text = read_text(path).map_err(|error| ApiError::invalid(format!("{error:#}")))?;
+            let named = |cause| ApiError::invalid(format!("{}: {cause}", path.display()));
+            Topology::read(&text).map(|_| text.clone()).map_err(named)
+        };
+        self.topology.as_ref().map(read).transpose()
+    }
 }
 
 impl LabelFlags {
@@ -17,7 +42,8 @@ impl LabelFlags {
             let cause = format!("the label {} is given two values", label.key);
             return Err(ApiError::invalid(cause).cure("give each key once"));
         }
-        let provenance = Provenance { labels, recorded_at };
+        let provenance =
+            Provenance { labels, recorded_at, topology: self.topology.read()?.map(Into::into) };
         provenance.check().map(|()| provenance)
     }
 }

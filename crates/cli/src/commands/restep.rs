@@ -51,14 +51,18 @@ pub struct Restep {
     /// The number of the first step [default: 1]
     #[arg(long, value_name = "N")]
     first_step: Option<u32>,
+    #[command(flatten)]
+    topology: super::labels::TopologyFlag,
 }
 
 impl Restep {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
-        let Self { trace, name, steps, first_step } = self;
+        let Self { trace, name, steps, first_step, topology } = self;
+        let topology = topology.read()?;
         check_trace_name(&name)?;
         let (session, steps) = (Session::open()?, steps.choice().unwrap_or(StepChoice::Pattern));
-        let (client, request) = (&session.client, RestepRequest { name, steps, first_step });
+        let (client, request) =
+            (&session.client, RestepRequest { name, steps, first_step, topology });
         let is_new = client.trace(&request.name).is_err_and(|it| it.kind == ErrorKind::NotFound);
         let made: TraceInfo =
             client.post(&format!("/v1/traces/{}/restep", segment(&trace)), &request)?;

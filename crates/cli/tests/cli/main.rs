@@ -5,6 +5,7 @@ mod accidents;
 mod adoptions;
 mod backups;
 mod capacity;
+mod changes;
 mod combined;
 mod containers;
 mod description;

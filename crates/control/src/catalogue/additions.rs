@@ -29,6 +29,7 @@ pub(crate) struct Additions {
 /// What it has beyond that of release 0.6.0. It is encoded last, and stays empty before [`Rules::V7`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct AdditionsV7 {
+    pub topologies: super::topologies::Topologies,
     /// The ids of the traces after this one say how large their blocks are.
     pub blocks_after: Option<u64>,
 }

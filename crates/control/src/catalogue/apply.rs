@@ -233,6 +233,7 @@ impl Catalogue {
                 by.may_upload(self.trace(trace)?)?;
                 self.trace_mut(trace).closed = true;
             }
+            Command::SetTopology { by, trace, text } => self.set_topology(&by, trace, &text)?,
             Command::LabelTrace { by, trace, provenance } => {
                 self.label_trace(&by, trace, &provenance)?
             }

@@ -300,6 +300,12 @@ pub enum Command {
         by: Caller,
         opening: Opening,
     },
+    /// Gives a trace the text of a `topology.conf`. From protocol 7 on.
+    SetTopology {
+        by: Caller,
+        trace: TraceId,
+        text: String,
+    },
 }
 
 impl Command {
@@ -347,6 +353,7 @@ impl Command {
             | Self::CloseTrace { by, .. }
             | Self::DeclareLost { by, .. }
             | Self::LabelTrace { by, .. }
+            | Self::SetTopology { by, .. }
             | Self::ChooseSteps { by, .. }
             | Self::DeriveTrace { by, .. }
             | Self::BeginSnapshot { by, .. }

@@ -194,6 +194,7 @@ impl Catalogue {
             // attempt, a start or a version, or are checked against the state that they meet.
             Command::SealTrace { .. }
             | Command::CloseTrace { .. }
+            | Command::SetTopology { .. }
             | Command::DiscardTrace { .. }
             | Command::WithdrawRun { .. }
             | Command::CancelRun { .. }

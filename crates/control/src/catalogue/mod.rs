@@ -35,6 +35,7 @@ mod stored;
 mod summaries;
 mod tokens;
 mod tombstones;
+mod topologies;
 mod traces;
 mod v1;
 mod v2;

@@ -211,6 +211,11 @@ impl<'a> Network<'a> {
         let latest = |mut among: std::ops::Range<usize>| {
             among.try_fold(own.time_ns, |time_ns, other| Some(time_ns.max(entry(other)?.time_ns)))
         };
+        // The member furthest from the first, up to this one. Where ranks fill the nodes in order, that is this one.
+        let far = |last: usize| match self.machine.placement.is_empty() {
+            true => last,
+            false => (0..=last).max_by_key(|&other| hop(0, other, 0)).unwrap_or(last),
+        };
         let rounds = i64::from(count.next_power_of_two().ilog2());
         let root = members.iter().position(|&rank| rank == root).unwrap_or(0);
         // Places in the tree count from the root. A parent lacks its child's lowest bit.
@@ -242,26 +247,31 @@ impl<'a> Network<'a> {
                 )
             }
             Pattern::Gather if member == root => {
-                Some(latest(0..count)? + hop(0, count - 1, bytes * count as u64))
+                Some(latest(0..count)? + hop(0, far(count - 1), bytes * count as u64))
             }
             Pattern::Gather => Some(own.time_ns),
             Pattern::Scatter if member == root => Some(own.time_ns),
             Pattern::Scatter => {
                 Some(own.time_ns.max(entry(root)?.time_ns + hop(root, member, bytes)))
             }
-            Pattern::Scan => Some(latest(0..member)? + rounds * hop(0, member, bytes)),
+            Pattern::Scan => Some(latest(0..member)? + rounds * hop(0, far(member), bytes)),
             Pattern::Allgather | Pattern::Alltoall => {
                 let share = bytes * count as u64 / rounds.max(1) as u64;
-                Some(latest(0..count)? + rounds * hop(0, count - 1, share))
+                Some(latest(0..count)? + rounds * hop(0, far(count - 1), share))
             }
             Pattern::Barrier | Pattern::Fence => {
-                Some(latest(0..count)? + rounds * hop(0, count - 1, 0))
+                Some(latest(0..count)? + rounds * hop(0, far(count - 1), 0))
             }
-            Pattern::Allreduce => Some(latest(0..count)? + rounds * hop(0, count - 1, bytes)),
+            Pattern::Allreduce => Some(latest(0..count)? + rounds * hop(0, far(count - 1), bytes)),
             Pattern::WriteAll => {
                 let extra_ns: i64 = self.faults.iter().map(|it| it.extra_write_ns(own.step)).sum();
                 // A file system has a network of its own, which no fault slows.
-                let machine = Machine { slow_node: None, ..self.machine.clone() };
+                let machine = Machine {
+                    slow_node: None,
+                    slow_switch: None,
+                    placement: Vec::new(),
+                    ..self.machine.clone()
+                };
                 let link = machine.link([members[0], members[count - 1]], None, &[]);
                 let hop_ns = 2 * self.machine.call_ns + link.latency_ns + link.bytes_ns(bytes);
                 Some(latest(0..count)? + rounds * hop_ns + WRITE_NS + extra_ns)

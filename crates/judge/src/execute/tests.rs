@@ -7,9 +7,11 @@ use crate::{Scale, Shape, generate};
 
 /// When each rank ends, with free calls, 1,000 ns of latency, 1 ns a byte and 100 eager bytes.
 fn ends(code: Vec<Vec<Call>>) -> Vec<i64> {
-    let link = Link { latency_ns: 1000, byte_ns: 1.0 };
+    let link = Link { latency_ns: 1000, byte_ns: 1.0, once_ns: 0 };
     let machine = Machine {
         ranks_per_node: 1,
+        placement: Vec::new(),
+        slow_switch: None,
         call_ns: 0,
         on_node: link,
         off_node: link,

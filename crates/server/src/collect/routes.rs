@@ -61,10 +61,20 @@ async fn create_upload(
     Auth(by): Auth,
     Json(request): Json<UploadRequest>,
 ) -> Answer<UploadInfo> {
-    let UploadRequest { name, header, steps, forget_steps, key, labels, recorded_at, running } =
-        request;
-    let provenance = Provenance { labels, recorded_at };
+    let UploadRequest {
+        name,
+        header,
+        steps,
+        forget_steps,
+        key,
+        labels,
+        recorded_at,
+        running,
+        topology,
+    } = request;
+    let provenance = Provenance { labels, recorded_at, topology: None };
     provenance.check()?;
+    crate::topology::check(&server, topology.as_ref()).await?;
     header.check().map_err(ApiError::invalid)?;
     steps.iter().try_for_each(|steps| steps.check().map_err(ApiError::invalid))?;
     catch_up(&server, &by).await?;
@@ -113,6 +123,7 @@ async fn create_upload(
         let command = Command::LabelTrace { by: by.clone(), trace: trace.id, provenance };
         server.control.propose(command).await?;
     }
+    crate::topology::set(&server, &by, trace.id, topology).await?;
     if let Some(steps) = steps.filter(|steps| trace.steps.as_ref() != Some(steps)) {
         server.control.propose(Command::ChooseSteps { by, trace: trace.id, steps }).await?;
     }

@@ -214,6 +214,7 @@ async fn export(
         ExportFormat::Parquet => ("application/vnd.apache.parquet", "parquet"),
         ExportFormat::Perfetto => ("application/octet-stream", "pftrace"),
         ExportFormat::Goal => ("text/plain; charset=utf-8", "goal"),
+        ExportFormat::Hostfile => ("text/plain; charset=utf-8", "hosts"),
     };
     let mut length = None;
     if version <= Version::HTTP_10 && !headers.contains_key(END_HEADER) {

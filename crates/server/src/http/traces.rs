@@ -68,16 +68,20 @@ async fn restep(
     State(server): State<Arc<Server>>,
     Auth(by): Auth,
     Path(source): Path<String>,
-    Json(RestepRequest { name, steps, first_step }): Json<RestepRequest>,
+    Json(RestepRequest { name, steps, first_step, topology }): Json<RestepRequest>,
 ) -> Answer<TraceInfo> {
     by.may_read()?;
     ripplecast_api::check_trace_name(&name)?;
     steps.check().map_err(ApiError::invalid)?;
     let catalogue = server.control.read().await?;
     let source = catalogue.find_trace(&by, &source)?;
+    crate::topology::check(&server, topology.as_ref()).await?;
+    let topology = topology.or_else(|| catalogue.topology_of(source).as_deref().map(str::to_owned));
     let needs = build_needs(&server, &seal_of(source)?);
     let derivation = Derivation { from: source.id, name, steps, first_step, needs };
-    let id = server.control.propose(Command::DeriveTrace { by, derivation }).await?.trace();
+    let id =
+        server.control.propose(Command::DeriveTrace { by: by.clone(), derivation }).await?.trace();
+    crate::topology::set(&server, &by, id, topology).await?;
     let catalogue = server.control.catalogue();
     Ok(Json(describe::trace(&server, &catalogue, catalogue.trace(id)?).await))
 }

@@ -19,11 +19,12 @@ use ripplecast_formats::export::{
 };
 use ripplecast_graph::Finding;
 use ripplecast_store::SealedTrace;
-use ripplecast_tile::Phase;
+use ripplecast_tile::{GraphPlan, Phase};
 use ripplecast_trace::setup::{KEPT_RANKS, OVERLAPPING_CALLS};
-use ripplecast_trace::{Chunk, ChunkBody, Event, Nanos, Op, RankId, RegionKey, Step};
+use ripplecast_trace::{Chunk, ChunkBody, Event, Nanos, Op, RankId, RegionKey, Step, host};
 
 use super::ask;
+use super::changed::{ChangedRank, Row};
 use super::chunks::seek;
 use super::opened::Opened;
 use crate::{Server, build};
@@ -41,6 +42,9 @@ pub async fn export(
     let opened = Arc::new(Opened::new(server, run).await?);
     opened.detail.clone()?;
     let summary = &opened.summary;
+    if query.format == ExportFormat::Hostfile {
+        return Ok(stream::iter([Ok(hostfile(&summary.plan, &query)?)]).left_stream());
+    }
     let only_chain = query.only_chain == Some(true);
     let chain = match (only_chain || query.format == ExportFormat::Perfetto, query.chain_step) {
         (true, _) => chain(server, run, &query).await?,
@@ -57,7 +61,7 @@ pub async fn export(
         ExportFormat::Parquet => Format::Parquet,
         ExportFormat::Perfetto => Format::Perfetto,
         ExportFormat::Goal if ranks.len() == summary.plan.ranks() as usize => Format::Goal,
-        ExportFormat::Goal => {
+        ExportFormat::Goal | ExportFormat::Hostfile => {
             return Err(ApiError::invalid("a GOAL schedule needs every rank")
                 .cure("leave out --ranks and --chain"));
         }
@@ -77,7 +81,16 @@ pub async fn export(
         export.write_kept(&mut *writer, &kept_ranks).map_err(unwritten)?;
         export.write(writer, format)
     };
-    opened.stream(request, bytes, write).await
+    Ok(opened.stream(request, bytes, write).await?.right_stream())
+}
+
+fn hostfile(plan: &GraphPlan, query: &ExportQuery) -> Result<Bytes, ApiError> {
+    if *query != (ExportQuery { format: query.format, ..ExportQuery::default() }) {
+        let refusal = ApiError::invalid("a host file has every rank, and no steps");
+        return Err(refusal.cure("leave out --ranks, --steps and --chain"));
+    }
+    let hosts = (0..plan.ranks()).map(|rank| host::split(&plan.node_of(RankId(rank)).host).0);
+    Ok(String::from_iter(hosts.flat_map(|host| [host, "\n"])).into())
 }
 
 /// The chain of waits that the query names, victim first. Empty if there is none.
@@ -299,19 +312,33 @@ impl Export<'_> {
             let entries =
                 if whole_ranks && ranks.len() > 1 { usize::MAX } else { BATCH_ENTRIES as usize };
             let mut retimer = self.run.retimer(self.phases.clone(), ranks);
+            let (plan, mut changed) = (&self.run.summary.plan, BTreeMap::<_, ChangedRank>::new());
             while let Some(batch) = retimer.next_batch(entries).map_err(self.opened.failure())? {
+                // A wait that is added after a rank's last event has no number of its own.
+                let first_event =
+                    |own: &Retimed| own.first_event.saturating_sub((count(own) == 0).into());
                 let seeks =
-                    stream::iter(&batch).map(|own| seek(&self.trace, own.rank, own.first_event));
+                    stream::iter(&batch).map(|own| seek(&self.trace, own.rank, first_event(own)));
                 let mut found = seeks.buffered(CHUNKS_AHEAD as usize);
                 for own in &batch {
                     let first =
                         self.opened.runtime.block_on(found.next()).expect("one for each rank")?;
                     if current.replace(own.rank) != Some(own.rank) {
-                        let host = &self.run.summary.plan.node_of(own.rank).host;
-                        writer.rank(own.rank, host).map_err(unwritten)?;
+                        writer.rank(own.rank, &plan.node_of(own.rank).host).map_err(unwritten)?;
                     }
-                    self.write_rank(&mut *writer, own, first, format)?;
+                    let mut rank =
+                        plan.reshaping.is_some().then(|| changed.entry(own.rank).or_default());
+                    self.write_rank((&mut *writer, rank.as_deref_mut()), own, first, format)?;
+                    if let Some(rank) = rank.filter(|_| retimer.is_done()) {
+                        rank.finish(&mut *writer).map_err(unwritten)?;
+                    }
                 }
+            }
+            for (&rank, own) in changed.iter_mut().filter(|own| own.1.holds_any()) {
+                if current.replace(rank) != Some(rank) {
+                    writer.rank(rank, &plan.node_of(rank).host).map_err(unwritten)?;
+                }
+                own.finish(&mut *writer).map_err(unwritten)?;
             }
         }
         writer.finish().map_err(unwritten)
@@ -340,7 +367,7 @@ impl Export<'_> {
 
     fn write_rank(
         &self,
-        writer: &mut dyn TimelineWriter,
+        (writer, mut changed): (&mut dyn TimelineWriter, Option<&mut ChangedRank>),
         own: &Retimed,
         (mut number, mut body): (u32, ChunkBody),
         format: Format,
@@ -356,6 +383,15 @@ impl Export<'_> {
             known.take_if(|(phase, _)| *phase != timed.phase);
             let step_now = || (timed.phase, plan.step_of(timed.phase).unwrap_or(Step::NONE));
             let (step, mut first_start) = (known.get_or_insert_with(step_now).1, Nanos::ZERO);
+            let wait = (timed.waited > Nanos::ZERO).then_some((timed.waited, timed.awaited));
+            let is_shown = timed.events == 0 && (timed.op == Op::Wait || timed.end > timed.start);
+            if let Some(changed) = changed.as_mut().filter(|_| is_shown) {
+                let (Timed { op, edit, .. }, number, parts) = (timed, next_event, Vec::new());
+                let region = RegionKey::of(&plan.regions[timed.region.index()].path);
+                let times = [timed.start, timed.end].map(|time| time + plan.origin);
+                let row = Row { number, op, region, parts, step, times, wait, edit };
+                changed.take(row, writer).map_err(unwritten)?;
+            }
             for within in 0..timed.events {
                 while index == body.len() {
                     if ahead.len() == 0 {
@@ -385,10 +421,18 @@ impl Export<'_> {
                 let (start, end) = (times.start + plan.origin, times.end + plan.origin);
                 let start = if format.is_table() && is_mark(&event) { end } else { start };
                 // A polling loop waits as a whole, and its last poll finds what it waited for.
-                if within + 1 == timed.events && timed.waited > Nanos::ZERO {
-                    writer.wait(timed.waited, timed.awaited);
+                let wait = wait.filter(|_| within + 1 == timed.events);
+                if let Some(changed) = &mut changed {
+                    let (Event { op, region, .. }, parts) = (event, event.parts.to_vec());
+                    let (number, edit) =
+                        (next_event - u64::from(timed.events - within), timed.edit);
+                    let row =
+                        Row { number, op, region, parts, step, times: [start, end], wait, edit };
+                    changed.take(row, writer).map_err(unwritten)?;
+                } else {
+                    wait.inspect(|&(waited, awaited)| writer.wait(waited, awaited));
+                    writer.event(Event { step, start, end, ..event }).map_err(unwritten)?;
                 }
-                writer.event(Event { step, start, end, ..event }).map_err(unwritten)?;
                 (index, left) = (index + 1, left - 1);
             }
         }

@@ -15,6 +15,7 @@
 //! server's room is enough: caches go instead. An export that has waited for 20 s is refused.
 
 mod cells;
+mod changed;
 mod chunks;
 mod desk;
 mod export;

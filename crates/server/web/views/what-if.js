@@ -6,7 +6,7 @@ import { ask, Failure, get, identity, parse } from '../api.js';
 import { isNoisy } from '../cards/run.js';
 import { button, card, faint, fill, form, h } from '../dom.js';
 import { errorNotice, later } from '../loading.js';
-import { clausesOf, flags, hostName, quoted, span } from '../words.js';
+import { clausesOf, FILES, flags, hostName, quoted, span } from '../words.js';
 import { submit } from './actions.js';
 import { markRefused } from './refusal.js';
 
@@ -18,6 +18,8 @@ const LABELS = {
   detours: 'Measured detours', by: 'Slower by', kind: 'Kind', for: 'Length', latency: 'Latency', bandwidth: 'Bandwidth',
   'shorten.by': 'Shorter by', 'mend.by': 'Shorter by', 'mend.over': 'If it lost over', under: 'If it lost under',
   event: 'Event', part: 'Part', to: 'Cut to', over: 'If longer than', of: 'Of', times: 'Goes by times',
+  call: 'Calls', 'overlap.share': 'Share of the compute', keep: 'Keep every', every: 'Exchanges in one', 'per-node': 'Ranks to a node', order: 'Order',
+  hosts: 'A host for each rank', switch: 'Switch', topology: 'Topology',
 };
 /** Stands for a setting that is given and empty, since an empty field leaves its setting out. */
 const EMPTY = '""';
@@ -25,12 +27,13 @@ const EMPTY = '""';
 const TIME = { pattern: String.raw`\s*[+\-]?(0|[\d.]+(e[+\-]?\d+)?\s*([pnuµμm]?s|min|h))\s*`, title: 'A time with its unit, such as 300ms' };
 const PERCENT = { pattern: String.raw`\s*[+\-]?(0|[\d.]+(e[+\-]?\d+)?\s*%)\s*`, title: 'A percentage, such as 20%' };
 const NUMBERS = { pattern: String.raw`[\d.,\s]+`, title: 'Numbers and ranges, such as 3,8..12' };
+const COUNT = { pattern: String.raw`\s*\d+\s*`, title: 'A whole number, such as 4' };
 /** What the browser checks in each field, so that it marks the wrong one itself. @type {Record<string, Settings>} */
-const CHECKS = { for: TIME, by: PERCENT, 'shorten.by': {}, share: PERCENT, detour: TIME, period: TIME, to: TIME, over: TIME, rank: NUMBERS, step: NUMBERS };
+const CHECKS = { for: TIME, by: PERCENT, 'shorten.by': {}, share: PERCENT, detour: TIME, period: TIME, to: TIME, over: TIME, rank: NUMBERS, step: NUMBERS, keep: COUNT, every: COUNT, 'per-node': COUNT };
 /** @template Entry @param {Record<string, Entry>} table @param {string} kind @param {string} name @returns {Entry | undefined} */
 const forSetting = (table, kind, name) => table[`${kind}.${name}`] ?? table[name];
 const SWEEPS = ['jitter.share=1%,2%,4%', 'jitter.detour=100us,1ms,10ms', 'slow-comm.by=10%,50%,100%', 'slow-compute.by=5%,10%,20%',
-  'network.latency=+1us,+10us,+100us', 'network.bandwidth=50%,25%'];
+  'network.latency=+1us,+10us,+100us', 'network.bandwidth=50%,25%', 'merge.every=2,4,8', 'drop.keep=2,5,10'];
 /** The settings whose values have a unit. */
 const MEASURED = /\.(for|by|share|detour|period|to|over|latency|bandwidth)$/;
 /** The noise that a new form holds. Unless it is edited, any other change takes its place. */
@@ -63,11 +66,11 @@ function suggestions({ nodes, regions }) {
 /** @param {string} kind @param {ClauseSetting} setting @param {string | undefined} given */
 function field(kind, { name, required, choices }, given) {
   const value = given === '' ? EMPTY : given;
-  if (name === 'detours') return h('textarea', { name }, value);
+  if (name in FILES) return h('textarea', { name }, value);
   if (choices.length) return h('select', { name }, [...new Set(['', ...choices, value ?? ''])].map((choice) => h('option', { value: choice, selected: choice === value }, choice || 'default')));
   const path = ['region', 'only'].includes(name);
   return h('input', { name, value, 'data-required': required, list: (path || name === 'node') && `${name}-names`, size: path ? 20 : 9,
-    placeholder: name === 'event' ? 'for a time' : name in SELECTORS && !required && 'all', autocomplete: 'off', ...forSetting(CHECKS, kind, name) });
+    placeholder: name === 'event' ? 'for a time' : (name in SELECTORS || name === 'call') && !required && 'all', autocomplete: 'off', ...forSetting(CHECKS, kind, name) });
 }
 
 const selects = (/** @type {string} */ name) => name in SELECTORS || name === 'only';
@@ -78,7 +81,7 @@ function clauseFields(kind, clause, changed) {
   const settings = kind.settings.toSorted((one, other) => Number(selects(one.name)) - Number(selects(other.name)));
   const labels = [...settings, ...unknown.map((name) => ({ name, required: false, choices: [] }))].map((setting) => {
     const { name, required } = setting;
-    const hidden = !(required || name in clause || name in kind.example || name in SELECTORS || name === 'event');
+    const hidden = !(required || name in clause || name in kind.example || name in SELECTORS || ['event', 'call', 'per-node', 'switch'].includes(name));
     return h('label', { hidden }, forSetting(LABELS, kind.kind, name) ?? name, field(kind.kind, setting, clause[name]));
   });
   const rare = labels.filter((label) => label.hidden);

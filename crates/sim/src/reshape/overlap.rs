@@ -9,7 +9,7 @@ use ripplecast_trace::Op;
 
 use super::counts::{Progress, Standing};
 use super::editor::{Editor, Findings, Nodes, Place};
-use super::entry::{Edge, Entry, Origin, Vertex};
+use super::entry::{Edge, Entry, Node, Origin, Vertex};
 use crate::scenario::reshaping::CallChange;
 
 /// What a rank has started, and not yet waited for.
@@ -18,6 +18,8 @@ pub(super) struct Started {
     pub progress: Progress,
     /// That of the exchange.
     clause: u8,
+    /// Whether the exchange has had a compute block since its last call.
+    has_worked: bool,
     /// The waits, and the rests of the compute since the first.
     pub later: Vec<Entry>,
 }
@@ -55,6 +57,9 @@ impl Started {
                 }
                 self.start((editor, place), &mut entry, (nodes, findings));
             }
+            self.has_worked = (self.has_worked || entry.action.op == Op::Compute)
+                && !standing.is_selected()
+                && self.progress != Progress::Outside;
             if self.later.is_empty() && self.progress == Progress::Outside {
                 self.clause = 0;
             }
@@ -100,7 +105,9 @@ impl Started {
         entry: &mut Entry,
         (nodes, findings): (&mut Nodes, &mut Findings),
     ) {
+        // The opening piece of a divided call cannot tell whether it will wait.
         entry.edit = match entry.edit {
+            same if entry.edges.is_empty() && entry.action.has_residual() => same,
             Edit::Merged => Edit::MergedAndStarted,
             Edit::None => Edit::Started,
             other => other,
@@ -124,9 +131,23 @@ impl Started {
         findings.has_ends[End::High as usize] |= !needy.is_empty() && !is_seen;
         findings.has_ends[End::Low as usize] |= !needy.is_empty() && is_seen;
         let mut posts = [None; 2];
-        if !needy.is_empty() && editor.end.map_or(is_seen, |end| end == End::High) {
-            let from = nodes.add(Vertex::new(Origin::Post, place.rank, region));
-            posts[0] = Some(from.id);
+        let waits_for_rank =
+            !needy.is_empty() && editor.end.map_or(is_seen, |end| end == End::High);
+        let was_hidden = self.has_worked && matches!(entry.action.op, Op::Wait | Op::Test);
+        if waits_for_rank && was_hidden && !is_seen && entry.edit != Edit::Added {
+            // The recording hid some of these transfers already. At worst they gain nothing more.
+            edges.retain(|edge| !needs_rank(&edge));
+            entry.edges = needy;
+            if edges.is_empty() {
+                entry.residual = residual;
+                return;
+            }
+        } else if waits_for_rank {
+            // All of an exchange's transfers move from its first wait on.
+            let id = self.later.iter().find_map(|it| it.posts[0]).unwrap_or_else(|| {
+                *posts[0].insert(nodes.add(Vertex::new(Origin::Post, place.rank, region)).id)
+            });
+            let from = Node { shard: nodes.shard, id };
             edges.extend(needy.into_iter().map(|mut edge| {
                 edge.link.kind =
                     if edge.link.is_collective() { edge.link.kind } else { LinkKind::Pull };

@@ -179,19 +179,18 @@ impl Prices {
         let whole_ns = changed.change_ns(&recorded, &plain);
         let mut readings_ns = match link.kind {
             LinkKind::Collective(group) if share.is_finite() => {
-                let algorithm = recorded.algorithms[group.kind as usize];
-                let rounds =
-                    i64::from(recorded.rounds(algorithm, group, link.bytes)[1].count.max(1));
+                let rounds_on = |network: &Network| {
+                    let algorithm = network.algorithms[group.kind as usize];
+                    i64::from(network.rounds(algorithm, group, link.bytes)[1].count.max(1))
+                };
+                let rounds = rounds_on(&recorded);
+                let most = self.possible.iter().map(rounds_on).fold(rounds, i64::max);
                 let crossing = (libm::round(share * rounds as f64) as i64).max(1);
-                [whole_ns * crossing / rounds, whole_ns / rounds, whole_ns]
+                [crossing, (crossing + 1) / 2, most].map(|count| whole_ns * count / rounds)
             }
-            // A handshake may cross it as often as it crosses the wire.
-            _ => {
-                let once_ns =
-                    changed.change_ns(&recorded, &Link { kind: LinkKind::Progress, ..plain });
-                let once_ns = if link.kind == LinkKind::Probe { whole_ns } else { once_ns };
-                [once_ns, once_ns, whole_ns]
-            }
+            LinkKind::Probe => [whole_ns; 3],
+            // A message pays once, whatever its handshake.
+            _ => [changed.change_ns(&recorded, &Link { kind: LinkKind::Progress, ..plain }); 3],
         };
         readings_ns[1] *= i64::from(!switch.crossing.has_twin);
         let ends_ns = [readings_ns.into_iter().min(), readings_ns.into_iter().max()]

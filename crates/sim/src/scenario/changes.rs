@@ -332,6 +332,13 @@ impl Changes {
             // Sources of noise stay the first rules.
             changes.rules.splice(scenario.jitter.len()..scenario.jitter.len(), removals);
         }
+        let cuts = |change: &Change| matches!(change, Change::Shorten { .. } | Change::Trim { .. });
+        if changes.edits.divides_compute() && changes.rules.iter().any(|rule| cuts(&rule.1)) {
+            return refuse(
+                "--overlap share= divides compute blocks, so --remove-stall, --trim and --shorten event= \
+                 would take only a part; leave out share=, or use --mend",
+            );
+        }
         Ok(changes)
     }
 

@@ -108,6 +108,11 @@ impl Edits {
         *self == Self::default()
     }
 
+    pub fn divides_compute(&self) -> bool {
+        let divides = |it| matches!(it, CallChange::Overlap { share: 1..Length::WHOLE });
+        self.calls.iter().any(|own| divides(own.change))
+    }
+
     pub(super) fn add(&mut self, reshape: Reshape, text: String) -> Read<()> {
         fn both<T: PartialEq>(one: Option<T>, other: Option<T>) -> Read<Option<T>> {
             match (one, other) {

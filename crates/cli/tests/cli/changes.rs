@@ -1,0 +1,97 @@
+//! What-ifs that change the program or its placement.
+
+use std::path::Path;
+
+use ripplecast_judge::{Product, score_changes};
+
+use crate::support::{Site, int};
+
+const SEA: &str =
+    "generate ocean --name sea --ranks 128 --steps 8 --seed 2 --stall rank=7,step=5,for=300ms";
+const TOPOLOGY: &str =
+    "SwitchName=a Nodes=[0-1]\nSwitchName=b Nodes=[2-3]\nSwitchName=top Switches=a,b";
+const CHANGES: [&str; 7] = [
+    "--overlap region=halo",
+    "--overlap call=allreduce,share=60%",
+    "--drop call=allreduce",
+    "--drop call=allreduce,keep=3 --jitter share=2%",
+    "--merge region=halo,every=3",
+    "--place per-node=8,order=cyclic",
+    "--place order=best --overlap region=halo",
+];
+
+fn sea(site: Site) -> Site {
+    site.json(SEA);
+    site
+}
+
+#[test]
+fn a_changed_job_is_the_same_on_any_servers_and_why_finds_its_stall() {
+    let (alone, cluster) = (sea(Site::embedded()), sea(Site::cluster(3)));
+    for flags in CHANGES {
+        let run = alone.json(&format!("run sea {flags}"));
+        let other = cluster.json(&format!("run sea {flags} --partitions 4 --protocol ordered"));
+        assert_eq!((&run["digest"], &run["range"]), (&other["digest"], &other["range"]), "{flags}");
+        let why = cluster.json(&format!("why {} --step 5", other["run"].as_str().unwrap()));
+        assert_eq!(why["origin"]["rank"], 7, "{flags}");
+    }
+}
+
+#[test]
+fn a_changed_jobs_export_is_a_trace_of_the_same_length() {
+    let site = sea(Site::embedded());
+    for (at, flags) in CHANGES.iter().enumerate() {
+        let run = site.json(&format!("run sea {flags}"));
+        site.text(&format!("export {} --format csv -o {at}.csv", run["run"].as_str().unwrap()));
+        site.json(&format!("import {at}.csv --name again{at}"));
+        assert_eq!(site.json(&format!("run again{at}"))["total_ns"], run["total_ns"], "{flags}");
+    }
+}
+
+#[test]
+fn the_best_order_is_written_as_a_file_that_places_the_same() {
+    let site = sea(Site::embedded());
+    let best = site.json("run sea --place per-node=8,order=best");
+    site.text(&format!("export {} --format hostfile -o hosts", best["run"].as_str().unwrap()));
+    assert_eq!(std::fs::read_to_string(site.path("hosts")).unwrap().lines().count(), 128);
+    assert_eq!(site.json("run sea --place file=hosts")["total_ns"], best["total_ns"]);
+    let cyclic = site.json("run sea --place per-node=8,order=cyclic");
+    assert!(int(&best["total_ns"]) < int(&cyclic["total_ns"]));
+}
+
+#[test]
+fn a_switch_is_found_in_the_traces_topology_or_in_the_flags() {
+    let site = sea(Site::embedded());
+    std::fs::write(site.path("topology.conf"), TOPOLOGY).unwrap();
+    let flag = "--network switch=top,latency=+50us";
+    assert!(site.error(&format!("run sea {flag}")).contains("no topology"));
+    let given = site.json(&format!("run sea {flag},file=topology.conf"));
+    assert!(int(&given["against_recording"]["total"]["change_ns"]) > 0);
+    site.json("restep sea --topology topology.conf");
+    assert_eq!(site.json(&format!("run sea {flag}"))["digest"], given["digest"]);
+    assert!(site.error("run sea --network switch=tip,latency=+1us").contains("top"));
+}
+
+#[test]
+fn a_change_that_cannot_be_made_is_refused_with_the_cause() {
+    let site = sea(Site::embedded());
+    for (flags, cause) in [
+        ("--drop region=halo", "selects no collective"),
+        ("--drop call=allreduce,rank=0..5", "only some of its members"),
+        ("--merge region=halo,every=2,rank=3", "would deadlock: rank"),
+        ("--overlap region=halo,share=50% --remove-stall step=5", "divides compute"),
+        ("--place per-node=4 --costs model", "leave out --costs model"),
+    ] {
+        let error = site.error(&format!("run sea {flags}"));
+        assert!(error.contains(cause), "{flags}: {error}");
+    }
+}
+
+/// docs/accuracy.md has the large counts.
+#[test]
+fn predictions_hold_against_the_program_run_again_with_the_change() {
+    let product = Product::start(Path::new(env!("CARGO_BIN_EXE_ripplecast"))).unwrap();
+    for score in (0..6).flat_map(|seed| score_changes(&product, seed).unwrap()) {
+        assert!(score.holds() || !score.counts(), "{score}");
+    }
+}
