@@ -71,6 +71,12 @@ impl Run {
     }
 
     fn make_recorded_table(&self) -> Result<LossTable> {
+        if self.summary.plan.reshaping.is_some() {
+            // Its tiles are not the recording's, so the recording's own run makes it.
+            return Err(
+                SimError::Unavailable("the recording's loss table is lacking".into()).into()
+            );
+        }
         let job = self.tables.as_ref().and_then(|tables| tables.growing_job());
         self.maker(|maker| Maker { homes: Homes { job, ..self.homes() }, ..maker }.of_recording())
     }
@@ -79,7 +85,8 @@ impl Run {
     pub(crate) fn sketch(&self) -> Result<Option<Arc<LossTable>>> {
         let model = self.replayer.model();
         self.replayer.measure_mends()?;
-        if model.has_recorded_table() || !Changes::of(model).may_be_sketched() {
+        let is_alone = self.tables.is_none() && self.summary.plan.reshaping.is_some();
+        if model.has_recorded_table() || !Changes::of(model).may_be_sketched() || is_alone {
             return Ok(None);
         }
         // The error is `None` if there is no sketch.

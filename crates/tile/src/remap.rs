@@ -17,7 +17,7 @@ use crate::program::{Code, LANES};
 use crate::schedule::schedule;
 use crate::times::{Pieces, Values};
 use crate::{
-    Arrival, Detail, Lengths, Part, Phase, Program, Recorded, Tile, TileError, TileTemplate,
+    Arrival, Detail, End, Lengths, Part, Phase, Program, Recorded, Tile, TileError, TileTemplate,
     TileTimes, Wiring,
 };
 
@@ -97,6 +97,17 @@ pub struct Cost {
     /// A residual.
     pub work: Length,
     pub more_ns: i64,
+    /// By [`End`], what comes on top of that if one remap serves all of a range.
+    pub at_ends_ns: [i64; 2],
+}
+
+impl Cost {
+    pub const ZERO: Self =
+        Self { edge: Length::ZERO, work: Length::ZERO, more_ns: 0, at_ends_ns: [0; 2] };
+
+    fn more_ns(&self, end: Option<End>) -> i64 {
+        self.more_ns + end.map_or(0, |end| self.at_ends_ns[end as usize])
+    }
 }
 
 /// Where a source tile's lengths lie in its program.
@@ -134,7 +145,7 @@ impl Places {
     }
 
     pub fn cost(&self, edge: usize) -> Cost {
-        Cost { edge: Length::at(self.piece_of.len() + edge), work: Length::ZERO, more_ns: 0 }
+        Cost { edge: Length::at(self.piece_of.len() + edge), ..Cost::ZERO }
     }
 
     /// Adds the places of the pieces that some lengths make up, if they are whole ones.
@@ -284,7 +295,11 @@ impl Remap {
     }
 
     /// The tile as far as its program, from the source's. It [must need no more](Self::needs_only_programs).
-    pub fn program(&self, source: &Bytes, base: Phase) -> Result<Bytes, TileError> {
+    pub fn program(
+        &self,
+        source: &Bytes,
+        (base, end): (Phase, Option<End>),
+    ) -> Result<Bytes, TileError> {
         let (wiring, by_pieces) = self.by_pieces.as_ref().expect("it needs only programs");
         let program = Program::rewired(source, wiring)?;
         let (preamble, plan) = (program.preamble(), &*self.template.plan);
@@ -307,7 +322,7 @@ impl Remap {
         let edges = by_pieces.edges.iter().zip(&self.sources.costs);
         let cost_ns = Vec::from_iter(edges.map(|(&[place, link, work], cost)| {
             let own_ns = at(&preamble.link_cost_ns, link) - at(&values, place);
-            (own_ns + at(&values, work) + cost.more_ns).max(0)
+            (own_ns + at(&values, work) + cost.more_ns(end)).max(0)
         }));
         let mut bytes = Vec::with_capacity(self.template.head.len() + program.times.len() + 256);
         bytes.extend_from_slice(&self.template.head);
@@ -324,13 +339,18 @@ impl Remap {
     }
 
     /// The whole tile, from a whole one for each of its [`backs`](Self::backs). All its inputs get the time `start`.
-    pub fn tile(&self, sources: &[Bytes], base: Phase, start: Nanos) -> Result<Bytes, TileError> {
+    pub fn tile(
+        &self,
+        sources: &[Bytes],
+        (base, end): (Phase, Option<End>),
+        start: Nanos,
+    ) -> Result<Bytes, TileError> {
         let tiles = sources.iter().map(Tile::decode).collect::<Result<Vec<_>, _>>()?;
         let lengths = Vec::from_iter(tiles.iter().map(Lengths::of));
         let ns = |length: Length| length.ns(&self.backs, &lengths);
         let (gap_ns, residual_ns): (Vec<_>, Vec<_>) =
             self.sources.lengths.iter().map(|&[gap, residual]| (ns(gap), ns(residual))).unzip();
-        let cost = |cost: &Cost| (ns(cost.edge) + ns(cost.work) + cost.more_ns).max(0);
+        let cost = |cost: &Cost| (ns(cost.edge) + ns(cost.work) + cost.more_ns(end)).max(0);
         let cost_ns = Vec::from_iter(self.sources.costs.iter().map(cost));
         let tracks = &tiles[0].tracks;
         Ok(self.template.encode(TileTimes {

@@ -8,7 +8,7 @@ use ripplecast_api::{ApiError, RunId, RunState};
 use ripplecast_blame::flights::Flights;
 use ripplecast_blame::{PART_EVENTS, Summary, Tables};
 use ripplecast_control::Catalogue;
-use ripplecast_sim::loss::{GrowingJob, LossTable};
+use ripplecast_sim::loss::{Changes, GrowingJob, LossTable};
 use ripplecast_sim::{Model, Unmended};
 use ripplecast_store::Owner;
 use serde::{Deserialize, Serialize};
@@ -32,7 +32,9 @@ impl Opened {
     /// Leaves a large recording's table to the one server that is asked for it as the recording is published, and
     /// waits for it. Several would each gather all passes. It holds nothing meanwhile, and a failure only costs time.
     pub(super) async fn await_recorded_table(&self) {
-        let is_large = self.summary.plan.events() > LARGE_TABLE_EVENTS && self.detail.is_ok();
+        let plan = &self.summary.plan;
+        let is_large = plan.events() > LARGE_TABLE_EVENTS || Changes::is_large_reshaping(plan);
+        let is_large = is_large && self.detail.is_ok();
         let Some(recorded) = self.trace.recorded_run.filter(|_| is_large) else { return };
         let load = || {
             self.desk

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ripplecast_tile::{RegionId, ShardId, WindowId};
+use ripplecast_tile::{GraphPlan, RegionId, ShardId, WindowId};
 use ripplecast_trace::RankId;
 
 use super::column::{Column, TimeKind};
@@ -27,6 +27,7 @@ pub struct Changes {
     keeps_first_epoch: bool,
     /// Whether it changes only the tiles that its rules reach.
     has_only_rules: bool,
+    is_large_reshaping: bool,
     adds_no_pieces: bool,
     /// Whether pieces of compute can only vanish or only appear, so that their number tells if any has.
     pieces_go_one_way: bool,
@@ -42,7 +43,8 @@ impl Changes {
         let plan = model.plan();
         let is_measured = rules.cuts.iter().all(|cuts| cuts.get().is_some());
         if model.costs() != Costs::Anchored || !is_measured || plan.reshaping.is_some() {
-            return Self::default();
+            let is_large_reshaping = is_measured && Self::is_large_reshaping(plan);
+            return Self { is_large_reshaping, ..Self::default() };
         }
         let has = |is_one: fn(&Change) -> bool| rules.rules.iter().any(|rule| is_one(&rule.change));
         let mut tiles =
@@ -50,6 +52,7 @@ impl Changes {
         let adds_no_pieces = !has(|it| matches!(it, Change::Delay { .. } | Change::Balance));
         Self {
             has_only_rules: true,
+            is_large_reshaping: false,
             adds_no_pieces,
             most_factor: limits::slowest(rules.rules.iter()),
             calls: model.calls_changed_by(rules),
@@ -73,7 +76,13 @@ impl Changes {
 
     /// False if no recording's table would give a [sketch](Maker::sketch).
     pub fn may_be_sketched(&self) -> bool {
-        self.has_only_rules
+        self.has_only_rules || self.is_large_reshaping
+    }
+
+    /// Another program or placement keeps the recording's compute, so that table shows where to look.
+    /// A small one has a table of its own at once.
+    pub fn is_large_reshaping(plan: &GraphPlan) -> bool {
+        plan.reshaping.is_some() && plan.events() > 50_000_000
     }
 
     /// One that reads some ascending columns.

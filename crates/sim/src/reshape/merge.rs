@@ -111,8 +111,7 @@ pub(super) fn edit(
                     let bytes =
                         earlier.fold(edge.link.bytes, |sum, it| sum.saturating_add(it.link.bytes));
                     let link = ripplecast_tile::Link { bytes, queued_bytes: 0, ..edge.link };
-                    let cost = Cost { edge: Length::ZERO, work: Length::ZERO, more_ns: 0 };
-                    postponed.push(Edge { link, cost, ..edge });
+                    postponed.push(Edge { link, cost: Cost::ZERO, ..edge });
                 }
                 // The calls' own time may be for their bytes, which must still be copied.
                 if editor.end != Some(End::High) {

@@ -167,6 +167,9 @@ pub struct Reshaper {
     cache: Arc<Cache>,
     graph_key: u64,
     key: u64,
+    /// Where only links change, the ends of a range differ only in costs, and so share their edits.
+    edited_end: Option<End>,
+    edits_key: u64,
 }
 
 impl Reshaper {
@@ -181,8 +184,21 @@ impl Reshaper {
         let (edits, best) =
             (Changes::read(&scenario)?.edits, likeliest.and_then(|it| it.survey.best.clone()));
         let Recording { plan: recorded, key: graph_key, topology, cache } = recording;
-        let key = hash(&(graph_key, reshape, &topology));
-        Ok(Self { recorded, edits, end: reshape.end, best, topology, cache, graph_key, key })
+        let (end, edited_end) = (reshape.end, reshape.end.filter(|_| !edits.calls.is_empty()));
+        let [key, edits_key] =
+            [end, edited_end].map(|end| hash(&(graph_key, reshape.at(end), &topology)));
+        Ok(Self {
+            recorded,
+            edits,
+            end,
+            best,
+            topology,
+            cache,
+            graph_key,
+            key,
+            edited_end,
+            edits_key,
+        })
     }
 
     /// Tells it from every other changed graph.
@@ -194,7 +210,7 @@ impl Reshaper {
     fn editor(&self, known: &Survey) -> Result<(GraphPlan, Editor), ScenarioError> {
         let Edits { place, switches, .. } = &self.edits;
         let placed = placement::placed(place.as_ref(), &self.recorded, known.best.as_deref())?;
-        let mut editor = Editor::new(&self.edits, &placed, self.end)?;
+        let mut editor = Editor::new(&self.edits, &placed, self.edited_end)?;
         if place.is_some() || !switches.is_empty() {
             let switches =
                 switches.iter().map(|own| self.switch(own, &placed)).collect::<Result<_, _>>()?;
@@ -358,11 +374,12 @@ impl Reshaped {
                 .for_each(|(at, it)| sources[at].push(it));
         }
         let (base, start) = (Phase(reshaper.base(window)), self.plan.window_start(wanted.window));
+        let own = (base, reshaper.end.filter(|_| reshaper.edited_end.is_none()));
         let make = |(remap, sources): (&Remap, &Vec<Bytes>)| {
             if is_quick(remap) {
-                return Ok(remap.program(&sources[0], base)?);
+                return Ok(remap.program(&sources[0], own)?);
             }
-            let tile = remap.tile(sources, base, start)?;
+            let tile = remap.tile(sources, own, start)?;
             Ok(tile.slice(..wanted.part.end(&tile)?))
         };
         match remaps.len() > 1 && reshaper.cache.threads > 1 {

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use ripplecast_tile::remap::Cost;
 use ripplecast_tile::{
     End, GraphPlan, Group, Link, LinkCosts, LinkKind, LogGps, Network, OwnCost, Parameter, Rival,
 };
@@ -145,13 +146,11 @@ impl Prices {
     }
 
     /// What a new link costs more than an old one between the same ranks.
-    pub fn change_ns(&self, old: &Link, new: &Link) -> i64 {
+    fn change_ns(&self, [old, new]: &[Link; 2], end: Option<End>) -> i64 {
         let is_growing =
             new.bytes > old.bytes && old.bytes <= self.costs.path(old.off_node).eager_bytes;
         let stays_eager = is_growing
-            && self
-                .end
-                .map_or(!self.shows_handshake[usize::from(new.off_node)], |end| end == End::Low);
+            && end.map_or(!self.shows_handshake[usize::from(new.off_node)], |end| end == End::Low);
         let change_ns = |network: &Network| {
             let mut network = *network;
             if stays_eager {
@@ -160,7 +159,7 @@ impl Prices {
             network.anchored_ns(new) - network.anchored_ns(old)
         };
         let all = self.possible.iter().map(change_ns);
-        match self.end {
+        match end {
             None => change_ns(&self.costs.network),
             Some(End::Low) => {
                 // What a slow call took beyond the fit may have been its old link's.
@@ -173,7 +172,13 @@ impl Prices {
     }
 
     /// What a switch adds to a link that goes through it, in that share of its rounds if it is a collective's.
-    fn switch_ns(&self, switch: &Switch, link: &Link, share: f64, findings: &mut Findings) -> i64 {
+    fn switch_ns(
+        &self,
+        switch: &Switch,
+        link: &Link,
+        share: f64,
+        findings: &mut Findings,
+    ) -> Readings {
         let (Rival { recorded, changed }, plain) =
             (switch.network, Link { own: OwnCost::default(), ..*link });
         let whole_ns = changed.change_ns(&recorded, &plain);
@@ -196,16 +201,24 @@ impl Prices {
         let ends_ns = [readings_ns.into_iter().min(), readings_ns.into_iter().max()]
             .map(|it| it.unwrap_or(0));
         (0..2).for_each(|at| findings.has_ends[at] |= ends_ns[at] != readings_ns[0]);
-        self.end.map_or(readings_ns[0], |end| ends_ns[end as usize])
+        (self.end.map_or(readings_ns[0], |end| ends_ns[end as usize]), ends_ns)
     }
+}
+
+/// A change of cost in the graph that is being made, and at each end of the range.
+type Readings = (i64, [i64; 2]);
+
+fn add(cost: &mut Cost, (own_ns, ends_ns): Readings) {
+    cost.more_ns += own_ns;
+    (0..2).for_each(|at| cost.at_ends_ns[at] += ends_ns[at] - own_ns);
 }
 
 /// Remembers the prices of one shard, whose edges have few links.
 pub(super) struct Priced<'a> {
     prices: &'a Prices,
-    changes_ns: FxHashMap<[Link; 2], i64>,
+    changes_ns: FxHashMap<[Link; 2], Readings>,
     /// By link, switch and share.
-    switches_ns: FxHashMap<(Link, usize, u64), i64>,
+    switches_ns: FxHashMap<(Link, usize, u64), Readings>,
 }
 
 impl<'a> Priced<'a> {
@@ -213,19 +226,18 @@ impl<'a> Priced<'a> {
         Self { prices, changes_ns: FxHashMap::default(), switches_ns: FxHashMap::default() }
     }
 
-    fn change_ns(&mut self, old: &Link, new: Link) -> i64 {
+    fn change_ns(&mut self, old: &Link, new: Link) -> Readings {
+        let at = |end| self.prices.change_ns(&[*old, new], end);
+        let readings = || (at(self.prices.end), End::ALL.map(Some).map(at));
         match *old == new {
-            true => 0,
-            false => *self
-                .changes_ns
-                .entry([*old, new])
-                .or_insert_with(|| self.prices.change_ns(old, &new)),
+            true => Readings::default(),
+            false => *self.changes_ns.entry([*old, new]).or_insert_with(readings),
         }
     }
 
     /// What a link costs more with so many bytes.
     pub fn growth_ns(&mut self, link: &Link, bytes: u64) -> i64 {
-        self.change_ns(link, Link { bytes, ..*link })
+        self.change_ns(link, Link { bytes, ..*link }).0
     }
 
     /// That of an edge which was not recorded.
@@ -273,7 +285,7 @@ impl<'a> Priced<'a> {
                 }
                 if link != edge.link {
                     findings.has_ends = [true; 2];
-                    edge.cost.more_ns += self.change_ns(&edge.link, link);
+                    add(&mut edge.cost, self.change_ns(&edge.link, link));
                     edge.link = link;
                 }
             }
@@ -305,10 +317,8 @@ impl<'a> Priced<'a> {
                     };
                     findings.crosses_a_switch = true;
                     let price = || self.prices.switch_ns(switch, &edge.link, share, findings);
-                    edge.cost.more_ns += *self
-                        .switches_ns
-                        .entry((edge.link, at, share.to_bits()))
-                        .or_insert_with(price);
+                    let known = self.switches_ns.entry((edge.link, at, share.to_bits()));
+                    add(&mut edge.cost, *known.or_insert_with(price));
                 }
             }
         }

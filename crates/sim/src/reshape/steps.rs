@@ -33,7 +33,14 @@ impl Stepper<'_> {
             reshaper.next_base_by(window),
         );
         let cut = reshaper.recorded.windows[window as usize].cut;
-        hash(&(reshaper.key, own, cut, reshaper.selected_phases(editor, window), state, has_tiles))
+        hash(&(
+            reshaper.edits_key,
+            own,
+            cut,
+            reshaper.selected_phases(editor, window),
+            state,
+            has_tiles,
+        ))
     }
 
     /// Reads a window of the same kind at or after `near`, if there is one.
