@@ -121,7 +121,10 @@ impl Started {
             std::mem::replace(&mut entry.residual, Length::ZERO),
         );
         // A collective's own time is its rounds, which go on without the rank as far as its edges do.
-        if matches!(entry.action.op, Op::Collective(_)) {
+        // So may that of any other call be what its transfers took beyond the fit.
+        let is_collective = matches!(entry.action.op, Op::Collective(_));
+        findings.has_ends[End::Low as usize] |= !is_collective;
+        if is_collective || editor.end == Some(End::Low) {
             let work = std::mem::replace(&mut residual, Length::ZERO);
             edges.iter_mut().for_each(|edge| edge.cost.work = work);
         }

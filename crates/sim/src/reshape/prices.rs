@@ -20,7 +20,7 @@ use super::entry::{Edge, Entry};
 const UNKNOWN_LATENCY_NS: [[i64; 2]; 2] = [[100, 1_000], [800, 50_000]];
 const UNKNOWN_PER_BYTE_FS: [[i64; 2]; 2] = [[20_000, 400_000], [20_000, 1_000_000]];
 /// Each end moves out by one part in so many, for what even the true costs leave in residuals.
-const MARGIN: i64 = 20;
+const MARGIN: i64 = 8;
 
 #[derive(Debug)]
 pub(super) struct Prices {
@@ -191,15 +191,17 @@ impl Prices {
                 let rounds = rounds_on(&recorded);
                 let most = self.possible.iter().map(rounds_on).fold(rounds, i64::max);
                 let crossing = (libm::round(share * rounds as f64) as i64).max(1);
-                [crossing, (crossing + 1) / 2, most].map(|count| whole_ns * count / rounds)
+                [crossing, 1, most].map(|count| whole_ns * count / rounds)
             }
+            // A message pays once, whatever its handshake. A large one does so when its data move.
+            LinkKind::Probe if link.bytes > recorded.off_node.eager_bytes => [0, 0, whole_ns],
             LinkKind::Probe => [whole_ns; 3],
-            // A message pays once, whatever its handshake.
             _ => [changed.change_ns(&recorded, &Link { kind: LinkKind::Progress, ..plain }); 3],
         };
         readings_ns[1] *= i64::from(!switch.crossing.has_twin);
-        let ends_ns = [readings_ns.into_iter().min(), readings_ns.into_iter().max()]
+        let [least_ns, most_ns] = [readings_ns.into_iter().min(), readings_ns.into_iter().max()]
             .map(|it| it.unwrap_or(0));
+        let ends_ns = [least_ns - least_ns.abs() / MARGIN, most_ns + most_ns.abs() / MARGIN];
         (0..2).for_each(|at| findings.has_ends[at] |= ends_ns[at] != readings_ns[0]);
         (self.end.map_or(readings_ns[0], |end| ends_ns[end as usize]), ends_ns)
     }
