@@ -9,8 +9,23 @@
 **Fixed** where the sample shows the node: it gets its own L and G, and the gain is 30.1 ms, in a range of 28.6 to 30.2. Elsewhere the ends of the range put a slow call's time into its edges.
 The run's note now says how often the range holds for a slower network, a faster one and one node's mended links. See [Open costs](open-costs.md).
 
-**Still open.** The range of a mended node still misses in one fresh program in eight, always by promising too little. The figure is mostly off where the node's latency is mended.
-Seed 139002149's range ends at 42% of the true gain. Where one node of three is slow and every call waits for it, the first symptom is left whole: 0 ms, in a range of no width, for 10.8.
-In tables of 2, 4, 32 and 64 nodes with the same fault, the range held. No call shows a sound link there, so the fit probably takes the slow node's costs for all links'.
+**The range still missed** in one fresh program in eight, always by promising too little. Where one node of three is slow and every call waits for it, the first symptom was left whole: 0 ms, in a range of no width, for 10.8.
+The misses of 139002000..139002999 had these causes, all in `sim/src/node_links.rs` and `link_change.rs`. The count is of the 299 ranges that hold.
 
-**Tests.** `remedies::` in `crates/sim`. The expected failures are `remedies::the_range_holds_the_gain_of_a_nodes_mended_latency` and `tests/known_issues/explanations/repaired-link-gains-nothing.py`.
+| Cause | Change | Holds |
+|---|---|---|
+| | Before | 261 |
+| The fit has too few crossings, or takes latency for bytes. A synchronous send's answer, and a pair's collective, did not follow the node | At the low end, all that an edge of the node took may be latency in three crossings. Those edges now follow it, and on two nodes every link does | Not measured alone |
+| The fit takes bytes for latency | All of the edge may also be time for bytes | 278 |
+| A call's other messages have the fitted cost, though the node's hid them | At the low end they gain as much as the node's do. At first only where the node has no costs of its own | 281, or 279 without the row above |
+| The fit of the sound links is too slow | The same for every node | 284 |
+
+The last two are two truths: the hidden links may be as slow as the node's, or sound. So that range runs from nothing to the whole gain. The median width for a node's bandwidth grew from 38% to 43% in ordinary programs, and the others hardly changed.
+
+**Tried, and dropped.** Moving every slow call's time into its edges at the low end, even if its messages had long been there: 283. Twice the rounds for collectives: 243 of the 267 latencies of 144000000..144001499, as without.
+
+**Fresh seeds** 144000000..144002999: 875 of 939 hold (93%). The worst kind is a node's latency in ordinary programs, with 259 of 289 (90%), so the run's note says about 90%.
+Fourteen of its misses were read. Their time lies where no edge between nodes has it: in inner ranks of a reduction that have no edge, in scans and waits that are under an eighth over their cost or begin long after their causes, and in a fit on the node that took the link's time.
+Some of those ranges still gain nothing. Reaching that time would need the engine to take a gain out of a call's residual.
+
+**Tests.** `remedies::` and `twins::mending_the_node_that_every_call_waits_for_may_gain_all_or_nothing` in `crates/sim`.

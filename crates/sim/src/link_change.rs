@@ -71,15 +71,24 @@ impl LinkChange {
             .fold(0, if *end == End::Low { i64::min } else { i64::max })
     }
 
-    /// At the low end, what an edge gains besides if all its cost is its own node's latency. The fit to all
-    /// links cannot rule that out.
-    pub fn own_latency_change_ns(&self, link: &Link) -> i64 {
-        if !self.is_low_end() || link.own.open_ns == 0 && link.own != OwnCost::default() {
-            return 0;
+    /// The same for an edge of a few nodes, whose costs the fit to all links does not tell. At the low end, all
+    /// that the edge took may be their latency, in as many crossings as any protocol has, or their time for bytes.
+    pub fn change_of_nodes_ns(&self, link: &Link) -> i64 {
+        let (change_ns, fitted) = (self.change_ns(link), &self.fitted.recorded);
+        if !self.is_low_end() || change_ns > 0 {
+            return change_ns;
         }
-        let whole = link.with_open_ns(self.fitted.recorded.cost_ns(link));
-        let [as_latency_ns, known_ns] = [&whole, link].map(|link| self.open_changes_ns(link)[0]);
-        (as_latency_ns - known_ns).min(0)
+        let own_ns =
+            fitted.anchored_ns(link).max(fitted.cost_ns(link) + i64::from(link.own.open_ns));
+        let bare = Network {
+            off_node: LogGps { latency_ns: 0, per_byte_fs: 0, ..fitted.off_node },
+            ..*fitted
+        };
+        let whole = Link { own: OwnCost::default(), ..*link }.with_open_ns(own_ns);
+        let (plain, readings) = whole.open_readings(&bare);
+        let readings = readings.map(|recorded| self.changes.rival(recorded));
+        let each = readings.map(|own| own.changed.change_ns(&own.recorded, &plain));
+        each.into_iter().fold(change_ns, i64::min)
     }
 
     /// What an edge gains besides if its open time is latency, and if it is for bytes.

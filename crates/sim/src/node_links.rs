@@ -6,9 +6,10 @@
 //!
 //! - A collective of all nodes in which everyone's data counts always takes it.
 //! - The second half of a rendezvous comes from the rank's own post. It takes the extra if its call has a
-//!   large message from or to those nodes.
+//!   large or synchronous message from or to those nodes.
 //!
 //! At the ends of a range, all of a slow call's edges share its open time. That follows the nodes if any edge is theirs.
+//! At the low end so does all of a gain, since the trace does not say how early the call's other messages came.
 
 use std::iter::repeat_n;
 use std::ops::RangeInclusive;
@@ -50,10 +51,11 @@ pub(crate) fn slowest_links(plan: &GraphPlan, nodes: Option<&Selection>) -> Netw
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Extras {
     pub always_ns: i64,
-    /// If the call has a large message of the nodes.
+    /// If the call has an edge of the nodes that `is_large`.
     pub beside_large_ns: i64,
     /// If the edge has an end on them.
     pub own_ns: i64,
+    /// Whether the call's other edges follow it.
     pub is_large: bool,
 }
 
@@ -73,28 +75,38 @@ impl NodeLinks {
 
     pub fn extras(&self, plan: &GraphPlan, rules: &Rules, link: &Link) -> Extras {
         let change_ns = |of: &LinkChange| match link.off_node {
-            true => of.change_ns(link) + of.own_latency_change_ns(link),
+            true => of.change_of_nodes_ns(link),
             false => 0,
         };
         let own_ns = change_ns(&self.change) - change_ns(&rules.links);
         let open_ns = (self.change.open_change_ns(link) - rules.links.open_change_ns(link))
             .clamp(own_ns.min(0), own_ns.max(0));
         match link.kind {
+            _ if self.has_all => {
+                Extras { own_ns, beside_large_ns: own_ns, always_ns: own_ns, is_large: false }
+            }
             LinkKind::Pull => Extras { own_ns, beside_large_ns: own_ns, ..Extras::default() },
             LinkKind::Collective(Group { kind, nodes, members: 3.., .. }) => {
                 // It goes at the pace of its slowest link. At the low end, that is one of theirs.
-                let sets_pace = self.has_all || nodes == 2 || self.change.is_low_end();
+                let sets_pace = nodes == 2 || self.change.is_low_end();
                 let own_ns = if sets_pace { own_ns } else { own_ns.max(0) };
                 let needs_all =
                     !matches!(kind, Collective::Bcast | Collective::Scatter | Collective::Scan);
-                let is_sure = self.has_all || needs_all && nodes as usize == plan.nodes.len();
+                let is_sure = needs_all && nodes as usize == plan.nodes.len();
                 let always_ns = if is_sure { own_ns } else { open_ns };
                 Extras { always_ns, beside_large_ns: always_ns, own_ns, is_large: false }
             }
             _ => {
-                let is_large = link.bytes > plan.network.off_node.eager_bytes;
-                let is_large = link.off_node && is_large || link.own.open_ns > 0;
-                Extras { own_ns, beside_large_ns: open_ns, is_large, always_ns: 0 }
+                let has_pull = link.bytes > plan.network.off_node.eager_bytes
+                    || link.kind == LinkKind::Synchronous;
+                let hides_others = self.change.is_low_end() && own_ns < 0;
+                Extras {
+                    own_ns,
+                    beside_large_ns: if hides_others { own_ns } else { open_ns },
+                    is_large: link.off_node && (has_pull || hides_others) || link.own.open_ns > 0,
+                    // The origin of a pair's collective is the later of the two.
+                    always_ns: if link.is_collective() { open_ns } else { 0 },
+                }
             }
         }
     }

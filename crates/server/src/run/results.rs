@@ -24,7 +24,7 @@ use crate::Server;
 
 /// The sim crate's `range` and `remedies` tests measure this.
 const RANGE_HOLDS: &str = "The range of a slower network held the truth in over 98% of fresh test \
-    programs, that of a faster one in over 95%, and that of one node's mended links in over 80%. \
+    programs, that of a faster one in over 95%, and that of one node's mended links in about 90%. \
     Their network was simulated, and had no contention.";
 
 /// Of some tasks. Results merge in any order.

@@ -79,13 +79,14 @@ fn ranges_hold_where_quicker_work_uncovers_a_transfer_or_slow_links_are_mended()
     assert!(do_hold, "fewer of some kind's ranges hold than docs/accuracy.md says");
 }
 
-/// The expected failure of repaired-link-gains-nothing. The range reaches under half of the true gain.
+/// The fit has too few crossings in the first two. The others have synchronous sends, collectives of two ranks on the
+/// only two nodes, and sound transfers that the node's hid.
 #[test]
-#[should_panic(expected = "the range misses the gain")]
 fn the_range_holds_the_gain_of_a_nodes_mended_latency() {
-    let (kind, _, prediction) = prediction(139_002_149).unwrap();
-    assert_eq!(kind, RemedyKind::NodeLatency);
-    assert!(holds(&prediction), "the range misses the gain");
+    for seed in [139_002_149, 139_002_429, 139_002_469, 139_002_349, 139_002_329] {
+        let (kind, _, prediction) = prediction(seed).unwrap();
+        assert!(kind == RemedyKind::NodeLatency && holds(&prediction), "{seed}");
+    }
 }
 
 #[test]

@@ -158,3 +158,21 @@ fn a_write_lasts_from_its_post_until_between_its_last_failed_test_and_its_wait()
         assert_eq!(added_ns(&trace, "--slow-compute region=ice,by=10%"), [STEPS * 9 * MS; 3]);
     }
 }
+
+/// Every call waits 400 us for node 1. The links between the other two nodes may be as slow, or ten times as quick.
+#[test]
+fn mending_the_node_that_every_call_waits_for_may_gain_all_or_nothing() {
+    const FLIGHT_NS: i64 = 402 * US;
+    let mut trace = TraceBuilder::new(12).ranks_per_node(4);
+    for (step, number) in (0..STEPS).flat_map(|step| (0..12).map(move |number| (step, number))) {
+        let rank = trace.rank(number).step(step as u32).region("work").compute(2 * MS);
+        let (now_ns, peers) = (rank.now_ns(), [(number + 4) % 12, (number + 8) % 12]);
+        rank.region("halo").bytes(400_000).irecv(peers[0], 0, now_ns).irecv(peers[1], 1, now_ns);
+        rank.isend(peers[0], 2, now_ns).isend(peers[1], 3, now_ns);
+        rank.wait(&[0, 1, 2, 3], now_ns + FLIGHT_NS).bytes(0);
+        barrier(rank, now_ns + FLIGHT_NS + 20 * US);
+    }
+    let added_ns = added_ns(&trace.finish(), "--network node=1,bandwidth=1000%");
+    assert_holds(added_ns, [-STEPS * 360 * US, 0]);
+    assert!(added_ns[0] >= -STEPS * (FLIGHT_NS + 20 * US), "{added_ns:?}");
+}
