@@ -5,12 +5,12 @@
 **A range passed the length of the run** (closed). "The run took 312.8 ms. The real job would gain 222.6 ms to 321.6 ms." A tenth was added to the upper
 end, and nothing bounded it. It now ends at the run's length, at no cost. `denials::no_range_passes_the_length_of_the_run` shows it, and the judge rejects such a range.
 
-**Faults planted in real traces** (open). Of 120 faults from seeds 66000..66039, the same 8 are over 25% off before and after this release's changes. Six slow all
+**Faults planted in real traces** (see below). Of 120 faults from seeds 66000..66039, the same 8 are over 25% off before and after this release's changes. Six slow all
 ranks. Five of those are in the LAMMPS recording whose own pace wanders by 40%, and the one that was read shares its findings with that wandering: entries are joined
 by the size of their loss, and the two sizes mingle. Each stated gain is still exact for its flags.
 
 Three ways of parting slowdowns by time were tried and taken out again: spells joined by their size, the same only where spells outweigh scattered steps, and that with a spell's heavy steps joined by their share.
-They mend `tests/known_issues/explanations/gains-mispriced.py`, and keep two findings from sharing steps. But on those 120 faults the first missed 9 and the third 10, for 8. On 180 more, from seeds 67000..67059, the second and third missed 10, for 9.
+They mended the tester's script, and keep two findings from sharing steps. But on those 120 faults the first missed 9 and the third 10, for 8. On 180 more, from seeds 67000..67059, the second and third missed 10, for 9.
 A fault that lies on top of the job's own spells also lifts those above the table's bar, so its finding rightly measures both. Others only just pass the bar, and lose their steps that do not.
 The two faults of seeds 65000..65099 that left a step "healthy" were not run again; none of the 120 did.
 
@@ -22,6 +22,18 @@ Where a fault lies on top of the job's own spell, the rows are those of one larg
 Three of its eight misses are of other kinds, which [the manual](../docs/diagnose.md#limits) lists or which remain: a fault on a third of the ranks moves the median (66008), one on a light rank lies partly below it (66029),
 and one that only just passes the bar loses the steps that do not (66037, 9.1 ms for 12.3).
 
-**Open.** `tests/known_issues/explanations/gains-mispriced.py` has the first of those in a table. Loads rise from rank to rank, and the lightest four of twelve turn 30% slower, which costs 95 ms.
-That lifts each step's median. So the first finding says that most ranks computed 11% longer, and gains 219 ms, though eight ranks did not change. The rows do tell this from a slowdown of most ranks.
-A cure would measure a slowdown as the median of each rank's own change, and not as the change of the median. The other two kinds, and the five slowdowns of LAMMPS, show only in `benches/planted.py`.
+**A median that a few ranks moved** (fixed). Loads rise from rank to rank, and the lightest four of twelve turn 30% slower, which costs 95 ms.
+That lifts each step's median. So the first finding said that most ranks computed 11% longer, and gained 219 ms, though eight ranks did not change. It now names the ranks that pass the others, and gains 95 ms.
+
+A further pass (`sim/src/loss/rises.rs`) compares each rank's cells in the slow steps with its own in sixteen usual steps before them. The slowdown stays if half of the ranks rose by a third of it.
+The pass runs only for slowdowns that may be worth a finding, and are within four times the median's distance from the lower quartile. It reads only their epochs and columns, so an even job never pays for it.
+
+| Option | Outcome |
+|---|---|
+| A bound from the quartile, the mean and the number of delays | The table had two such rules, and both pass this case. No order statistic tells it from a slowdown of all |
+| Ranks whose entries show that they did not change | Not built. Only two of the twelve have entries in both kinds of step |
+| The pass, on steps in a row | With scatter, the older rules cut the stretch into pieces too small for it, and "8% longer in 24 steps" stayed. Pieces up to eight steps apart are now one |
+| Only where ranks have delays | Where each rank is drawn to be light or heavy, the scatter is too wide for delays, and a median that leapt was "227% longer" |
+| Usual steps from both sides | They mix two deals of the work, so more ranks seem to have risen, and a later deal was one more slowdown |
+
+If all ranks rise by under a third of what the median does, that rise is in no finding. `moving::light_ranks_that_turn_slow_are_no_slowdown_of_most_ranks` has twelve such jobs, each beside one in which all ranks turn slow.

@@ -19,6 +19,7 @@ use super::levels::{BundleLevels, EpochLevels, Paired, ScatterCounts, Scatters, 
 use super::packing::{PackedCells, Unpacking, pack};
 use super::passes::{CellStore, Pass, Reading, hash, is_as_recorded, raise};
 use super::references::{self, Median, SeriesKey};
+use super::rises::OwnSums;
 use super::screen::{Screen, Suspects};
 use super::sorted_ratios::SortedRatios;
 use super::totals::Totals;
@@ -51,6 +52,11 @@ impl CohortReader<'_> {
                 false => cache.keep_levels(key, self.cohort, levels),
             }
             return Ok(reading);
+        }
+        if self.pass.sought == super::Sought::Rises {
+            let votes = self.vote()?;
+            cache.forget_cohort(key, self.cohort);
+            return Ok(Reading { votes, ..Reading::default() });
         }
         let epochs = cache.levels(key, self.cohort);
         let epochs = epochs.map_or_else(|| self.survey().map(|both| Arc::new(both.1)), Ok)?;
@@ -327,6 +333,29 @@ impl CohortReader<'_> {
             }
         }
         Ok(all)
+    }
+
+    /// For each of the pass's rises, how many more of its ranks rose than did not.
+    fn vote(&self) -> Result<Vec<(usize, i64)>, SimError> {
+        let (rises, epoch_rows) = (&self.pass.rises, epoch_rows(self.source.plan()));
+        let read_in = |epoch: usize| {
+            let rows = epoch as u32 * epoch_rows..=(epoch as u32 + 1) * epoch_rows - 1;
+            rises.iter().enumerate().filter(move |(_, rise)| rise.reads(&rows))
+        };
+        let add = |sums: &mut FxHashMap<usize, OwnSums>, (_, epoch), bundle: &Bundle| {
+            read_in(epoch).for_each(|(at, rise)| rise.add(sums.entry(at).or_default(), bundle));
+        };
+        let is_read = |_, epoch| read_in(epoch).next().is_some();
+        let each = self.fold(Some(&self.pass.judged), is_read, add, |all, later| {
+            for (at, sums) in later {
+                let known = all.entry(at).or_default().as_flattened_mut().as_flattened_mut();
+                izip!(known, sums.as_flattened().as_flattened())
+                    .for_each(|(sum, more)| *sum += more);
+            }
+        })?;
+        let votes =
+            |at: usize| each.iter().filter_map(|sums| Some(rises[at].votes(sums.get(&at)?))).sum();
+        Ok((0..rises.len()).map(|at| (at, votes(at))).collect())
     }
 
     fn survey_block(

@@ -22,6 +22,7 @@ use super::outline::Outline;
 use super::passes::{CellStore, Pass, Reading, Sought, hash};
 use super::peers::{self, PeerGroup};
 use super::references::{Medians, SeriesKey, count_absent_peers, may_be_rare, note_cut_pieces};
+use super::rises::Rise;
 use super::stats::median;
 use super::table::{LossTable, Shape};
 use super::thresholds::{FEWEST, LEAST_CALLS_SHARE, LEAST_NS, STEP_PARTS, WIDEST_SCATTER};
@@ -152,7 +153,7 @@ impl<E> Maker<'_, E> {
             return Ok(Reading::default());
         }
         let mut pass = Pass { sought, ..pass.clone() };
-        if !matches!(sought, Sought::Scatters | Sought::Delays) {
+        if !matches!(sought, Sought::Scatters | Sought::Delays | Sought::Rises) {
             (pass.bands, pass.medians) = Default::default();
         }
         if let Some(job) = self.homes.job.as_ref().filter(|_| pass.is_of_recording)
@@ -307,7 +308,7 @@ impl<E> Maker<'_, E> {
         let Reading { mut totals, scatters, mut most_over_ns, .. } =
             self.seek(&pass, Sought::Scatters, cohorts.clone())?;
         pass.scatters = scatters.medians();
-        found.merge(self.seek(&pass, Sought::Delays, cohorts)?.found);
+        found.merge(self.seek(&pass, Sought::Delays, cohorts.clone())?.found);
         if let Some(table) = kept {
             totals = totals.with(table.sums.totals(), is_kept);
         }
@@ -320,14 +321,33 @@ impl<E> Maker<'_, E> {
         found.merge(unstepped::finish(&groups, (&whole, &pass.bars), pieces));
 
         most_over_ns.extend(kept_over_ns);
-        medians.extend(Arc::unwrap_or_clone(pass.medians));
-        let (peers, references) = ((groups, pass.rank_peers), (medians, &pass.scatters));
+        medians.extend(Arc::unwrap_or_clone(std::mem::take(&mut pass.medians)));
+        let (peers, references) = ((groups, pass.rank_peers.clone()), (medians, &pass.scatters));
         let mut table = LossTable::new(plan, peers, references, (totals, found));
         (table.polled, table.shape, table.most_over_ns) = (polled, shape, most_over_ns);
         table.unstepped_surpluses =
             super::quickest::without_steps(plan, (&table.peers, &whole), &table.delays);
-        table.hints = Hints { uneven: pass.judged, scatters: pass.scatters, ..hints };
+        table.hints =
+            Hints { uneven: pass.judged.clone(), scatters: pass.scatters.clone(), ..hints };
+        table.moved_medians = self.moved_medians(pass, cohorts, table.doubtful_rises(plan))?;
+        table.drop_moved_medians(plan);
         Ok(Some(table))
+    }
+
+    /// Those of some rises that most ranks had no part in.
+    fn moved_medians(
+        &self,
+        pass: Pass,
+        cohorts: Vec<Part>,
+        rises: Vec<Rise>,
+    ) -> Result<Vec<Rise>, E> {
+        let judged = rises.iter().map(|rise| rise.key.1).sorted().dedup().collect();
+        let (parts, pass) =
+            (if rises.is_empty() { Vec::new() } else { cohorts }, Pass { judged, rises, ..pass });
+        let votes =
+            self.seek(&pass, Sought::Rises, parts)?.votes.into_iter().into_grouping_map().sum();
+        let moved = pass.rises.into_iter().enumerate().filter(|(at, _)| votes[at] < 0);
+        Ok(moved.map(|(_, rise)| rise).collect())
     }
 
     pub(super) fn find_trims(

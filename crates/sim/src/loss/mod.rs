@@ -39,6 +39,7 @@ mod peers;
 mod quickest;
 mod rank_sums;
 mod references;
+mod rises;
 mod runners;
 mod screen;
 mod select;

@@ -6,6 +6,7 @@
 //!    by epoch, and each column's scatter.
 //! 4. The cohorts then find each rank's level in the whole run. What lies above is a delay.
 //! 5. The tiles of a delay that lies in only some of its pieces are read again.
+//! 6. Where a few ranks may have [moved the median](super::rises), the cohorts count the ranks that rose with it.
 //!
 //! So no outcome has a line for every rank. Passes 3 and 4 do not judge the columns of calls in which no
 //! cell lies far enough above its peers to count.
@@ -37,6 +38,7 @@ use super::outline::Outline;
 use super::packing::{PackedCells, numbers, pack};
 use super::peers::PeerGroup;
 use super::references::{Medians, packed_medians};
+use super::rises::Rise;
 use super::totals::Totals;
 use super::trims;
 use super::unstepped::Bars;
@@ -58,6 +60,7 @@ pub enum Sought {
     Trims,
     /// Of ranks without steps.
     LongPieces,
+    Rises,
 }
 
 /// One pass, with what the earlier ones found.
@@ -100,6 +103,7 @@ pub struct Pass {
     pub(super) medians: Arc<Medians>,
     pub(super) scatters: Scatters,
     pub(super) bars: Arc<Bars>,
+    pub(super) rises: Vec<Rise>,
 }
 
 /// Where the parts of a pass leave cells, and find them.
@@ -150,6 +154,8 @@ pub struct Reading {
     pub(super) trims: Vec<(usize, Trim)>,
     /// For each that is cited, the rank's sum and that of the medians.
     pub(super) cited: Vec<[Amount; 2]>,
+    /// Each with the place of its rise.
+    pub(super) votes: Vec<(usize, i64)>,
 }
 
 impl Reading {
@@ -170,6 +176,7 @@ impl Reading {
         self.cited.resize(self.cited.len().max(later.cited.len()), Default::default());
         let sums = self.cited.iter_mut().flatten().zip(later.cited.into_iter().flatten());
         sums.for_each(|(sum, more)| *sum += more);
+        self.votes.extend(later.votes);
     }
 
     fn of_all(

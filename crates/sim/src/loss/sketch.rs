@@ -132,6 +132,8 @@ impl<'a> Reach<'a> {
 
     /// `None` if some time that was too short for an entry grows far more than its step.
     fn scaled(&self, recorded: &LossTable, changes: &Changes) -> Option<LossTable> {
+        // Only the ranks' own cells tell whether such steps now have a slowdown.
+        recorded.moved_medians.is_empty().then_some(())?;
         let (plan, mut table) = (self.plan, recorded.clone());
         if self.slow_downs.iter().all(Vec::is_empty) {
             return Some(table);

@@ -26,6 +26,7 @@ use super::peers::{OtherGroup, PeerGroup};
 use super::quickest::{QuickPace, Surplus, quick_paces};
 use super::rank_sums::RankSums;
 use super::references::{Median, Medians, SeriesKey, in_steps, is_rare, median_in, packed_medians};
+use super::rises::Rise;
 use super::thresholds::{DEVIATIONS, LEAST_SHARE, RARE_STEPS, SPIKE, USUAL_PARTS};
 use super::totals::{BundleTotals, Totals};
 use super::usual;
@@ -44,6 +45,8 @@ pub struct LossTable {
     pub delays: Vec<Delay>,
     /// By phase, peers and column.
     pub slowdowns: Vec<Slowdown>,
+    /// The steps that have none, since only a few ranks moved their median.
+    pub(super) moved_medians: Vec<Rise>,
     /// By rank.
     pub paces: Vec<Pace>,
     pub(super) sums: RankSums,
@@ -261,6 +264,7 @@ impl LossTable {
             levels: self.levels.clone(),
             delays: self.delays.clone(),
             slowdowns: Vec::new(),
+            moved_medians: self.moved_medians.clone(),
             paces: self.paces.clone(),
             lacks_sums: totals.is_none(),
             sums: self.sums.with(totals),
@@ -291,6 +295,7 @@ impl LossTable {
         table.most_over_ns.extend(most_over_ns);
         table.add_levels_in_calls(in_calls);
         table.find_slowdowns(plan);
+        table.drop_moved_medians(plan);
         table
     }
 
@@ -630,6 +635,24 @@ impl LossTable {
                 base: base?.amount,
             })
         })
+    }
+
+    /// For each step of some peers, the compute of their median rank and of their mean one.
+    pub fn compute_by_step(&self, plan: &GraphPlan, index: u32) -> Vec<[i64; 2]> {
+        let peers = &self.peers[index as usize];
+        let mut all_ns = vec![[0; 2]; plan.groups[peers.group].steps.len()];
+        let own = self
+            .medians
+            .iter()
+            .filter(|(key, _)| key.0 == index && key.1.kind == TimeKind::Compute);
+        for (_, series) in own {
+            let steps = series[in_steps(series, all_ns.len())].iter();
+            for step in steps.filter(|step| 2 * step.ranks as usize >= peers.ranks.len()) {
+                let [median_ns, mean_ns] = &mut all_ns[step.row as usize - 1];
+                (*median_ns, *mean_ns) = (*median_ns + step.amount.ns, *mean_ns + step.mean_ns);
+            }
+        }
+        all_ns
     }
 
     /// For each group of peers and column of compute, the steps that have any, counted from 1, each with
