@@ -30,4 +30,4 @@ The bar between members is now that between peers: 2%, and four standard errors 
 `several::a_cut_member_that_is_slightly_slower_gets_both_readings` builds both twins, 3%, 4% and 8% apart, in ensembles of two, three and five. Even members still get "No fault".
 
 An earlier try at this was dropped, since it gave both readings to a healthy job of the judge (seed 132003017). That was a wrong guess: its two models never meet, and have the same regions and paces 2.3% apart,
-so it is the healthy twin of a slow member. Its test now allows that doubt and no other.
+so it is the healthy twin of a slow member. Its test now allows that doubt and no other. Two sound jobs of the judge's 1,500 from 143000000 get it too.

@@ -22,6 +22,20 @@ Its other seeds with a range that missed, or an understated loss, were not run a
 
 That is 25 losses denied, wrong ranks or faults invented in 3,500 programs, or 9 without the jumps. 0.6.0 had 35 in 5,000, with no jumps.
 
+## `diagnose`, traced
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 132002086, 132004657 | Steps with two writes lost twice as much, and so were a finding of their own | Right: file calls are told apart by what each call lost |
+| 140001284 | A loss in one rank's calls was taken for its links' only from four steps on, but is a `slow` finding from three | Right |
+| 140001419 | [The flags left a rank out](bug-new-fault-hides-in-uneven-load.md) | Right, and so is the fresh 144000443 |
+| 140000211 | Eight slow ranks of 66 lift the median of a travelling load, in a finding of 0.9%. The wave probably lifts about half of the others too, so that [the ranks' own changes](bug-gains-mispriced.md) do not refute it | **Open**: `judged::a_fault_under_a_travelling_load_makes_no_slowdown_of_most_ranks` |
+| 140000804, 140003066 | A slower network is not found, in a pipeline and among polls. The second answer gives that time as unexplained | **Open**, and not traced |
+| 140001673 | The flags of a heavy role take 18% less off its ranks than they lie above the mean | **Open**, and not traced |
+| 140000179 | The finding lacks the first of six slow steps, and its range ends 9% too low | **Open** |
+| 140000077, 308, 794, 824 and 877 | All have a network that turns slow in the first tenth of the run. It is named, but `lost_ns` has under 70% of its cost | **Open**, and not traced |
+| 132002077, 132004292 | Most of a server's writes are slow. The answer gives that time with both readings, and `lost_ns` leaves it out | As it was |
+
 ## `stalls` and `why`, traced
 
 | Seeds | Cause | Now |

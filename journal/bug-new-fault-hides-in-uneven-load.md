@@ -6,8 +6,17 @@
 
 **Fixed.** Ranks that pass the [ceiling of the load](denials.md#uneven-load) are a finding with a price. The sentence is gone, since an uneven load may always hold slow ranks.
 
-**Open.** Of 24 hand-made jobs, 20 are named and priced. In two, a deep wave passes through all ranks every 40 steps, and the slow ranks are only part of the imbalance.
-The likely cause, which was not tested, is that the ceiling is measured above the median, which itself swings with such a wave. In two whose loads are drawn anew in every step, the finding lacks two of the ranks and half of the price.
-No answer denies the fault in those. The expected failure is `moving::ranks_that_pass_the_crest_of_a_deep_and_quick_wave_are_named`.
+**A deep wave.** Of 24 made-up jobs, 20 were then named and priced. In two, a deep wave passes through all ranks every 40 steps, and the slow ranks were only part of the imbalance.
+The ceiling was measured above the median, which swings from 6.4 to 7.8 ms with that wave, so a steady crest of 10 ms seemed to reach 11.2. If that measure finds nothing, loads are now taken as they are.
+A slowdown of all ranks would pass that ceiling too, so the heaviest load must rise by half as much again as the mean one.
 
-**Tests.** `moving::ranks_that_pass_the_crest_of_a_moving_load_are_named_and_priced` and `judged::a_late_fault_under_a_travelling_load_is_found_and_priced`. The judge draws such jobs from seed 139000000 on.
+Measuring from the mean was tried first. The fault lifts the mean too, which left a gap of 11% for a bar of 12% in the job with more scatter.
+
+**Flags that left a rank out.** The judge's 140001419 and 144000443 were missed though the ceiling found their ranks. The flags selected delays by size, and in the first the band ended just below one rank's, so mending gained nothing.
+Ranks that pass the ceiling now have all their delays in those steps mended.
+
+**Open.** Loads that are drawn anew in every step, evenly from a tenth of the greatest or more, now have a test and hold. But if each rank is drawn to be either light or over three times as heavy, ranks that pass the heavy ones by 24% are not named.
+The table's bar for a delay is then over twice the median, so they have no entries, and the ceiling sees only entries. A cure needs each step's heaviest ranks in the table. No answer denies the fault: it is part of the imbalance.
+The expected failure is `moving::ranks_that_pass_a_load_that_leaps_between_light_and_heavy_are_named`.
+
+**Tests.** `moving::ranks_that_pass_the_crest_of_a_moving_load_are_named_and_priced`, its like for a deep and quick wave and for loads that are drawn anew in every step, and `judged::a_late_fault_under_a_travelling_load_is_found_and_priced`. The judge draws such jobs from seed 139000000 on.

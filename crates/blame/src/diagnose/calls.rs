@@ -144,7 +144,7 @@ impl Calls {
         let calls = case.spans(own.clone().filter(|it| it.column.kind == TimeKind::Calls));
         // A rank that is slower for long is so in its compute too, where its links are not.
         let mut stretches = joined(calls.iter().map(|it| it.phases.clone()));
-        stretches.retain(|it| it.clone().count() > FEWEST && case.plan.nodes.len() > 1);
+        stretches.retain(|it| it.clone().count() >= FEWEST && case.plan.nodes.len() > 1);
         let rank = delays[0].rank;
         let outside = case.spans(own.clone().filter(|it| it.column.kind != TimeKind::Calls));
         // A call in which it alone froze is its own in any case.

@@ -152,7 +152,8 @@ impl Case<'_> {
         let mut mends = match suspect.entries {
             Entries::Delays(Some(Stage::Steps)) => {
                 // Several ranks' steps may differ, and each has other delays in the others' steps.
-                let is_exact = ranks.len() == 1 || suspect.line.steps < FEWEST as u32;
+                let is_exact =
+                    ranks.len() == 1 || suspect.has_all_sizes || suspect.line.steps < FEWEST as u32;
                 let over_ns = (!is_exact).then(|| round(*suspect.sizes_ns.start(), false));
                 let under_ns = just_above(*suspect.sizes_ns.end()).filter(|_| !is_exact);
                 let mend = self.delays_of(suspect).losing(over_ns, under_ns);

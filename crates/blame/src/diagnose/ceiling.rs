@@ -2,6 +2,7 @@
 //!
 //! Where the load moves, any rank lies far above the median now and then, so a fault's delays look like everybody's.
 //! But the heaviest rank of a step, which sets its length, keeps below a ceiling. What passes that is not the load.
+//! Both are measured from the median rank. A deep wave moves that too, so they are then measured as they are.
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -13,7 +14,8 @@ use ripplecast_trace::RankId;
 
 use super::case::Case;
 use super::lines::{Line, Span};
-use super::thresholds::{FEWEST, SPELL_STEPS};
+use super::thresholds::{ALIKE, FEWEST, SPELL_STEPS};
+use crate::stats::median_ns;
 
 /// The stretch around the highest value that lies furthest above all others, if it does so wholly, and clearly in the
 /// mean. The highest of the others comes with it.
@@ -41,6 +43,14 @@ fn highest_stretch(values: &[i64]) -> Option<(Range<usize>, i64)> {
         }
     }
     found
+}
+
+/// Ranks that pass the ceiling in some steps.
+struct Passing {
+    ranks: Vec<RankId>,
+    steps: Range<usize>,
+    /// The share by which the heaviest load is then above its usual one.
+    rise: f64,
 }
 
 impl Case<'_> {
@@ -77,7 +87,35 @@ impl Case<'_> {
                 heaviest_ns[step] = heaviest_ns[step].max(level_ns + ns);
             }
         }
-        heaviest_ns.iter_mut().for_each(|ns| *ns = peers.step_ns + steady_ns.max(*ns));
+        heaviest_ns.iter_mut().for_each(|ns| *ns = steady_ns.max(*ns));
+        heaviest_ns.iter().any(|&ns| ns > 0).then_some(())?;
+        let as_they_are = || {
+            let steps_ns =
+                self.table.compute_by_step(self.plan, self.table.peers_index(peers.ranks[0]));
+            let [medians_ns, means_ns] =
+                [0, 1].map(|at| steps_ns.iter().map(|both| both[at]).collect_vec());
+            let usual_ns = median_ns(means_ns.iter().copied());
+            let passing = self.passing(peers, &heaviest_ns, (usual_ns, &medians_ns))?;
+            // Where all ranks turn slow, the mean one rises as far as the heaviest does.
+            let mean_ns = median_ns(means_ns[passing.steps.clone()].iter().copied());
+            (ALIKE * (mean_ns as f64 / usual_ns as f64 - 1.) < passing.rise).then_some(passing)
+        };
+        let medians_ns = vec![peers.step_ns; heaviest_ns.len()];
+        let Passing { ranks, steps, .. } =
+            self.passing(peers, &heaviest_ns, (peers.step_ns, &medians_ns)).or_else(as_they_are)?;
+        Some((ranks, group.phase_at(steps.start).0..=group.phase_at(steps.end - 1).0))
+    }
+
+    /// Takes how far the heaviest rank lies above the median one in each step, an even load, and the median rank's
+    /// in each step beside that.
+    fn passing(
+        &self,
+        peers: &PeerGroup,
+        above_ns: &[i64],
+        (even_ns, medians_ns): (i64, &[i64]),
+    ) -> Option<Passing> {
+        let heaviest_ns =
+            above_ns.iter().zip(medians_ns).map(|(ns, median_ns)| ns + median_ns).collect_vec();
         // A single stall is no load.
         let middle = |step: usize| {
             let first = step.saturating_sub(1).min(heaviest_ns.len() - FEWEST);
@@ -86,7 +124,7 @@ impl Case<'_> {
         let loads_ns = (0..heaviest_ns.len()).filter_map(middle).collect_vec();
         let (steps, ceiling_ns) = highest_stretch(&loads_ns)?;
         // Only a load that many ranks carry in most steps could be taken for a fault, and a fault for it.
-        let is_uneven = |ns: i64| ns as f64 >= (1. + WIDE_GAP) * peers.step_ns as f64;
+        let is_uneven = |ns: i64| ns as f64 >= (1. + WIDE_GAP) * even_ns as f64;
         let others_ns = loads_ns[..steps.start].iter().chain(&loads_ns[steps.end..]);
         let slow = self.table.slow_ranks();
         let carriers = peers.ranks.iter().filter(|&rank| {
@@ -102,11 +140,14 @@ impl Case<'_> {
         let passes = |rank: &RankId| {
             let (level_ns, delays_ns) = self.above_peers_ns(*rank);
             let inside_ns =
-                delays_ns.range(steps.clone()).map(|it| peers.step_ns + level_ns + it.1);
+                delays_ns.range(steps.clone()).map(|(&step, ns)| medians_ns[step] + level_ns + ns);
             inside_ns.filter(|&ns| ns > ceiling_ns).count() >= FEWEST.max(steps.len() / 4)
         };
         let ranks = peers.ranks.iter().copied().filter(passes).collect_vec();
-        Some((ranks, group.phase_at(steps.start).0..=group.phase_at(steps.end - 1).0))
+        let usual_ns =
+            median_ns(loads_ns[..steps.start].iter().chain(&loads_ns[steps.end..]).copied());
+        let rise = median_ns(loads_ns[steps.clone()].iter().copied()) as f64 / usual_ns as f64 - 1.;
+        Some(Passing { ranks, steps, rise })
     }
 
     /// For each group of peers that has such ranks: their delays in those steps, rank by rank.

@@ -21,7 +21,7 @@ use super::paces::Paces;
 use super::stretches;
 use super::thresholds::{
     ALIKE, DENSE_SHARE, FEW_RANKS, FEWEST, MOVING_STEPS, ONE_MOVER, OTHER_KIND, SLIGHT_PARTS,
-    WIDEST_LINE,
+    SPELL_STEPS, WIDEST_LINE,
 };
 use crate::ranges::joined;
 use crate::slow::in_any;
@@ -80,6 +80,8 @@ pub(super) struct Suspect {
     pub is_of_nodes: bool,
     /// Whether it is a distinct stretch of each of its ranks' steps.
     pub is_stretch: bool,
+    /// Whether it has all that its ranks lost in its steps, of whatever size.
+    pub has_all_sizes: bool,
     /// The distinct stretches of its ranks that other suspects have. Its clauses leave those out.
     pub spared: Spared,
     /// For calls: what other step groups lost in theirs at the same time. For slowdowns: other members' like ones.
@@ -99,6 +101,7 @@ impl Suspect {
             has_calls: true,
             is_of_nodes: false,
             is_stretch: false,
+            has_all_sizes: false,
             spared: Spared::new(),
             elsewhere: Vec::new(),
         }
@@ -122,6 +125,7 @@ impl Suspect {
             has_calls: all.iter().all(|it| it.has_calls),
             is_of_nodes: all.iter().all(|it| it.is_of_nodes),
             is_stretch: all.iter().all(|it| it.is_stretch),
+            has_all_sizes: all.iter().all(|it| it.has_all_sizes),
             spared: all.iter().flat_map(|it| it.spared.clone()).collect(),
             elsewhere: all.into_iter().flat_map(|it| it.elsewhere).collect(),
         }
@@ -483,6 +487,7 @@ impl Case<'_> {
         let entries = Entries::Delays(Some(Stage::Steps));
         let suspect = |(rank, line): (RankId, Line)| Suspect {
             is_stretch: true,
+            has_all_sizes: true,
             has_calls: false,
             ..Suspect::new(entries, vec![rank], line)
         };
@@ -505,6 +510,36 @@ impl Case<'_> {
         all
     }
 
+    /// A slower file system adds to each call, so a step with more of them loses more by the same fault.
+    fn lines_of_slowdowns(&self, kind: TimeKind, slowdowns: &[&Slowdown], steps: u32) -> Vec<Line> {
+        let spans = self.slowdown_spans(slowdowns.iter().copied());
+        if kind != TimeKind::Files {
+            // Two spells of one size are one finding, as more of them are.
+            let is_spell = |line: &Line| line.steps >= SPELL_STEPS && line.phases().len() == 1;
+            let lines = divide(spans, steps).into_iter().coalesce(|one, next| {
+                match is_spell(&one)
+                    && is_spell(&next)
+                    && are_alike(one.step_ns(), next.step_ns(), ALIKE)
+                {
+                    true => Ok(Line::new([one.spans, next.spans].concat())),
+                    false => Err((one, next)),
+                }
+            });
+            return lines.collect();
+        }
+        let calls = slowdowns.iter().map(|it| (it.phase.0, it.median.pieces.max(1) as i64));
+        let calls = calls.into_grouping_map().sum();
+        let of_a_call = spans.iter().flat_map(|span| {
+            let part =
+                |at: u32| Span { phases: at..=at, step_ns: (span.step_ns / calls[&at]).max(1) };
+            span.phases.clone().map(part)
+        });
+        let whole = |line: Line| {
+            Line::new(line.phases().iter().flat_map(|it| within(&spans, it)).collect())
+        };
+        divide(of_a_call.collect(), steps).into_iter().map(whole).collect()
+    }
+
     fn of_slowdowns(&self) -> Vec<Suspect> {
         let key = |it: &&Slowdown| {
             let is_rare = 2 * it.ranks as usize <= self.table.peers[it.peers as usize].ranks.len();
@@ -523,8 +558,8 @@ impl Case<'_> {
             };
             let ranks = peers.ranks.iter().copied().filter(runs_it).collect_vec();
             let steps = self.plan.groups[peers.group].steps.len() as u32;
-            let lines = divide(self.slowdown_spans(slowdowns.into_iter()), steps).into_iter();
-            let lines = lines.filter(|_| !ranks.is_empty());
+            let lines = self.lines_of_slowdowns(kind, &slowdowns, steps);
+            let lines = lines.into_iter().filter(|_| !ranks.is_empty());
             found.extend(lines.map(|line| {
                 Suspect::new(Entries::Slowdowns { kind, region }, ranks.clone(), line)
             }));

@@ -316,13 +316,16 @@ fn steps_that_are_found_for_the_wrong_ranks_hide_no_loss() {
 
 #[test]
 fn a_late_fault_under_a_travelling_load_is_found_and_priced() {
-    for_each_seed("139000168,139000315,139000515,139000609,139000610,139000687", |seed| {
-        let job = Mixed::draw(seed);
-        let (_, marks, false_claims) = diagnosed(&job);
-        let marks = Vec::from_iter(marks.iter().map(|it| it.mark));
-        assert!(job.to_string().contains("travelling-load") && false_claims.is_empty());
-        assert_eq!(marks, [Mark::Found, Mark::Priced, Mark::Counted], "seed {seed}");
-    });
+    for_each_seed(
+        "139000168,139000315,139000515,139000609,139000610,139000687,140001419",
+        |seed| {
+            let job = Mixed::draw(seed);
+            let (_, marks, false_claims) = diagnosed(&job);
+            let marks = Vec::from_iter(marks.iter().map(|it| it.mark));
+            assert!(job.to_string().contains("travelling-load") && false_claims.is_empty());
+            assert_eq!(marks, [Mark::Found, Mark::Priced, Mark::Counted], "seed {seed}");
+        },
+    );
 }
 
 #[test]
@@ -372,6 +375,23 @@ fn a_sound_non_blocking_reduce_is_no_fault() {
 #[should_panic(expected = "a wrong rank is named")]
 fn scatter_is_no_series_of_stalls() {
     assert_ne!(score(132000958).0, Outcome::WrongRank, "a wrong rank is named");
+}
+
+/// In the first two, steps with two writes lose twice as much. In the third, one rank's calls show most of a slower network.
+#[test]
+fn one_slower_file_system_or_network_is_one_finding() {
+    for_each_seed("132002086,132004657,140001284", |seed| {
+        let (_, marks, false_claims) = diagnosed(&Mixed::draw(seed));
+        assert!(marks.iter().all(|it| !it.mark.is_miss()) && false_claims.is_empty(), "{seed}");
+    });
+}
+
+/// One of the misses of `diagnose` in fresh-programs-are-misread.
+#[test]
+#[should_panic(expected = "a slowdown is invented")]
+fn a_fault_under_a_travelling_load_makes_no_slowdown_of_most_ranks() {
+    let marks = diagnosed(&Mixed::draw(140000211)).1;
+    assert!(marks.iter().all(|marked| marked.mark != Mark::Invented), "a slowdown is invented");
 }
 
 /// One of two writes is slow in the first, and all three are in the others.

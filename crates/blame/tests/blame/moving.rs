@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::f64::consts::TAU;
 
-use ripplecast_blame::answer::{CauseKind, FindingKind};
+use ripplecast_blame::answer::{CauseKind, Diagnosis, FindingKind};
 use ripplecast_trace::Step;
 
 use crate::books::scatter_ns;
@@ -64,19 +64,89 @@ fn ranks_that_pass_the_crest_of_a_moving_load_are_named_and_priced() {
     }
 }
 
+#[test]
+fn ranks_that_pass_the_crest_of_a_deep_and_quick_wave_are_named_and_priced() {
+    type Load = fn(u32, u32) -> f64;
+    let loads: [Load; 4] = [
+        |rank, step| 0.65 + 0.35 * (TAU * (f64::from(rank) / 128. + f64::from(step) / 40.)).sin(),
+        |rank, step| 0.8 + 0.2 * drawn([13, rank, step]),
+        |rank, step| 0.65 + 0.35 * drawn([13, rank, step]),
+        |rank, step| 0.55 + 0.45 * drawn([13, rank, step]),
+    ];
+    for ((at, load), scatter_us) in itertools::iproduct!(loads.into_iter().enumerate(), [50, 500]) {
+        let [sound, slowed, all] = [(1., 1.), (1.55, 1.), (1.3, 1.3)].map(|(pace, others)| {
+            loaded([128, 60], scatter_us * US, |rank, step| match (rank, step >= 50) {
+                (24..40, is_late) => 0.8 * if is_late { pace } else { 1. },
+                (_, is_late) => load(rank, step) * if is_late { others } else { 1. },
+            })
+        });
+        let (found, lost_ns) =
+            (slowed.run.diagnose().unwrap(), slowed.total_ns() - sound.total_ns());
+        let planted = (FindingKind::Slow, Vec::from_iter(24..40), [50, 59]);
+        assert!(faults(&found).contains(&planted), "{at} {scatter_us}: {found:?}");
+        let named = found
+            .findings
+            .iter()
+            .find(|it| it.kind == FindingKind::Slow && it.first_step == Some(Step(50)));
+        assert_near(named.unwrap().gain_ns.0, lost_ns, lost_ns / 10);
+        // Where all ranks turn slow, those at the crest are no more at fault than the others.
+        let of_all = faults(&all.run.diagnose().unwrap());
+        assert!(
+            of_all.iter().all(|fault| fault.0 == FindingKind::Slowdown || fault.2[0] < 48),
+            "{of_all:?}"
+        );
+    }
+}
+
+/// In every step, each rank but the slow ones is drawn to be light or heavy. So the median leaps between the two.
+fn light_or_heavy() -> Diagnosis {
+    let built = loaded([128, 60], 50 * US, |rank, step| match rank {
+        24..40 => 0.8 * if step >= 50 { 1.55 } else { 1. },
+        _ => 0.3 + 0.7 * f64::from(drawn([13, rank, step]) > 0.),
+    });
+    built.run.diagnose().unwrap()
+}
+
+#[test]
+fn a_median_that_leaps_between_light_and_heavy_ranks_is_no_slowdown() {
+    let found = faults(&light_or_heavy());
+    assert!(found.iter().all(|fault| fault.0 != FindingKind::Slowdown), "{found:?}");
+}
+
 /// The open part of new-fault-hides-in-uneven-load.
 #[test]
 #[should_panic(expected = "the slow ranks are not named")]
-fn ranks_that_pass_the_crest_of_a_deep_and_quick_wave_are_named() {
-    let built = loaded([128, 60], 50 * US, |rank, step| match rank {
-        24..40 => 0.8 * if step >= 50 { 1.55 } else { 1. },
-        _ => 0.65 + 0.35 * (TAU * (f64::from(rank) / 128. + f64::from(step) / 40.)).sin(),
-    });
+fn ranks_that_pass_a_load_that_leaps_between_light_and_heavy_are_named() {
     let planted = (FindingKind::Slow, Vec::from_iter(24..40), [50, 59]);
-    assert!(
-        faults(&built.run.diagnose().unwrap()).contains(&planted),
-        "the slow ranks are not named"
-    );
+    assert!(faults(&light_or_heavy()).contains(&planted), "the slow ranks are not named");
+}
+
+/// Loads rise from rank to rank. In the first job only the lightest turn slow, and move the median. In its
+/// counterpart all ranks do, and move it about as far.
+#[test]
+fn light_ranks_that_turn_slow_are_no_slowdown_of_most_ranks() {
+    for (light, pace, scatter_us) in itertools::iproduct!([3, 4, 5], [1.3, 1.5], [0, 300]) {
+        let [sound, few, all] = [(0, 1.), (light, pace), (12, 1.11)].map(|(slow, pace)| {
+            loaded([12, 100], scatter_us * US + 1, |rank, step| {
+                (3. + 0.1 * f64::from(rank)) * if rank < slow && step >= 50 { pace } else { 1. }
+            })
+        });
+        for (built, is_of_all) in [(few, false), (all, true)] {
+            let (found, lost_ns) =
+                (built.run.diagnose().unwrap(), built.total_ns() - sound.total_ns());
+            let has_slowdown = found.findings.iter().any(|it| it.kind == FindingKind::Slowdown);
+            assert_eq!(has_slowdown, is_of_all, "{light} {pace} {scatter_us}");
+            let late = found
+                .findings
+                .iter()
+                .filter(|it| it.kind.is_fault() && it.last_step == Some(Step(99)));
+            let late = Vec::from_iter(late.filter(|it| it.first_step >= Some(Step(48))));
+            assert!(is_of_all || late.iter().flat_map(|it| &it.ranks).all(|rank| rank.0 < light));
+            // What a rank adds is no finding if that is under 1% of the run.
+            let gain_ns = late.iter().map(|it| it.gain_ns.0).sum::<i64>();
+            assert_near(gain_ns, lost_ns, built.total_ns() / 100);
+        }
+    }
 }
 
 #[test]
