@@ -35,5 +35,9 @@ The pass runs only for slowdowns that may be worth a finding, and are within fou
 | The pass, on steps in a row | With scatter, the older rules cut the stretch into pieces too small for it, and "8% longer in 24 steps" stayed. Pieces up to eight steps apart are now one |
 | Only where ranks have delays | Where each rank is drawn to be light or heavy, the scatter is too wide for delays, and a median that leapt was "227% longer" |
 | Usual steps from both sides | They mix two deals of the work, so more ranks seem to have risen, and a later deal was one more slowdown |
+| For any number of ranks | In the LAMMPS trace of four ranks, a slowdown that was planted on all (144000014 or 144000023) lost 145 of its 505 steps, and was no longer named. The pass now needs eight ranks, so smaller groups keep the old error. That trace was not run again |
 
 If all ranks rise by under a third of what the median does, that rise is in no finding. `moving::light_ranks_that_turn_slow_are_no_slowdown_of_most_ranks` has twelve such jobs, each beside one in which all ranks turn slow.
+
+**Real traces are still open.** On fresh seeds 144000000..144000029, `benches/planted.py` prices 79 of 90 faults within 25%, both before and after that pass. Six of the eleven misses slow all ranks of a LAMMPS trace.
+Most are the two truths above, as far as earlier seeds show, but these were not read. The judge's `diagnose` on 144000000..144000499 has the same misses as before, less one.

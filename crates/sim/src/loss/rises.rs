@@ -19,6 +19,8 @@ use super::thresholds::{FEWEST, STEP_PARTS, USUAL_PARTS};
 
 /// A rank rose with the median if it did by one part in so many of that.
 const RISE_PARTS: i64 = 3;
+/// Among fewer ranks, a few hiccups in the usual steps could outvote a slowdown of all.
+const FEWEST_RANKS: u32 = 8;
 /// So many usual steps are read: the last before the slow ones, or else the first after them.
 const USUAL_STEPS: usize = 16;
 /// Under half of the ranks move the median by at most its distance from the heaviest rank. That is taken to be up
@@ -121,7 +123,7 @@ impl LossTable {
             let doubtful = stretches.filter(|slow| {
                 let lasts =
                     slow.len() >= FEWEST && place(slow[slow.len() - 1].1) + 2 >= series.len();
-                slow[0].1.ranks as usize >= FEWEST
+                slow[0].1.ranks >= FEWEST_RANKS
                     && (lasts || slow.iter().map(|step| step.0.excess_ns).sum::<i64>() >= least_ns)
                     && 2 * slow.iter().filter(may_be_moved).count() > slow.len()
             });
