@@ -36,6 +36,7 @@ class Slice:
     answering: frozenset[str]
     asking: frozenset[str]
     call_bytes: dict[str, int]
+    answered: dict[str, int]
 
     @property
     def cpu(self) -> float:
@@ -76,12 +77,12 @@ def slices_of(samples: list[Json], began: float, has_own_machine: bool) -> list[
     slices = []
     for before, after in zip(samples, samples[1:], strict=False):
         grown = {key: (after[key] - before[key]) / 1e9 for key in after if key.endswith("_ns")}
-        answered, call_bytes = set(), {}
+        answered, call_bytes = {}, {}
         for name, counts in after["calls"].items():
             earlier = calls.get(name, {"answered": 0, "bytes": 0})
             call_bytes[name] = counts["bytes"] - earlier["bytes"]
             if counts["answered"] > earlier["answered"]:
-                answered.add(name)
+                answered[name] = counts["answered"] - earlier["answered"]
         calls.update(after["calls"])
         of_jobs = {name: it for name, it in calls.items() if not name.startswith(CHATTER)}
         others = grown["machine_busy_ns"] - grown["cpu_ns"]
@@ -99,6 +100,7 @@ def slices_of(samples: list[Json], began: float, has_own_machine: bool) -> list[
                 ),
                 asking=frozenset(name for name, it in of_jobs.items() if it["asking"]),
                 call_bytes=call_bytes,
+                answered=answered,
             )
         )
     return slices

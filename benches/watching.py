@@ -3,14 +3,15 @@
 
 Each job is --minutes old when it is first watched. One rank then turns slow by 5% of a step, and
 later hangs for 45 s. `why` is asked about that once the job has ended. --ranks is the sum, and a
-rank makes 167 events a second. With RIPPLECAST_URL it uses that cluster, and has no CPU times.
+rank makes 167 events a second. Every 32 ranks upload as one host's agent does. With RIPPLECAST_URL
+it uses that cluster. The first share also prints the load of the leader and the other servers.
 
 Each wait counts from the time of day at which its cause lies in the finished trace, so it also has
 any lag of the generator or the upload.
 
     watching.py --jobs 1 --ranks 4096 --minutes 60    # against --minutes 5
     watching.py --jobs 100 --ranks 60000 --servers 4 --kill
-    watching.py --jobs 200 --ranks 720000 --share 0/8 --save 0.json  # on each of 8 clients
+    watching.py --jobs 200 --ranks 720000 --share 0/16 --save 0.json  # on each of 16 clients
     watching.py --report ?.json
 """
 
@@ -18,6 +19,8 @@ import argparse
 import json
 import os
 import random
+import re
+import resource
 import signal
 import subprocess
 import sys
@@ -32,6 +35,8 @@ from math import ceil, inf
 from pathlib import Path
 from threading import Timer
 
+import load
+from activity import recording
 from cluster import Cluster, Json, arguments, children_cpu_seconds, cluster
 
 STEP_S = 0.4218
@@ -42,6 +47,8 @@ SLOW_STEPS = 150
 HANG_S = 45
 LAST_STEPS = 40
 LARGEST = 65536
+# Jobs start within this time.
+START_S = 10
 
 
 @dataclass
@@ -65,6 +72,7 @@ class Seen:
     ranks: int
     slow_s: float = inf
     hang_s: float = inf
+    sealed_s: float = inf
     why_s: float = inf
     false_alarms: int = 0
     fell_silent: bool = False
@@ -98,13 +106,13 @@ def shown_if_error(text: str) -> str:
 def follow(site: Cluster, options: argparse.Namespace, job: int, ranks: int) -> Seen:
     draw, name = random.Random(options.seed + job), f"job{options.seed}-{job}"
     deadline = time.time() + options.limit
-    time.sleep(draw.uniform(0, 10) if options.jobs > 1 else 0)
+    time.sleep(draw.uniform(0, START_S) if options.jobs > 1 else 0)
     calm = round(options.calm / STEP_S * draw.uniform(1, 1.5))
     slow = round(60 * options.minutes / STEP_S) + calm
     hang = slow + SLOW_STEPS
     stalls = [(step, SLOWER_S) for step in range(slow, hang)] + [(hang, HANG_S)]
     line = f"generate ocean --name {name} --ranks {ranks} --steps {hang + LAST_STEPS}"
-    line += f" --seed {options.seed + job}"
+    line += f" --seed {options.seed + job} --agents"
     line += f" --pace-last {(calm + SLOW_STEPS + LAST_STEPS) * STEP_S:.0f}s"
     line += "".join(f" --stall rank={RANK},step={step},for={s * 1e3:.0f}ms" for step, s in stalls)
 
@@ -113,7 +121,7 @@ def follow(site: Cluster, options: argparse.Namespace, job: int, ranks: int) -> 
             yield from (json.loads(text) for text in child.stdout or [] if text.startswith("{"))
 
     def watch() -> list[Look]:
-        each = replies(f"watch {name}")
+        each = replies(f"watch {name}") if options.watch else []
         return [Look(time.time(), site.cpu_seconds(), it) for it in each if "state" in it]
 
     with ThreadPoolExecutor(1) as pool, command(site, line, deadline) as generator:
@@ -124,7 +132,7 @@ def follow(site: Cluster, options: argparse.Namespace, job: int, ranks: int) -> 
         if epoch is None:
             return Seen(ranks)
         looks = pool.submit(watch)
-        list(lines)
+        sealed = re.search(r"Sealed ([\d.]+) s", "".join(lines))
         origins = [it.get("origin") or {} for it in replies(f"why {name} --step {hang}")]
         why_at = time.time() if [it.get("rank") for it in origins] == [RANK] else inf
         steps = [step for it in replies(f"steps {name}") for step in it.get("steps", [])]
@@ -132,7 +140,9 @@ def follow(site: Cluster, options: argparse.Namespace, job: int, ranks: int) -> 
     # If the trace was not built in time, its plan is within half a second.
     extra_s = dict(stalls)
     planned = accumulate(STEP_S + extra_s.get(step, 0) for step in range(hang + LAST_STEPS))
-    return judge(ranks, looks.result(), [epoch + it for it in ends or planned], why_at)
+    seen = judge(ranks, looks.result(), [epoch + it for it in ends or planned], why_at)
+    seen.sealed_s = float(sealed[1]) if sealed else inf
+    return seen
 
 
 def judge(ranks: int, looks: list[Look], ends: list[float], why_at: float) -> Seen:
@@ -186,13 +196,19 @@ def play(options: argparse.Namespace) -> list[Seen]:
     if os.environ.get("RIPPLECAST_URL"):
         servers = nullcontext(Cluster(options.binary, dict(os.environ), []))
     with servers as site, ThreadPoolExecutor(options.jobs) as pool:
-        own = share_of(sizes, client, clients)
-        jobs = [pool.submit(follow, site, options, job, sizes[job]) for job in own]
-        if options.kill:
-            time.sleep(options.calm + 20)
-            victim = random.Random(options.seed).randrange(len(site.pids))
-            os.kill(site.pids.pop(victim), signal.SIGKILL)
-        seen = [job.result() for job in jobs]
+        is_recorded = client == 0 and options.load
+        with recording(site.environment, 1000) if is_recorded else nullcontext() as made:
+            own, began = share_of(sizes, client, clients), time.monotonic()
+            jobs = [pool.submit(follow, site, options, job, sizes[job]) for job in own]
+            if options.kill:
+                time.sleep(options.calm + 20)
+                victim = random.Random(options.seed).randrange(len(site.pids))
+                os.kill(site.pids.pop(victim), signal.SIGKILL)
+            seen = [job.result() for job in jobs]
+        if made:
+            end = began + options.calm + SLOW_STEPS * STEP_S
+            is_local = "//127.0.0." in site.environment["RIPPLECAST_URL"]
+            load.report(made, began + 3 * START_S, end, is_local)
     print(f"Seed {options.seed}. The clients took {children_cpu_seconds():.0f} CPU s.")
     return seen
 
@@ -204,6 +220,7 @@ def report(seen: list[Seen]) -> None:
         ("Slow rank named after", [(it.slow_s, it.ranks) for it in seen]),
         ("Hang named after", [(it.hang_s, it.ranks) for it in seen]),
         ("Age of the answer", [(age, it.ranks) for it in seen for age in it.ages_s]),
+        ("From the end to the seal", [(it.sealed_s, it.ranks) for it in seen]),
         ("From the end to a right `why`", [(it.why_s, it.ranks) for it in seen]),
     ]:
         middle, high, worst = (sorted(waits)[ceil(len(waits) * at) - 1] for at in (0.5, 0.95, 1))
@@ -230,7 +247,11 @@ def main() -> None:
     parser.add_argument("--servers", type=int, default=4)
     parser.add_argument("--threads", type=int)
     parser.add_argument("--kill", action="store_true", help="a local server, as the faults begin")
+    parser.add_argument("--no-watch", dest="watch", action="store_false", help="only upload")
+    parser.add_argument("--no-load", dest="load", action="store_false", help="as for 0.6.0")
     options = parser.parse_args()
+    # Each host has connections of its own.
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     if options.report:
         seen = [Seen(**job) for file in options.report for job in json.loads(file.read_text())]
     else:

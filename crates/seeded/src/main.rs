@@ -8,6 +8,7 @@
 //! Each seed has a process of its own. It exits with 1 if any failed.
 
 mod calls;
+mod centre;
 mod client;
 mod cluster;
 mod delays;
@@ -102,6 +103,8 @@ enum Check {
     Rush,
     /// Such voters get twice the jobs that they can take, with no election and no failed job
     Overload,
+    /// Watched jobs upload as they run, also through faults, and cost the leader little
+    Centre,
     /// Runs go on while a tenth of the machines is cut off
     Outage,
     /// A build whose slices take no proxy gives the same graph through a machine's fault
@@ -300,6 +303,7 @@ impl Cli {
                 scale::stoppage(scale::settings(servers.or(Some(30))), &history, seed, rng)?
             }
             Check::Overload => overload::run(scale::settings(servers), &history, seed, rng)?,
+            Check::Centre => centre::run(servers.unwrap_or(70), &history, seed, rng)?,
             Check::Rush => scale::rush(scale::settings(servers), &history)?,
             Check::Outage => scale::outage(scale::settings(servers), &history, rng)?,
         };

@@ -126,6 +126,11 @@ fn heartbeats_pass_the_calls_that_wait_for_a_very_slow_leader() {
 }
 
 #[test]
+fn a_centres_jobs_cost_the_leader_little_and_upload_through_its_death() {
+    run(&["centre", "0..3"]);
+}
+
+#[test]
 fn lost_tiles_are_copied_again_by_servers_that_have_restarted() {
     run(&["losses", "0..4"]);
 }

@@ -2,6 +2,8 @@
 //!
 //! Each host has an [`Uploader`] and connections of its own, and none waits for another.
 
+use std::ops::Range;
+
 use ripplecast_trace::{Chunk, ChunkSink, RankDeclaration, RankId, SinkError, TraceHeader};
 
 use super::Uploader;
@@ -11,6 +13,7 @@ const STACK_BYTES: usize = 256 << 10;
 
 pub struct Hosts {
     name: String,
+    first_host: u32,
     ranks_per_host: u32,
     hosts: Vec<(Client, Uploader)>,
 }
@@ -18,13 +21,15 @@ pub struct Hosts {
 impl Hosts {
     pub fn new(
         name: &str,
-        ranks: u32,
+        ranks: Range<u32>,
         ranks_per_host: u32,
         connect: impl Fn() -> Result<Client, ApiError>,
     ) -> Result<Self, ApiError> {
         let host = |_| connect().map(|client| (client.clone(), Uploader::of_agent(client, name)));
-        let hosts = (0..ranks.div_ceil(ranks_per_host)).map(host).collect::<Result<_, _>>()?;
-        Ok(Self { name: name.into(), ranks_per_host, hosts })
+        let first_host = ranks.start / ranks_per_host;
+        let hosts = (first_host..ranks.end.div_ceil(ranks_per_host)).map(host);
+        let hosts = hosts.collect::<Result<_, _>>()?;
+        Ok(Self { name: name.into(), first_host, ranks_per_host, hosts })
     }
 
     /// Has each host send what it has been given, and waits for none.
@@ -65,7 +70,7 @@ impl Hosts {
     }
 
     fn of(&self, rank: RankId) -> &Uploader {
-        &self.hosts[(rank.0 / self.ranks_per_host) as usize].1
+        &self.hosts[(rank.0 / self.ranks_per_host - self.first_host) as usize].1
     }
 }
 

@@ -75,7 +75,7 @@ impl JobClock for RealTime<'_> {
     }
 }
 
-/// Ends all hosts of a whole job at once, and says how long its trace then stayed open. It asks for no seal itself.
+/// Ends all hosts at once, and says how long the trace then stayed open. It asks for no seal itself.
 pub fn end(client: &Client, name: &str, hosts: &Hosts, header: &TraceHeader) -> anyhow::Result<()> {
     let (ended, has_failed) = (Instant::now(), OnceLock::new());
     std::thread::scope(|scope| {

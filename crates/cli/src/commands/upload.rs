@@ -184,8 +184,8 @@ pub struct Generate {
     /// The same for only this much of the job's end, such as 300s. The rest is uploaded at once
     #[arg(long, value_name = "TIME", value_parser = |text: &str| duration_ns(text).map(Nanos))]
     pace_last: Option<Nanos>,
-    /// Upload each node's ranks over connections of their own, as the recorder's agents do, to try a cluster under load
-    #[arg(long, conflicts_with = "part")]
+    /// Upload each node's ranks over connections of their own, as the recorder's agents do, and wait for the seal
+    #[arg(long)]
     agents: bool,
     /// Upload one of N shares of the ranks. The last client to finish seals the trace
     #[arg(long, value_name = "I/N")]
@@ -219,7 +219,8 @@ impl Generate {
         let paced = self.pace_last.or(self.pace.then_some(Pace::WHOLE_JOB));
         let connect =
             || ClientConfig::from_env().map_or(Ok(session.client.clone()), |it| Client::new(&it));
-        let hosts = || Hosts::new(&self.name, spec.ranks, spec.ranks_per_node, connect);
+        let hosts =
+            || Hosts::new(&self.name, spec.part.ranks(spec.ranks), spec.ranks_per_node, connect);
         let hosts = self.agents.then(hosts).transpose()?;
         let playing = Playing { paced, hosts: hosts.as_ref() };
         show(&session, &generate(&session.client, &self.name, &spec, playing, provenance)?, output)
