@@ -18,7 +18,6 @@ use super::readings::{Flight, Reading, usual_excess_ns};
 use super::ties::{Bans, Firmness, Tie};
 use super::track::{Half, Standing, Track};
 use super::wait::{Edges, Source, Wait, is_far_over};
-use crate::Making;
 use crate::habits::TELLING_NS;
 use crate::read::{Role, SPARSE};
 use crate::survey::synchronises;
@@ -225,14 +224,14 @@ impl<'a> Anchor<'a> {
             self.current.is_slow && self.meets_slow_node(kind, first_close);
         let has_open_costs = self.current.may_hide || self.current.is_slow || is_of_files;
         self.draft.rests_on_times |= self.current.may_hide;
-        if self.notes(End::Low) {
+        if self.draft.notes(End::Low, self.layout.making) {
             if has_open_costs && kind.idle_ns.is_none() {
                 self.read_anew(End::Low, files);
             } else if self.current.doubted > 0 || kind.idle_ns.is_some() {
                 self.note_low_end(edges);
             }
         }
-        if self.notes(End::High) {
+        if self.draft.notes(End::High, self.layout.making) {
             if kind.is_heard {
                 self.note_unawaited((call, kind), edges);
             } else if has_open_costs && !kind.may_be_work {
@@ -242,12 +241,6 @@ impl<'a> Anchor<'a> {
             }
         }
         Some((call.end_ns - self.current.ready_ns, Linked { edges: edges as u32, unlinked }))
-    }
-
-    /// Whether to note how an end differs. Unless its tiles are wanted, it is enough to know that it does.
-    #[inline(always)]
-    fn notes(&self, end: End) -> bool {
-        self.layout.making != Making::Likeliest || !self.draft.ends[end as usize].has_any()
     }
 
     /// A wait for a GPU counts as compute, so that its stalls are the rank's. It begins only once the device has done
@@ -337,7 +330,6 @@ impl<'a> Anchor<'a> {
         let is_in_doubt = kind.may_be_work || kind.idle_ns.is_some();
         (kind.closes > 0 && !is_in_doubt).then_some(())?;
         let (mut latest_ns, mut hop_ns) = (call.start_ns, 0);
-        let has_slow_nodes = !window.network.transfers.slow_nodes.is_empty();
         let is_in_time = |(_, entry): &(Source, Entry)| entry.start_ns < call.end_ns;
         let cause = |(source, Entry { start_ns, .. }), price| Cause {
             slot: layout.slot(window, source),
@@ -353,7 +345,7 @@ impl<'a> Anchor<'a> {
             let half = &track.halves[index];
             match half.role {
                 Role::Send if window.is_eager(half) && !window.doubts_handshake(half) => continue,
-                Role::Send | Role::Recv if has_slow_nodes && half.off_node => return None,
+                Role::Send | Role::Recv if window.meets_slow_node(rank, half) => return None,
                 Role::Send | Role::Recv => {}
                 Role::Collective(pattern) if synchronises(pattern) && is_plain(half) => {
                     let number = half.partner().filter(|_| half.peer != SPARSE)?;
@@ -489,10 +481,8 @@ impl<'a> Anchor<'a> {
     fn meets_slow_node(&self, kind: &Kind, first_close: usize) -> bool {
         let Self { window, rank, track, .. } = *self;
         let closes = first_close..first_close + kind.closes as usize;
-        let halves = closes.filter_map(|close| Some(&track.halves[track.closed_half(close)?]));
-        let mut ranks = halves.filter(|half| half.off_node).flat_map(|half| [rank, half.peer]);
-        let node = |rank: u32| window.recipe.plan.rank_node.get(rank as usize);
-        ranks.any(|rank| node(rank).is_some_and(|&node| window.network.slow_node(node).is_some()))
+        let mut halves = closes.filter_map(|close| track.closed_half(close));
+        halves.any(|half| window.meets_slow_node(rank, &track.halves[half]))
     }
 
     /// Adds the edge from the post of a file request that tests found unfinished. It lasts until the last of those.

@@ -15,6 +15,7 @@ use super::prices::Prices;
 use super::ties::{Bans, Tie};
 use super::track::Track;
 use super::{Carry, Matched};
+use crate::Making;
 use crate::health::Tally;
 use crate::table::Table;
 
@@ -58,6 +59,12 @@ impl Draft {
         self.edge_slot.reserve_exact(count);
         self.tile.edge_link.reserve_exact(count);
         self.tile.edge_cost = Durations::with_capacity(count);
+    }
+
+    /// Whether to note how an end differs. Unless its tiles are wanted, it is enough to know that it does.
+    #[inline(always)]
+    pub fn notes(&self, end: End, making: Making) -> bool {
+        making != Making::Likeliest || !self.ends[end as usize].has_any()
     }
 
     /// Takes back all but so many edges.
@@ -194,6 +201,7 @@ impl<'a> Drafter<'a> {
             draft.ends[End::Low as usize].leave_out_idle(track, first);
         }
 
+        prices.is_past_ends = !End::ALL.into_iter().any(|end| draft.notes(end, layout.making));
         let mut anchor =
             Anchor::new((window, layout, bans), (draft, prices), (rank, first), checks);
         let (mut halves, mut close) = (&track.halves[track.carried as usize..], 0);

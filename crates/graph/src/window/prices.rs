@@ -51,12 +51,14 @@ pub(super) struct Prices {
     prices: Vec<(Price, [i64; 2])>,
     /// Those used last, by a hash.
     terms: Box<[Terms; REMEMBERED]>,
+    /// Whether nothing more is noted about the ends, so that new links need no price there.
+    pub is_past_ends: bool,
 }
 
 impl Default for Prices {
     fn default() -> Self {
         let terms = Box::new([Terms::default(); REMEMBERED]);
-        Self { links: Table::default(), prices: Vec::new(), terms }
+        Self { links: Table::default(), prices: Vec::new(), terms, is_past_ends: false }
     }
 }
 
@@ -74,6 +76,9 @@ impl Prices {
     fn add(&mut self, window: &Matched, link: &Link) {
         let model_ns = window.network.anchored_ns(link);
         let changes_ns = End::ALL.map(|end| {
+            if self.is_past_ends {
+                return 0;
+            }
             let change_ns = window.network.hidden_change_ns(end, link);
             if change_ns.abs() > LEAST_DOUBT_NS.max(model_ns / 4) { change_ns } else { 0 }
         });

@@ -114,10 +114,18 @@ impl Matched<'_> {
         Link::new(kind, comm.nodes > 1, half.bytes)
     }
 
+    /// Whether a rank's half crosses to or from a slow node.
+    #[inline(always)]
+    pub(super) fn meets_slow_node(&self, rank: u32, half: &Half) -> bool {
+        let node = |rank: u32| self.recipe.plan.rank_node.get(rank as usize);
+        let is_slow = |rank| node(rank).is_some_and(|&node| self.network.slow_node(node).is_some());
+        !self.network.transfers.slow_nodes.is_empty() && half.off_node && (is_slow(rank) || is_slow(half.peer))
+    }
+
     /// A link of a rank's message, with the costs of its nodes if either is slow.
     #[inline]
     pub(super) fn with_own_cost(&self, rank: u32, half: &Half, link: Link) -> Link {
-        if !half.off_node || self.network.transfers.slow_nodes.is_empty() {
+        if !self.meets_slow_node(rank, half) {
             return link;
         }
         let nodes = [rank, half.peer].map(|rank| self.recipe.plan.rank_node[rank as usize]);
