@@ -119,7 +119,9 @@ impl Matched<'_> {
     pub(super) fn meets_slow_node(&self, rank: u32, half: &Half) -> bool {
         let node = |rank: u32| self.recipe.plan.rank_node.get(rank as usize);
         let is_slow = |rank| node(rank).is_some_and(|&node| self.network.slow_node(node).is_some());
-        !self.network.transfers.slow_nodes.is_empty() && half.off_node && (is_slow(rank) || is_slow(half.peer))
+        !self.network.transfers.slow_nodes.is_empty()
+            && half.off_node
+            && (is_slow(rank) || is_slow(half.peer))
     }
 
     /// A link of a rank's message, with the costs of its nodes if either is slow.

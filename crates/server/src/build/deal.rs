@@ -90,8 +90,8 @@ pub(super) fn evenly(windows: Range<u32>, seats: &[ServerId]) -> Vec<Run> {
     (0..count).map(run).collect()
 }
 
-/// Gives each server's seats the windows that it is the first to hold whole. None if a server
-/// lacks a seat, or if its windows lie apart.
+/// Gives each server's seats the windows that it is the first to hold whole. None unless each
+/// has one range of them and a seat. A trace with one shard and few cuts has few such servers.
 pub(super) fn as_held(placement: &Placement, seats: &[ServerId]) -> Option<Vec<Run>> {
     let (mut runs, mut seen) = (Vec::new(), BTreeSet::new());
     for rows in placement.rows.chunk_by(|a, b| a.main_holder() == b.main_holder()) {
@@ -100,7 +100,7 @@ pub(super) fn as_held(placement: &Placement, seats: &[ServerId]) -> Option<Vec<R
         let windows = rows[0].windows.start..rows[rows.len() - 1].windows.end;
         runs.extend(evenly(windows, Some(&own).filter(|own| !own.is_empty())?));
     }
-    Some(runs)
+    seats.iter().all(|seat| seen.contains(seat)).then_some(runs)
 }
 
 /// Gives the windows of each task, and the first window of each seat.

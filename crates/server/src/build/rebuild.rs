@@ -29,6 +29,8 @@ use super::{Cell, Graph, build_error, delivery, peers, room, spill};
 use crate::{Server, memory};
 
 const BLOCK_WINDOWS: u32 = 4;
+/// One server makes all the ends of a row, so longer blocks only save it warm-ups.
+const ENDS_BLOCK_WINDOWS: u32 = 8;
 /// Runs go forward in time, so this many later blocks of the row are started on other servers.
 const BLOCKS_AHEAD: usize = 8;
 
@@ -53,7 +55,10 @@ impl Request for Rebuild {
 async fn ask(server: &Arc<Server>, request: Rebuild) -> Result<Vec<Payload>, BuildError> {
     let graph = super::graph(server, request.trace).await.map_err(build_error)?;
     let window_bytes = graph.sliced.basis.recipe(server).await?.window_bytes();
-    let work = (request.trace.0 << 32 | u64::from(request.window.0 / BLOCK_WINDOWS), window_bytes);
+    let work = (
+        request.trace.0 << 32 | u64::from(request.window.0 / block_windows(request.making)),
+        window_bytes,
+    );
     let preferred = match request.making {
         Making::Ends => graph.placement.row(request.window).whole_holders(),
         _ => Vec::new(),
@@ -61,11 +66,16 @@ async fn ask(server: &Arc<Server>, request: Rebuild) -> Result<Vec<Payload>, Bui
     peers::call_any(server, work, &preferred, &request).await
 }
 
+fn block_windows(making: Making) -> u32 {
+    if making == Making::Ends { ENDS_BLOCK_WINDOWS } else { BLOCK_WINDOWS }
+}
+
 impl Graph {
     /// The windows that are made together with one.
     fn block_of(&self, window: WindowId, making: Making) -> Range<u32> {
-        let first = window.0 - window.0 % BLOCK_WINDOWS;
-        let (block, row) = (first..first + BLOCK_WINDOWS, &self.placement.row(window).windows);
+        let length = block_windows(making);
+        let first = window.0 - window.0 % length;
+        let (block, row) = (first..first + length, &self.placement.row(window).windows);
         if making != Making::Ends {
             return first..block.end.min(self.seams.len() as u32);
         }
@@ -91,7 +101,7 @@ fn make_in_turn(server: &Arc<Server>, graph: &Graph, first: WindowId, making: Ma
     };
     let windows = (first.0..graph.placement.row(first).windows.end).map(WindowId);
     let mut windows = Vec::from_iter(windows.filter(is_wanted));
-    windows.dedup_by_key(|window| window.0 / BLOCK_WINDOWS);
+    windows.dedup_by_key(|window| window.0 / block_windows(making));
     server.spawn(async move {
         for window in windows {
             let request = Rebuild { trace, window, shards: 0..0, making, waits: true };

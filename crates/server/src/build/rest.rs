@@ -33,6 +33,11 @@ impl Rest {
 }
 
 impl Graph {
+    /// Whether only the holders of whole windows are sure to have their tiles.
+    pub(crate) fn has_late_copies(&self) -> bool {
+        self.rest == Rest::Later
+    }
+
     /// The last part of a window's tiles that the build itself made.
     pub(super) fn built_part(&self, window: WindowId) -> Part {
         match self.rest {

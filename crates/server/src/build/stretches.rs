@@ -122,8 +122,9 @@ impl Builder {
     ) -> Result<Self, BuildError> {
         let recipe = sliced.basis.recipe(server).await?;
         let (sliced, until) = (sliced.clone(), spec.windows.end);
-        let slices =
-            Slices { sliced, until, is_direct: false, held: Default::default(), next: None };
+        // All servers make their ends at about the same time, as in a build.
+        let is_direct = making == Making::Ends && gather::goes_direct(server, &recipe);
+        let slices = Slices { sliced, until, is_direct, held: Default::default(), next: None };
         let most_bytes = recipe.most_window_bytes();
         let stretch = server.compute(move || Stretch::new(recipe, network, making, spec)).await;
         Ok(Self { stretch, slices, most_bytes, _memory })

@@ -135,6 +135,7 @@ impl Leader<'_> {
             model,
             shape,
             rows: self.placement.rows_in(&shape.scope),
+            has_late_copies: self.graph.has_late_copies(),
             speeds: &shared.speeds,
             workers: &together,
             apart: &apart,

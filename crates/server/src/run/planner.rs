@@ -293,6 +293,8 @@ pub(super) struct Planner<'a> {
     pub shape: &'a Shape,
     /// Those that hold the windows to be planned.
     pub rows: &'a [Row],
+    /// Whether a crew may as yet lack its cells, so that it would have to fetch most of each window.
+    pub has_late_copies: bool,
     pub speeds: &'a Speeds,
     /// Never empty.
     pub workers: &'a [&'a Member],
@@ -310,6 +312,13 @@ impl Planner<'_> {
         match self.shape.partitions {
             _ if self.shape.is_single() => self.singles(),
             _ if self.shape.is_relayed || self.shape.has_starts && has_crews => self.lone_servers(),
+            None if has_crews
+                && self.has_late_copies
+                && self.shape.may_be_relayed()
+                && self.shape.parallel_segments >= 2 * cores =>
+            {
+                self.lone_servers()
+            }
             // Partitions would have no other segment to turn to while they wait for each other.
             _ if self.shape.has_starts && self.shape.parallel_segments >= CORE_SEGMENTS * cores => {
                 self.singles()
