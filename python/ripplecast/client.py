@@ -128,6 +128,12 @@ class Client:
         request = {"trace": trace, "scenario": scenario, "flags": words, "key": uuid.uuid4().hex}
         return self._published(self._transport.json("/v1/runs", WAIT, request))
 
+    def advise(self, trace: str) -> pd.DataFrame:
+        """The changes to a job that pay, best first. `what_if` takes a row's `scenario`."""
+        while (reply := self._transport.json("/v1/advise", WAIT, {"trace": trace}))["progress"]:
+            pass
+        return frame(reply, "advice", "kind gain_ns change assumes scenario range run")
+
     def diff(self, old: str, new: str) -> pd.DataFrame:
         """Why the steps of one trace are slower than another's: a row for each cause and region."""
         reply = self.get("/v1/diff", old=old, new=new)

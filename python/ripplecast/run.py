@@ -147,9 +147,11 @@ class Run:
         """Writes the same to a file of any size."""
         self._write("export", _selection(format, steps, ranks, chain), Path(path))
 
-    def report(self, path: str | os.PathLike[str], *, against: str | None = None) -> None:
+    def report(
+        self, path: str | os.PathLike[str], *, against: str | None = None, advice: bool = True
+    ) -> None:
         """Writes one HTML page for a ticket: the diagnosis, or the diff from an older trace."""
-        self._write("report", {"against": against}, Path(path))
+        self._write("report", {"against": against, "no_advice": not advice or None}, Path(path))
 
     def _write(self, question: str, query: Mapping[str, object], path: Path) -> None:
         """The file appears only once it is whole."""

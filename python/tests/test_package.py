@@ -65,6 +65,12 @@ class Answers:
         means = swept.prediction().groupby("value").mean_step_ns.sum() // 2
         self.assertEqual(list(means), [it["mean_step"]["mean_ns"] for it in same["spread"]])
 
+    def test_advice_gains_what_its_what_if_does(self):
+        advice = self.client.advise("t")
+        self.assertEqual(advice.attrs["answer"], command("advise t")["answer"])
+        run = self.client.what_if("t", advice.scenario[0])
+        self.assertEqual(advice.attrs["total_ns"] - run.info["total_ns"], advice.gain_ns[0])
+
     def test_events_say_how_long_they_waited_and_for_whom(self):
         longest = self.client.run("t").events(12, ranks=[3, 41]).nlargest(1, "waited_ns").iloc[0]
         self.assertEqual((longest["rank"], longest.waited_for), (41, 40))

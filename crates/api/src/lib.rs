@@ -4,6 +4,7 @@
 //! integer nanoseconds, in fields that end in `_ns`.
 
 mod activity;
+mod advice;
 pub mod backup;
 mod client;
 mod cluster;
@@ -18,6 +19,7 @@ pub mod upload;
 pub mod watch;
 
 pub use activity::{Activity, ActivityRequest, ActivitySample, CallActivity};
+pub use advice::{Advice, AdviceRequest, GainRange, TriedChange};
 pub use client::{Client, ClientConfig, request_key, segment};
 pub use cluster::{ClusterStatus, ServerInfo};
 pub use compare::{

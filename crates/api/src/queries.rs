@@ -57,4 +57,6 @@ pub struct ExportQuery {
 pub struct ReportQuery {
     /// The name of an older trace. The report is then the diff from that one.
     pub against: Option<String>,
+    /// Leaves out the advice, which takes a few runs the first time.
+    pub no_advice: Option<bool>,
 }

@@ -11,6 +11,7 @@ use crate::{Chunks, Result, Run};
 /// A finding's paths are compared in up to so many of its steps, if each has no more windows than this.
 const COMPARED_STEPS: usize = 3;
 const MOST_WINDOWS: usize = 16;
+const MOST_PATHS: usize = 3;
 
 type Frames = Vec<CallSite>;
 
@@ -131,6 +132,22 @@ impl Run {
     fn paths(&self, rank: RankId) -> Option<Paths<'_>> {
         let chunks = self.chunks.as_deref().filter(|chunks| chunks.has_cpu_times())?;
         Some(Paths { chunks, rank, body: ChunkBody::default(), spelt: FxHashMap::default() })
+    }
+
+    /// The few paths that have most of the time of some ranks' events.
+    pub(crate) fn costliest_paths<'a>(
+        &self,
+        each: impl Iterator<Item = &'a (RankId, Vec<(u64, i64)>)>,
+    ) -> Result<Vec<Frames>> {
+        let mut sums = Vec::new();
+        for (rank, events) in each {
+            let Some(mut paths) = self.paths(*rank) else { break };
+            paths.add_up(events.clone(), &mut sums)?;
+        }
+        sums.sort_by_key(|sum| std::cmp::Reverse(sum.1));
+        let least_ns = sums.first().map_or(0, |sum| sum.1 / 4);
+        let large = sums.into_iter().filter(|sum| sum.1 >= least_ns && !sum.0.is_empty());
+        Ok(large.take(MOST_PATHS).map(|sum| sum.0).collect())
     }
 
     /// Adds where in the source an origin lies, and what was measured there.

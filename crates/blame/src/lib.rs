@@ -6,6 +6,7 @@
 
 mod absence;
 mod account;
+mod advice;
 mod bounds;
 mod call_paths;
 mod clock_doubt;
@@ -41,6 +42,7 @@ mod why;
 
 pub use absence::Chunks;
 pub use account::Account;
+pub use advice::{Proposal, Proposals};
 pub use mend_tables::IfLacking;
 pub use mended::{Mend, Replay};
 pub use retime::{Retimed, Retimer, Timed};

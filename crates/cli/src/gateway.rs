@@ -28,12 +28,13 @@ const PIECES_AHEAD: usize = 16;
 
 type Json = Box<RawValue>;
 
-/// Passes on what the pages do: read, submit a run, cancel one, and take a snapshot.
+/// Passes on what the pages do: read, submit runs, cancel one, and take a snapshot.
 pub fn router(client: &Client, key: &str) -> Router {
     Router::new()
         .route("/v1/{*call}", get(read))
         .route("/v1/cluster", get(look))
         .route("/v1/runs", get(read).post(submit))
+        .route("/v1/advise", post(submit))
         .route("/v1/runs/{run}/cancel", post(submit))
         .route("/v1/traces/{name}/snapshots", post(submit))
         .route("/v1/runs/{run}/export", get(download))

@@ -91,6 +91,8 @@ def runs() -> None:
     for form in ["csv", "parquet", "perfetto", "goal"]:
         call("get", f"/v1/runs/sea/export?steps=6&format={form}")
     call("post", "/v1/tolerance", {"trace": "sea"})
+    call("post", "/v1/advise?wait_ms=0", {"trace": "sea"})
+    call("post", "/v1/advise", {"trace": "sea"})
     call("post", f"/v1/runs/{run}/cancel", status=409)
     call("delete", f"/v1/runs/{run}")
     call("get", "/v1/runs")

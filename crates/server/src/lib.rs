@@ -6,6 +6,7 @@
 pub mod access;
 mod across;
 mod activity;
+mod advice;
 pub mod auth;
 mod backup;
 pub mod build;
@@ -58,6 +59,7 @@ fn register(server: &Arc<Server>) {
     query::register(server);
     http::accept_questions(server);
     across::register(server);
+    advice::register(server);
     expiry::register(server);
     upgrade::register(server);
     watch::register(server);

@@ -1,5 +1,6 @@
 // Draws a report from the answers that its file holds, with the pages' own cards and charts.
 
+import { adviceParts } from './cards/advice.js';
 import { diagnosisParts } from './cards/diagnosis.js';
 import { diffCards, diffCharts } from './cards/diff.js';
 import { resultCard } from './cards/result.js';
@@ -34,15 +35,17 @@ function waveCards({ why = null, map, nodes, timelines }) {
 }
 
 /** @param {RunReport} report */
-function ofRun({ run, flags, size, warnings, diagnosis, steps, recorded = null, wave }) {
+function ofRun({ run, flags, size, warnings, diagnosis, advice, steps, recorded = null, wave }) {
   const groups = steps?.groups.filter((group) => group.against) ?? [];
   const timelines = run.variants?.length ?? 1;
+  const toRun = (/** @type {{ scenario: string[] | null }} */ { scenario }) => scenario && h('div', { class: 'faint' }, command(runCommand(run.trace, scenario)));
   return [
     h('div', { class: 'row' }, h('h1', {}, run.trace, ' ', faint(run.run)), flags ? command(flags) : faint('as recorded'), h('span', { class: 'end faint' }, jobSize(size))),
     partialNotice(run.partial),
     flags && resultCard(run, groups, null),
     timelines > 1 && notes([`What follows is about the first of this run’s ${counted(timelines, 'timeline')}.`]),
-    card('Diagnosis', null, diagnosisParts(diagnosis, ({ scenario }) => scenario && h('div', { class: 'faint' }, command(runCommand(run.trace, scenario))))),
+    card('Diagnosis', null, diagnosisParts(diagnosis, toRun)),
+    advice && card('Advice', null, adviceParts(advice, toRun)),
     !flags && figuresCard(run),
     steps && card('Step time', null, stepChart(visit, steps, recorded)),
     wave && waveCards(wave),

@@ -74,6 +74,13 @@ interface Finding extends Placed {
 interface Hang { text: string; is_deadlock: boolean; places: { text: string }[]; chain: { text: string }[]; links: number }
 interface Diagnosis { answer: string; judged_ns: number; findings: Finding[]; exclude: string[]; notes: string[]; hang: Hang | null }
 
+interface CallSite { function: string; file: string | null; line: number | null }
+interface TriedChange {
+  kind: string; change: string; assumes: string; call_paths: CallSite[][]; scenario: string[] | null; run: string; gain_ns: number;
+  mean_step: Change; range: { gain_ns: [number, number] } | null; may_not_pay: boolean;
+}
+interface Advice { progress: { done: number; total: number } | null; answer: string; total_ns: number; advice: TriedChange[]; notes: string[] }
+
 interface DiffSide {
   trace: string; run: string | null; ranks: number; nodes: number; group: number; steps: number;
   mean_step_ns: number; median_step_ns: number; outside_steps_ns: number; total_ns: number;
@@ -145,7 +152,7 @@ interface Names { nodes: NamedNode[]; regions: string[] }
 interface Wave { why?: Why | null; map: HeatMap; nodes?: string | null; timelines?: Timelines | null }
 interface RunReport {
   version: string; run: Run; flags: string | null; size: { ranks: number; nodes: number; steps: number }; warnings: string[];
-  diagnosis: Diagnosis; steps?: Omit<StepChart, 'groups'> & { groups: GroupChange[] }; recorded?: StepChart | null; wave?: Wave;
+  diagnosis: Diagnosis; advice?: Advice; steps?: Omit<StepChart, 'groups'> & { groups: GroupChange[] }; recorded?: StepChart | null; wave?: Wave;
 }
 interface DiffReport { version: string; title: string; diff: Diff; charts: (StepChart | null)[] }
 

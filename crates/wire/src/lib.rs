@@ -2,6 +2,7 @@
 //!
 //! Times count from the start of the run. A `step` that is null means start-up or shut-down.
 
+mod advice;
 mod diagnosis;
 mod diff;
 mod doubt;
@@ -14,6 +15,7 @@ mod views;
 mod waits;
 mod why;
 
+pub use advice::AdviceKind;
 pub use diagnosis::{
     Bound, Diagnosis, DiagnosisQuery, Finding, FindingKind, LeastEvidence, MoreWork, Spell,
 };

@@ -43,11 +43,7 @@ impl Diagnose {
                 ));
             }
             for (number, finding) in (1..).zip(findings).filter(|it| !it.1.scenario.is_empty()) {
-                let words: Vec<_> = finding.scenario.iter().map(|word| quoted(word)).collect();
-                text.line(match words.join(" ") {
-                    flags if flags.len() <= MOST_FLAG_BYTES => format!("  {number}  {flags}"),
-                    _ => format!("  {number}  They are long: see `scenario` in --json"),
-                });
+                text.line(format!("  {number}  {}", flags(&finding.scenario)));
             }
             notes.iter().for_each(|note| text.paragraph(note));
             text.source(reply.run, &reply.trace, reply.partial.as_deref());
@@ -143,9 +139,18 @@ pub fn say_exclude(text: &mut Text, hosts: &[String]) {
     }
 }
 
+/// A scenario's words, to be pasted.
+pub fn flags(scenario: &[String]) -> String {
+    match Vec::from_iter(scenario.iter().map(|word| quoted(word))).join(" ") {
+        flags if flags.len() <= MOST_FLAG_BYTES => flags,
+        _ => "They are long: see `scenario` in --json".to_owned(),
+    }
+}
+
 /// As a shell needs it. Names come from the trace, and people paste these lines.
 fn quoted(word: &str) -> String {
-    match word.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_=,.%/+:".contains(letter))
+    match !word.is_empty()
+        && word.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_=,.%/+:".contains(letter))
     {
         true => word.to_owned(),
         false => format!("'{}'", word.replace('\'', r"'\''")),

@@ -1,6 +1,7 @@
 //! The commands. Each parses its flags, makes calls to a server, and words the reply.
 
 mod access;
+mod advise;
 mod alerts;
 mod backup;
 mod catalogue;
@@ -78,6 +79,7 @@ pub enum Command {
     Restep(restep::Restep),
     Run(Box<run::Run>),
     Diagnose(diagnose::Diagnose),
+    Advise(advise::Advise),
     Steps(steps::Steps),
     Stalls(why::Stalls),
     Why(why::Why),
@@ -135,6 +137,7 @@ impl Command {
             Self::Diff(command) => command.execute(output),
             Self::Nodes(command) => command.execute(output),
             Self::Compare(command) => command.execute(output),
+            Self::Advise(command) => command.execute(output),
             Self::Tolerance(command) => command.execute(output),
             Self::Export(command) => command.execute(output),
             Self::Report(command) => command.execute(output),

@@ -136,6 +136,19 @@ test('a saved report has the pages’ answers and pictures, and needs nothing el
   assert.deepEqual(drawn, ['step-chart', 'heat-map', 'timelines']);
 });
 
+test('a recording’s advice is the command line’s, and leads to its prediction', async () => {
+  await open('/runs/ring');
+  await page.getByRole('link', { name: 'Find the changes that pay' }).click();
+  const { answer, advice: [first] } = await command('advise ring');
+  await page.getByRole('link', { name: 'See the prediction' }).first().waitFor();
+  assert.ok((await text(region('Advice'))).includes(answer));
+  await page.getByRole('link', { name: 'See the prediction' }).first().click();
+  await region('Result').waitFor();
+  assert.equal(`${/run-\d+/.exec(page.url())}`, first.run);
+  await command('report ring --output advice.html');
+  assert.ok((await text((await openFile('advice.html')).getByRole('region', { name: 'Advice' }))).includes(first.assumes));
+});
+
 test('a prediction’s report leads with its result', async () => {
   await command(`report ${(await command('run pair --slow-compute rank=4,by=10%')).run} --output pair.html`);
   assert.match(await text((await openFile('pair.html')).locator('section').first()), /ranks 3\.\.4 would take 5\.501 ms/);

@@ -3,6 +3,7 @@
 mod absent_data;
 mod accidents;
 mod adoptions;
+mod advice;
 mod backups;
 mod capacity;
 mod changes;

@@ -29,9 +29,11 @@ fn ui_keeps_the_embedded_server_alive_and_its_key_opens_only_what_the_pages_need
     let deleted = with(key).delete::<Value>("/v1/traces/ring");
     let export = with(key).get_bytes("/v1/runs/ring/export", &[("format", "csv")]);
     let refused = with(key).get_bytes("/v1/runs/ring/export", &[("steps", "99")]);
+    let advice = with(key).post::<Value>("/v1/advise", &json!({"trace": "ring"}));
     kill_process(Pid::from_child(&ui), Signal::INT).unwrap();
     assert!(ui.wait().unwrap().success());
 
+    assert_eq!(advice.unwrap(), site.json("advise ring"));
     assert_eq!(wrong_key.unwrap_err().kind, ErrorKind::Forbidden);
     assert_eq!(export.unwrap(), site.text("export ring --output -").as_bytes());
     assert_eq!(refused.unwrap_err().kind, ErrorKind::Invalid);

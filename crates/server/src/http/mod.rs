@@ -38,6 +38,7 @@ use utoipa_axum::router::OpenApiRouter;
 
 pub use self::failure::Failure;
 pub(crate) use self::questions::{accept_questions, compared, detailed_run, named_run};
+pub(crate) use self::runs::ended;
 use crate::Server;
 
 const MAX_WAIT_MS: u64 = 60_000;
@@ -50,6 +51,7 @@ fn routes() -> Routes {
         .merge(cluster::routes())
         .merge(crate::across::routes())
         .merge(crate::activity::routes())
+        .merge(crate::advice::routes())
         .merge(crate::backup::routes())
         .merge(founding::routes())
         .merge(crate::collect::routes())
@@ -95,7 +97,7 @@ pub(crate) async fn deleted(server: &Server, name: String) -> axum::Json<Deleted
 }
 
 /// Holds a reply back until `done`, for as long as the client allows and this server stays.
-async fn hold(
+pub(crate) async fn hold(
     server: &Server,
     wait: Wait,
     done: impl Future<Output = Result<(), ApiError>>,

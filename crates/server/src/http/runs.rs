@@ -32,7 +32,7 @@ async fn get_run(
     follow(&server, named_run(&server, &caller, &name).await?, wait).await
 }
 
-pub(super) async fn ended(server: &Server, run: RunId) -> Result<(), ApiError> {
+pub(crate) async fn ended(server: &Server, run: RunId) -> Result<(), ApiError> {
     let job = JobId::Run(run);
     server.settled(|catalogue| catalogue.jobs.contains_key(&job).then_some(job)).await
 }

@@ -11,6 +11,7 @@ mod calibration;
 mod earlier;
 mod gather;
 mod kept;
+pub(crate) mod known;
 mod leader;
 mod manners;
 mod measure;

@@ -125,6 +125,13 @@ impl Spec {
             && (self.scenario == stored.scenario || is_alike())
     }
 
+    /// What tells its run from all others of a trace, given the scenario's own.
+    pub(super) fn identity(&self, identity: &str) -> Result<String, ApiError> {
+        let is_ordered = self.protocol() == Protocol::Ordered;
+        let all = (MODEL_VERSION, self.partitions, is_ordered, &self.ends, identity);
+        Ok(blake3::hash(&postcard::to_stdvec(&all).map_err(ApiError::internal)?).to_string())
+    }
+
     /// `identity` is the scenario's, and `variants` has those of each pass.
     fn submission(
         &self,
@@ -132,14 +139,11 @@ impl Spec {
         identity: &str,
         variants: &[usize],
     ) -> Result<Submission, ApiError> {
-        let is_ordered = self.protocol() == Protocol::Ordered;
-        let all = (MODEL_VERSION, self.partitions, is_ordered, &self.ends, identity);
-        let identity = postcard::to_stdvec(&all).map_err(ApiError::internal)?;
         let events = plan.events().saturating_mul(variants.iter().sum::<usize>() as u64);
         let widest = variants.iter().copied().fold(1, usize::max);
         Ok(Submission {
             spec: serde_json::to_string(self).map_err(ApiError::internal)?,
-            identity: blake3::hash(&identity).to_string(),
+            identity: self.identity(identity)?,
             key: None,
             fresh: false,
             // Summaries and checkpoints take far less than a byte for each eight events.

@@ -8,6 +8,7 @@ import { stepChart } from '../charts/steps.js';
 import { card, faint, h, link, notes, table } from '../dom.js';
 import { later } from '../loading.js';
 import { count, flags, signedTime, unbroken } from '../words.js';
+import { adviceCard } from './advice.js';
 import { diagnosisCard, STALLS_A_PAGE } from './diagnosis.js';
 import { heatCard } from './heat.js';
 
@@ -18,7 +19,7 @@ export function stepsView(visit) {
   const { run, trace, query } = visit;
   const recording = flags(run.scenario) ? run.against_recording?.base : undefined;
   // A run's own figures are those of its main group.
-  const summary = recording ? [prediction(visit, recording), diagnosisCard(visit)] : [diagnosisCard(visit), !visit.group && figuresCard(run)];
+  const summary = recording ? [prediction(visit, recording), diagnosisCard(visit)] : [diagnosisCard(visit), adviceCard(visit), !visit.group && figuresCard(run)];
   if (!trace.steps) return [summary, noSteps()];
   const steps = query.get('steps');
   const subject = stepRange(steps || '..', trace);

@@ -10,6 +10,9 @@ use super::survey::{Steps, Survey};
 use super::window::{Setting, Step};
 use crate::{ReadTiles, SimError};
 
+/// Windows of so few events take little memory and have few shards, so several are edited side by side.
+const SMALL_EVENTS: u64 = 1 << 18;
+
 /// A server mostly holds the windows after the one that it needs, and seldom those before.
 const NEAR_WINDOWS: usize = 16;
 
@@ -69,7 +72,11 @@ impl Stepper<'_> {
                 last_windows: &survey.last_windows,
             };
             let tiles = reshaper.whole_window(window, reshaper.end, read)?;
-            let step = reshaper.cache.by_itself(|| setting.step(before, &tiles, wants_tiles))?;
+            let edit = || setting.step(before, &tiles, wants_tiles);
+            let step = match reshaper.recorded.windows[window as usize].weight() <= SMALL_EVENTS {
+                true => reshaper.cache.on_pool(edit),
+                false => reshaper.cache.by_itself(edit),
+            }?;
             let bytes = step.after.bytes() + step.tiles.iter().map(|it| it.bytes()).sum::<usize>();
             Ok((Arc::new(step), bytes))
         })

@@ -8,7 +8,7 @@ use ripplecast_api::queries::{
     Diagnosis, DiagnosisQuery, DiffQuery, HeatMapQuery, Interval, Stalls, StallsQuery,
     TimelinesQuery, Why,
 };
-use ripplecast_api::{ApiError, CompareQuery, RunId, TraceSummary};
+use ripplecast_api::{Advice, ApiError, CompareQuery, ErrorKind, RunId, TraceSummary, Wait};
 use ripplecast_sim::Variants;
 use ripplecast_trace::Nanos;
 use serde_json::{Value, json};
@@ -19,7 +19,7 @@ use crate::auth::{Auth, Caller};
 use crate::http::{Failure, compared, describe, detailed_run};
 use crate::web::calls::chart_of;
 use crate::web::step_chart::StepChartQuery;
-use crate::{Server, across, build};
+use crate::{Server, across, advice, build, upgrade};
 
 const MOST_HOSTS: usize = 4;
 const MOST_GROUPS: usize = 8;
@@ -35,6 +35,7 @@ const CONTEXT_STEPS: u32 = 6;
 pub(super) struct Reporter {
     pub server: Arc<Server>,
     pub caller: Caller,
+    pub has_advice: bool,
 }
 
 impl Reporter {
@@ -85,6 +86,9 @@ impl Reporter {
             "size": { "ranks": trace.header.ranks, "nodes": size.nodes, "steps": size.steps },
             "warnings": Vec::from_iter(warnings.map(|it| &it.text)), "diagnosis": diagnosis,
         });
+        if self.has_advice && upgrade::recorded_run(&catalogue, trace) == Some(id) {
+            data["advice"] = self.advice(run.trace.clone()).await?;
+        }
         if size.steps > 0 {
             (data["steps"], data["wave"]) =
                 tokio::try_join!(self.step_chart(id, 0, detail), self.wave(id, &size, detail))?;
@@ -107,6 +111,26 @@ impl Reporter {
             );
         }
         Ok(data)
+    }
+
+    /// A cluster that takes no runs still writes the rest of a report.
+    async fn advice(&self, trace: String) -> Result<Value, ApiError> {
+        let advice = match advice::advice(&self.server, &self.caller, trace, Wait::default()).await
+        {
+            Ok(reply) => reply.body,
+            Err(error) if error.kind == ErrorKind::Unavailable => return Err(error),
+            Err(error) => Advice {
+                answer: format!("No change was tried: {}.", error.cause),
+                ..Advice::default()
+            },
+        };
+        let mut advice = json!(Advice { not_paying: Vec::new(), ..advice });
+        for change in advice["advice"].as_array_mut().into_iter().flatten() {
+            if change["scenario"].to_string().len() > MOST_FLAG_BYTES {
+                change["scenario"] = Value::Null;
+            }
+        }
+        Ok(advice)
     }
 
     /// The worst stall with its wave and its chain, or else the whole run's waiting by node.

@@ -39,8 +39,8 @@ const DETAILS: [Detail; 3] = [
     Detail { rows: 32, columns: 24, text_bytes: 150 },
 ];
 
-/// One HTML file under 2 MB that opens with no server: the diagnosis, the step times and the worst
-/// stall, or with `against` a diff.
+/// One HTML file under 2 MB that opens with no server: the diagnosis, a recording's advice, the step
+/// times and the worst stall, or with `against` a diff.
 #[utoipa::path(
     get, path = "/v1/runs/{run}/report", tag = "questions",
     params(("run" = String, Path, description = "A run's id, or a trace's name"), ReportQuery),
@@ -50,11 +50,11 @@ pub(super) async fn report(
     State(server): State<Arc<Server>>,
     Auth(caller): Auth,
     Path(name): Path<String>,
-    Query(ReportQuery { against }): Query<ReportQuery>,
+    Query(ReportQuery { against, no_advice }): Query<ReportQuery>,
 ) -> Result<Response, Failure> {
     caller.may_read()?;
     let holding = reply::hold(&server, WORKING_BYTES).await?;
-    let reporter = Reporter { server, caller };
+    let reporter = Reporter { server, caller, has_advice: no_advice != Some(true) };
     for detail in DETAILS {
         let mut data = match &against {
             Some(old) => reporter.of_diff(old, &name, detail).await?,

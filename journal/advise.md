@@ -1,0 +1,28 @@
+# advise: choosing the changes to replay
+
+A what-if answers only the question that its user thinks of. The space is large (four edits, any region, any count), and a change of edges costs up to
+three edited graphs: the likeliest, and both ends of its range. So `advise` must choose few.
+
+## Decisions
+
+- **Tries are ordinary runs, with their ranges.** Figures first and ranges only for winners would cost 1 + 3 graphs for each winner. On MITgcm 6 of 7 tries pay, so that loses.
+- **The search lives in a task on one server, and is stored nowhere.** A call with `wait_ms` follows it. A search inside the call, as `tolerance` has, could show no progress:
+  a call that times out drops the survey that its submit was waiting for.
+- **Calls are chosen from a stretch of windows in detail.** The stored totals have waits by region, but neither the kinds of calls nor the compute that follows each.
+  An exchange belongs to the innermost region that holds all its calls.
+- **Load comes from `diagnose`,** which already tells steady excess from noise. Its mends of slow ranks remove compute, so they become balances.
+
+## What was wrong at first
+
+| Seen on | Fault | Cure |
+|---|---|---|
+| MITgcm | "Merge the 13 exchanges in forward_step_" gained 7.8 ms, as `region=` took in the 242 of cg2d_ too | `only=` with the paths of the calls, where a region holds other places |
+| MITgcm with a 300 ms stall | The stall raised the bar for a try, and 4 changes were tried where the sound run had 9 | Both bars go by the median step |
+| A hybrid Jacobi solver | A balance gained 5.1 s by evening out scatter, where sharing the steady excess gains 0.9 ms | The range reaches down to the steady figure |
+| MITgcm | A repeat on a home took 7.1 s of CPU, since a submit edits the graph before it finds the published run | Published runs are looked up by identity first: 0.4 s |
+
+## Speed
+
+These are from a debug build (`opt-level = 1`) on 32 cores with a load of over 200, so wall times say little. MITgcm takes 6.4 s of user time for its 7 tries,
+and 89% of a repeat's samples lay in editing windows. One lock made all edits take turns, so windows of up to 2^18 events are now edited side by side.
+Under that load this raised the system time from 2 s to 7 s, and the wall time went from 10.7 s for 9 tries to 8.3 s for 7. Its gain on an idle machine is not measured.
