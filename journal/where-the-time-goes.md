@@ -53,3 +53,8 @@ Commit `a9c510d3`, `ocean`, one try each.
 3. **The build is busy, with bytes.** It sent 109 GB of slices and 52 GB of tiles, and the table 22 GB of cells. Its tails are under 2 s. So each machine must be given less to send.
 4. **A run moved 4.7 GB of tiles** to servers that took over others' tasks, and spent 0.95 CPU seconds a server where a pass takes 0.3.
 5. No phase waited for a disk.
+
+## With rounds, sketches and late copies
+
+**The question.** Rounds replace the relay, a what-if's `why` makes no table, flights come from programs, and a build sends no tiles. Each was measured only on one machine.
+What do they cost on 300 for each pattern, does `diagnose` now stay within memory, and which phase is the longest then?
