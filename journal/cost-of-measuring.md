@@ -61,4 +61,23 @@ Release builds took turns with 0.6.0, three times each, on a billion events of `
 | With flights measured at once, seed 7311 | 6.37, 4.57, 5.55 | 3.35, 2.69, 3.04 | 16.7, 17.3, 17.7 | 0.05, 0.04, 0.04 |
 | With a step's ceiling, seed 7312 | 2.67, 2.95, 2.28 | 2.73, 2.73, 2.83 | 0.22, 0.28, 0.21 | 0.05, 0.03, 0.03 |
 
-Whatever needs the whole pass still pays those 17 s, or about 500 ns of CPU an event. As a prediction, that is 70 s for the hour on 300 cores before any bytes are sent, where `diagnose` took 3.7 s with 0.5.0.
+Whatever needed the whole pass still paid those 17 s, or about 500 ns of CPU an event. As a prediction, that is 70 s for the hour on 300 cores before any bytes are sent, where `diagnose` took 3.7 s with 0.5.0.
+
+## From programs, in lanes
+
+On 300 machines the hour's pass ran 25 servers out of memory, and `diagnose` did not end in 150 s. Every share returned all its paths, and nothing was reserved for them.
+
+- **A recording's calls come from its programs,** replayed from the recorded inputs, a bundle of ranks at a time. A test holds the flights equal to those from single events.
+- **Each server has one share,** whose paths travel packed. Tasks and merges reserve their memory.
+- **A `--slow-comm` of all ranks and steps scales the recording's flights.** Other compute, jitter and `--network` share them, as they do the ceilings.
+
+These are CPU seconds of one core on a busy machine, with one try each. They include the rest of the command, whose answers stayed the same.
+
+| | Events | From single events | From programs, one call at a time | In lanes |
+|---|---|---|---|---|
+| `diagnose`, `ocean` with 65,536 ranks | 95 million | 21.9 | 12.9 | 4.0 |
+| A healthy `why` after slower halos, `solver` with 16,384 | 138 million | 40.3 | 18.9 | 4.0 |
+| The same after slower compute, asked next | | 34.6 | 0.29 | Not measured |
+
+That is 29 to 42 ns an event, or as a prediction 4 to 6 s for the hour on 300 cores. The answering server still merges all servers' paths, which was not measured on many machines.
+If that proves slow, each server could merge the paths of some ranks. A pass that is broken off still begins anew.

@@ -10,7 +10,7 @@ shape of the loss. Of 5,000 fresh programs, 9 got a slower network or transfer t
 | Option | Outcome |
 |---|---|
 | In the build | Not built. A what-if that slows calls needs its own, and templates and snapshots would each need a second path |
-| From programs, as the loss table is | Not built. A program joins a wait's residual to the calls after it, and has no sizes or pauses |
+| From programs alone, as the loss table is | Not enough. A program joins a wait's residual to the calls after it, and has no sizes or pauses. [With the tile's structure](cost-of-measuring.md#from-programs-in-lanes), it now serves both passes |
 | One pass, with a line for each path and step | Not built. That is ranks times steps |
 | Two passes over replayed windows | Chosen. The first has a line for each path, and the second one for each step and region. Both merge in any grouping, and a test holds them equal for three sizes of window |
 
@@ -53,7 +53,7 @@ HPCC proves 17%, and keeps the finding that it had. It is one step without regio
 
 ## Cost
 
-On two threads of a busy machine, in a test build, with one run each:
+These are from single events. [Programs cost less](cost-of-measuring.md#from-programs-in-lanes). On two threads of a busy machine, in a test build, with one run each:
 
 | `ocean` | Events | Build | Loss table | First pass | Paths |
 |---|---|---|---|---|---|
@@ -66,4 +66,4 @@ A later snapshot reads under a fifth of its windows in `snapshot_flights::`, and
 ## Limits
 
 - Long calls without edges clear nothing, so beside them oversleeping can still add steps to a network finding (7 to the 22 of 120000015).
-- A what-if with `--slow-comm`, `--mend`, `--shorten`, `--trim`, `--remove-stall` or model costs pays for both passes at its first such question, [unless its calls are too short to matter](cost-of-measuring.md).
+- A what-if with a `--slow-comm` of some ranks or steps, `--mend`, `--shorten`, `--trim`, `--remove-stall` or model costs pays for both passes at its first such question, [unless its calls are too short to matter](cost-of-measuring.md).
