@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::closing::{Class, Path};
-use super::packing::{self, Figures};
+use super::packing::{self, Figures, Handout};
 use crate::stats::median_ns;
 
 /// Flights on one path differ by one part in so many, and by this time, for no reason that anybody could mend.
@@ -267,14 +267,14 @@ impl Figures for Limit {
 pub(crate) enum Limits {
     /// Those of the paths on which a flight may have been slower, and the windows that have a long call without any.
     /// Both ascend.
-    Of(#[serde(with = "packing")] Vec<(Path, Limit)>, Vec<u32>),
+    Of(Handout<Limit>, Vec<u32>),
     /// All have the [lowest](Limit::LOWEST).
     Lowest,
 }
 
 impl Limits {
     pub(super) fn is_empty(&self) -> bool {
-        matches!(self, Self::Of(all, _) if all.is_empty())
+        matches!(self, Self::Of(limits, _) if limits.all.is_empty())
     }
 
     /// Whether even a rank that has none may have been held in a window.
@@ -284,7 +284,7 @@ impl Limits {
 
     /// `None` if all have the lowest.
     pub(super) fn of(&self, rank: RankId) -> Option<&[(Path, Limit)]> {
-        let Self::Of(all, _) = self else { return None };
+        let Self::Of(Handout { all, .. }, _) = self else { return None };
         let later = &all[all.partition_point(|(path, _)| path.rank < rank)..];
         Some(&later[..later.partition_point(|(path, _)| path.rank == rank)])
     }

@@ -1,4 +1,6 @@
-//! Lists of paths as they travel between servers: figure by figure, in a few bytes a path. A job may have a million.
+//! Lists of paths as they travel between servers: figure by figure, in about 20 bytes a path. A job may have a million.
+
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -18,7 +20,7 @@ pub(super) trait Figures: Sized {
     fn of(figure: impl Fn(usize) -> i64) -> Self;
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Packed {
     classes: Vec<Class>,
     /// For each path: how far its rank is from the one before, and its peer from its rank, and its class.
@@ -27,10 +29,46 @@ struct Packed {
     figures: Bytes,
 }
 
+/// A list that goes to many servers. It is packed once, and passed on as it came.
+#[derive(Clone, Debug)]
+pub(crate) struct Handout<T> {
+    pub(super) all: Vec<(Path, T)>,
+    packed: OnceLock<Packed>,
+}
+
+impl<T> FromIterator<(Path, T)> for Handout<T> {
+    fn from_iter<I: IntoIterator<Item = (Path, T)>>(all: I) -> Self {
+        Self { all: Vec::from_iter(all), packed: OnceLock::new() }
+    }
+}
+
+impl<T: Figures> Serialize for Handout<T> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        self.packed.get_or_init(|| pack(&self.all)).serialize(to)
+    }
+}
+
+impl<'a, T: Figures> Deserialize<'a> for Handout<T> {
+    fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
+        let packed = Packed::deserialize(from)?;
+        Ok(Self { all: unpack(&packed)?, packed: packed.into() })
+    }
+}
+
 pub(super) fn serialize<T: Figures, S: Serializer>(
     all: &[(Path, T)],
     to: S,
 ) -> Result<S::Ok, S::Error> {
+    pack(all).serialize(to)
+}
+
+pub(super) fn deserialize<'a, T: Figures, D: Deserializer<'a>>(
+    from: D,
+) -> Result<Vec<(Path, T)>, D::Error> {
+    unpack(&Packed::deserialize(from)?)
+}
+
+fn pack<T: Figures>(all: &[(Path, T)]) -> Packed {
     let (mut places, mut before) = (FxHashMap::<Class, usize>::default(), 0);
     let keys = Vec::from_iter(all.iter().map(|(Path { rank, peer, class }, _)| {
         let (next, step) = (places.len(), rank.0 - std::mem::replace(&mut before, rank.0));
@@ -45,13 +83,11 @@ pub(super) fn serialize<T: Figures, S: Serializer>(
         push_all(&Vec::from_iter(folded), &mut figures);
     }
     figures.extend(PADDING);
-    Packed { classes, keys: packed_keys.into(), figures: figures.into() }.serialize(to)
+    Packed { classes, keys: packed_keys.into(), figures: figures.into() }
 }
 
-pub(super) fn deserialize<'a, T: Figures, D: Deserializer<'a>>(
-    from: D,
-) -> Result<Vec<(Path, T)>, D::Error> {
-    let Packed { classes, keys, figures } = Packed::deserialize(from)?;
+fn unpack<T: Figures, E: Error>(packed: &Packed) -> Result<Vec<(Path, T)>, E> {
+    let Packed { classes, keys, figures } = packed;
     let keys = decompress_lightly(&mut &keys[..]).map_err(Error::custom)?;
     let keys: Vec<(u32, Option<i32>, usize)> =
         postcard::from_bytes(&keys).map_err(Error::custom)?;
