@@ -79,5 +79,15 @@ These are CPU seconds of one core on a busy machine, with one try each. They inc
 | A healthy `why` after slower halos, `solver` with 16,384 | 138 million | 40.3 | 18.9 | 4.0 |
 | The same after slower compute, asked next | | 34.6 | 0.29 | Not measured |
 
-That is 29 to 42 ns an event, or as a prediction 4 to 6 s for the hour on 300 cores. The answering server still merges all servers' paths, which was not measured on many machines.
-If that proves slow, each server could merge the paths of some ranks. A pass that is broken off still begins anew.
+That is 29 to 42 ns an event, or as a prediction 4 to 6 s for the hour on 300 cores.
+Of 400 fresh programs (seeds 142000000 to 142000399), `diagnose` found the same 442 faults before and after, and no longer invented one. The release's other changes were in place too.
+
+### Paths still cost more than the pass
+
+On eight servers of one thread that `diagnose` gave the same answer, but took 40 CPU seconds, of which 9.6 were in a row. It moved 318 MB of tasks and outcomes, and a server held up to 1,553 MiB.
+Each server sends all its million paths and gets their limits back, about 45 MB however short the trace. Through two levels of teams that predicts 45 to 90 s for the hour.
+Since then the limits are packed once and passed on as they came, which was not timed.
+
+The cure would be for each server to merge the paths of some ranks, and to keep their limits. That is not built. A pass that is broken off still begins anew.
+
+A home keeps no `diagnose`. On a real trace of 13 million events with findings in calls, the first and the second each took 33 CPU seconds.
