@@ -3,7 +3,6 @@
 //! It holds nothing that the workers do not. A new attempt goes through the same stages, and
 //! [recalls](super::recall) the tasks that are done.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
@@ -373,21 +372,7 @@ impl Workers for Leader {
         self.begin(key, Inputs::Match { sliced, network: network.clone().into() })?;
         let before = |window| specs.partition_point(|spec| spec.windows.start < window) as u32;
         let ends = self.builders.iter().skip(1).map(|&(first, _)| first).chain([u32::MAX]);
-        // A holder that takes over a task has no tiles to send.
-        let mut held = BTreeMap::<_, Vec<_>>::new();
-        for row in self.placement.rows.iter().filter(|_| self.rest == Rest::Later) {
-            let tasks = before(row.windows.start)..before(row.windows.end);
-            row.whole_holders()
-                .into_iter()
-                .for_each(|id| held.entry(id).or_default().push(tasks.clone()));
-        }
-        let seat = |(&(first, server), end)| {
-            let home = before(first)..before(end);
-            let is_apart = |tasks: &&Range<u32>| tasks.end <= home.start || home.end <= tasks.start;
-            let copies =
-                held.get(&server).into_iter().flatten().filter(is_apart).cloned().collect();
-            Seat { copies, ..Seat::new(server, home) }
-        };
+        let seat = |(&(first, server), end)| Seat::new(server, before(first)..before(end));
         let seats = self.builders.iter().zip(ends).map(seat).collect();
         let mut matching = Matching::new(recipe, specs, self.placement.clone(), self.rest);
         let (able, _) = self.window_builders(recipe, self.servers())?;
