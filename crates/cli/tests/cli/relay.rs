@@ -181,7 +181,7 @@ fn rounds_without_noise_give_the_same_results_through_faults() {
 
 #[test]
 fn rounds_give_the_same_results_under_random_noise_and_through_faults() {
-    let site = plans::cluster("--servers 7 --threads 1", 2000);
+    let site = plans::cluster("--servers 11 --threads 1", 2000);
     site.json("generate ocean --name ocean --ranks 4096 --steps 60 --seed 8");
     site.json("generate coupled --name coupled --ranks 512 --steps 300 --seed 9");
     let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));

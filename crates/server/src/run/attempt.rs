@@ -109,7 +109,8 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     };
     let events = done.iter().map(|(stretch, _)| leader.events(stretch.windows.clone())).sum();
     let results = Results::known(done, events);
-    leader.shared = Mutex::new(Shared { results, ..Shared::default() });
+    let trials = resume::saved_trials(&server, &attempt).await;
+    leader.shared = Mutex::new(Shared { results, trials, ..Shared::default() });
     if is_recorded {
         earlier::simulate_shared(&mut leader, &attempt, &passes[0]).await?;
     }

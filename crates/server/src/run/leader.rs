@@ -1,6 +1,7 @@
 //! What the passes of one attempt at a run share, on its leader or on the head of a team: their
 //! workers, and their results.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use super::messages::Terms;
 use super::planner::{Planner, Shape, check_room};
 use super::record::TaskId;
 use super::results::Results;
+use super::rounds::Trial;
 use super::speeds::Speeds;
 use crate::Server;
 use crate::build::{Graph, Placement};
@@ -47,6 +49,9 @@ pub(super) struct Shared {
     pub results: Results,
     pub tasks: u32,
     pub speeds: Speeds,
+    /// By pass, each slab's last trial, and whether they have changed since they were saved for the next attempt.
+    pub trials: BTreeMap<u32, Vec<Trial>>,
+    pub has_new_trials: bool,
 }
 
 fn no_server() -> ApiError {

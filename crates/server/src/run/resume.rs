@@ -1,5 +1,6 @@
 //! Work that a run need not do: what its earlier attempts saved, and what the recording shows.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use ripplecast_tile::{Phase, WindowId};
 
 use super::leader::Leader;
 use super::record::{self, Finished, Saved, Stretch, Sums};
+use super::rounds::Trial;
 use super::tallies::Packed;
 use super::{PublishedRun, Spec};
 use crate::Server;
@@ -27,7 +29,7 @@ const LEAST_SKIPPED_PART: u64 = 32;
 fn saved_before(attempt: &Attempt) -> Saved {
     let saved = record::decode::<Saved>(&attempt.job.saved).ok();
     let usable = saved.filter(|saved| saved.model_version == MODEL_VERSION);
-    usable.unwrap_or(Saved { model_version: MODEL_VERSION, stretches: Vec::new() })
+    usable.unwrap_or(Saved { model_version: MODEL_VERSION, ..Saved::default() })
 }
 
 /// The stretches that earlier attempts saved.
@@ -35,6 +37,12 @@ pub(super) async fn saved(server: &Server, attempt: &Attempt) -> Result<Vec<Fini
     let blobs = saved_before(attempt).stretches;
     let lists = blobs.iter().map(|blob| record::load::<Vec<Finished>>(server, blob));
     Ok(try_join_all(lists).await?.concat())
+}
+
+/// The trials that they saved. Without those the rounds only begin again.
+pub(super) async fn saved_trials(server: &Server, attempt: &Attempt) -> BTreeMap<u32, Vec<Trial>> {
+    let Some(blob) = saved_before(attempt).trials else { return BTreeMap::new() };
+    record::load(server, &blob).await.unwrap_or_default()
 }
 
 /// Waits until a majority answers and two machines are up, since work that cannot be saved is wasted.
@@ -58,27 +66,41 @@ pub(super) async fn keep_saving(
 ) -> ApiError {
     // Each with the index of its first stretch.
     let (mut lists, mut listed) = (Vec::<(usize, BlobRef)>::new(), 0);
+    let Saved { mut stretches, mut trials, .. } = saved_before(attempt);
     tokio::time::sleep(FIRST_SAVE - SAVE_EVERY).await;
     loop {
         tokio::time::sleep(SAVE_EVERY).await;
-        let (first, list) = {
-            let finished = &leader.shared.lock().results.finished;
-            if finished.len() == known {
-                continue;
-            }
-            known = finished.len();
-            let mut first = std::mem::replace(&mut listed, known);
-            while let Some((start, _)) = lists.pop_if(|it| first - it.0 < 2 * (known - first)) {
-                first = start;
-            }
-            (first, record::encode(&&finished[first..]))
+        let (list, new_trials) = {
+            let shared = &mut *leader.shared.lock();
+            let finished = &shared.results.finished;
+            let list = (finished.len() != known).then(|| {
+                known = finished.len();
+                let mut first = std::mem::replace(&mut listed, known);
+                while let Some((start, _)) = lists.pop_if(|it| first - it.0 < 2 * (known - first)) {
+                    first = start;
+                }
+                (first, record::encode(&&finished[first..]))
+            });
+            (
+                list,
+                std::mem::take(&mut shared.has_new_trials).then(|| record::encode(&shared.trials)),
+            )
         };
-        match leader.server.store.put(owner, list).await {
-            Ok(blob) => lists.push((first, blob)),
-            Err(error) => return error.into(),
+        if list.is_none() && new_trials.is_none() {
+            continue;
         }
-        let stretches = lists.iter().map(|&(_, blob)| blob).collect();
-        let saved = record::encode(&Saved { model_version: MODEL_VERSION, stretches });
+        if let Some((first, list)) = list {
+            match leader.server.store.put(owner, list).await {
+                Ok(blob) => lists.push((first, blob)),
+                Err(error) => return error.into(),
+            }
+            stretches = lists.iter().map(|&(_, blob)| blob).collect();
+        }
+        if let Some(new) = new_trials {
+            trials = leader.server.store.put(owner, new).await.ok().or(trials);
+        }
+        let stretches = stretches.clone();
+        let saved = record::encode(&Saved { model_version: MODEL_VERSION, stretches, trials });
         if let Err(error) = attempt.save(saved).await {
             return error;
         }

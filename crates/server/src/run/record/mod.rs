@@ -108,6 +108,8 @@ pub(super) struct Saved {
     pub model_version: u32,
     /// Each a `Vec<Finished>`.
     pub stretches: Vec<BlobRef>,
+    /// By pass, the trials of its rounds so far.
+    pub trials: Option<BlobRef>,
 }
 
 /// A published run's first variant.
@@ -140,7 +142,9 @@ pub(crate) fn shapes() -> (u8, ripplecast_net::Shapes) {
     use ripplecast_sim::{Baseline, Checkpoint, Tally};
     let mut shapes = ripplecast_net::Shapes::default();
     shapes.add::<(Publication, Manifest, Tally, Baseline)>("a published run's records");
-    shapes.add::<(Saved, Finished, Checkpoint)>("what an attempt leaves for the next");
+    shapes.add::<(Saved, Finished, Checkpoint, super::rounds::Trial)>(
+        "what an attempt leaves for the next",
+    );
     (VERSION, shapes)
 }
 

@@ -36,6 +36,8 @@ use super::{pass, relay, teams};
 
 /// With this many cores for each segment, rounds beat a relay, and groups that split the ranks.
 const MANY_CORES: usize = 24;
+/// With fewer, a relay's sweeps keep all cores busy. It is then as fast, and has results to save from the start.
+const RELAYED_CORES: usize = 8;
 /// Rounds and the run itself take a little over two passes, and must promise to be faster by a fifth.
 const PASSES: f64 = 2.5;
 /// A difference on one core takes about as long as dense rounds on so many.
@@ -98,6 +100,7 @@ impl<'a> Rounds<'a> {
             Some(period_ns) => has_many_cores && may_lock(leader, model, &slabs, period_ns).await,
             None if has_many_cores || !model.has_noise() => has_many_cores,
             None if is_difference => is_wide && each as f64 > PASSES,
+            None if each < RELAYED_CORES && Unpacker::suits(model) => false,
             None => {
                 let idle = cores as f64 / (slabs.len() + 1).min(cores) as f64;
                 relay::passes_of_groups(leader, model, &shape).await? > PASSES * idle
@@ -130,7 +133,13 @@ impl<'a> Rounds<'a> {
             }
             None => 1,
         };
-        let chain = Chain { periods_ns, ..chain_of(model, work, slabs) };
+        let mut chain = Chain { periods_ns, ..chain_of(model, work, slabs) };
+        // What an earlier attempt's trials showed still holds.
+        for trial in leader.shared.lock().trials.get(&work.pass).into_iter().flatten() {
+            if chain.slabs.contains(&trial.windows) {
+                chain.trials.entry(trial.windows.end).or_insert_with(|| trial.clone());
+            }
+        }
         Ok(Some(Self {
             leader,
             model,
@@ -162,6 +171,9 @@ impl<'a> Rounds<'a> {
             self.forgets_soon &= rounds.len() <= self.stride || 2 * due.len() <= rounds[0];
             rounds.push(due.len());
             self.round(work, std::mem::take(&mut due)).await?;
+            let mut shared = self.leader.shared.lock();
+            shared.trials.insert(work.pass, self.chain.trials.values().cloned().collect());
+            shared.has_new_trials = true;
         }
         let found: BTreeMap<_, _> = match is_recorded {
             true => self

@@ -17,7 +17,7 @@ async fn a_run_whose_cached_starts_keep_vanishing_finds_them_again() {
     let (server, trace) = crate::testing::server_with(folder.path(), &spec).await;
     let run = async |partitions| {
         let mut scenario = Scenario::default();
-        scenario.add_flag("jitter", "share=2%").unwrap();
+        scenario.add_flag("jitter", "share=2%,step=1..").unwrap();
         let request = RunRequest { scenario, partitions, fresh: true, ..RunRequest::default() };
         let id = run::submit(&server, Caller::admin(), &trace, request).await.unwrap();
         let ended = |all: &Arc<Catalogue>| {
