@@ -295,7 +295,6 @@ impl LossTable {
         table.most_over_ns.extend(most_over_ns);
         table.add_levels_in_calls(in_calls);
         table.find_slowdowns(plan);
-        table.drop_moved_medians(plan);
         table
     }
 
@@ -467,6 +466,7 @@ impl LossTable {
         self.slowdowns
             .retain(|it| lost_ns[&(it.peers, it.phase)] >= groups[it.peers as usize].least_ns);
         self.slowdowns.sort_by_key(|slowdown| (slowdown.phase, slowdown.peers, slowdown.column));
+        self.drop_moved_medians(plan);
     }
 
     /// Only what [`crate::Model::take_tables`] needs, which has no line for each rank or step.
