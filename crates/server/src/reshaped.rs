@@ -31,9 +31,9 @@ use crate::memory::{self, User};
 use crate::run::{failure, source_failure, stopping};
 
 /// Edited windows take at most this part of `--memory`.
-const CACHE_PART: u64 = 8;
+const CACHE_PART: u64 = 4;
 /// What a window takes while it is being edited.
-const EDITING_BYTES_PER_EVENT: u64 = 160;
+const EDITING_BYTES_PER_EVENT: u64 = 220;
 const GRAPHS_KEPT: usize = 24;
 /// So many servers are asked for a survey before this one makes it.
 const KEEPERS: usize = 2;

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use bytes::Bytes;
 use rayon::prelude::*;
 use ripplecast_trace::{Nanos, with_newer_instructions};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::codec::{CUT_SHORT, HEAD_BYTES};
 use crate::packed::{PADDING, Pack, Short, take_all};
@@ -18,7 +18,7 @@ use crate::schedule::schedule;
 use crate::times::{Pieces, Values};
 use crate::{
     Arrival, Detail, End, Lengths, Part, Phase, Program, Recorded, Tile, TileError, TileTemplate,
-    TileTimes, Wiring,
+    TileTimes, Wiring, compress_lightly, decompress_lightly,
 };
 
 const NONE: u32 = u32::MAX;
@@ -104,10 +104,6 @@ pub struct Cost {
 impl Cost {
     pub const ZERO: Self =
         Self { edge: Length::ZERO, work: Length::ZERO, more_ns: 0, at_ends_ns: [0; 2] };
-
-    fn more_ns(&self, end: Option<End>) -> i64 {
-        self.more_ns + end.map_or(0, |end| self.at_ends_ns[end as usize])
-    }
 }
 
 /// Where a source tile's lengths lie in its program.
@@ -167,7 +163,7 @@ impl Places {
 }
 
 /// Where a tile's times come from.
-#[derive(Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Debug, Default)]
 pub struct Sources {
     /// For each entry, its gap and its residual.
     pub lengths: Vec<[Length; 2]>,
@@ -176,6 +172,78 @@ pub struct Sources {
     pub phases: Vec<i32>,
     /// For each track, how many of its events an earlier source tile has.
     pub earlier_events: Vec<u64>,
+}
+
+/// The same as it is kept. Only whole tiles need the lengths, which count up in patterns that repeat.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct PackedSources {
+    /// Those of the entries, of the costs' edges, and of their work.
+    lengths: [Vec<u8>; 3],
+    /// For each edge, its index into `more_ns`.
+    edge_more: Vec<u32>,
+    /// By [`End`], and then with none.
+    more_ns: Vec<[i64; 3]>,
+    phases: Vec<i32>,
+    earlier_events: Vec<u64>,
+}
+
+impl PackedSources {
+    /// In place of the distance from the index before.
+    const NO_PART: u32 = 1 << 31;
+
+    fn of(Sources { lengths, costs, phases, earlier_events }: Sources) -> Self {
+        let (mut more_ns, mut known) = (Vec::new(), FxHashMap::default());
+        let edge_more = Vec::from_iter(costs.iter().map(|cost| {
+            let own = [cost.at_ends_ns[0], cost.at_ends_ns[1], 0].map(|ns| ns + cost.more_ns);
+            *known.entry(own).or_insert_with(|| {
+                more_ns.push(own);
+                more_ns.len() as u32 - 1
+            })
+        }));
+        let lengths = [
+            Self::pack(lengths.as_flattened().iter().copied()),
+            Self::pack(costs.iter().map(|it| it.edge)),
+            Self::pack(costs.iter().map(|it| it.work)),
+        ];
+        Self { lengths, edge_more, more_ns, phases, earlier_events }
+    }
+
+    fn pack(lengths: impl Iterator<Item = Length>) -> Vec<u8> {
+        let (mut last, mut bytes) = (0, Vec::new());
+        let plain = Vec::from_iter(lengths.map(|Length { index, back, share }| {
+            let distance = match index {
+                NONE => Self::NO_PART,
+                _ => index.wrapping_sub(std::mem::replace(&mut last, index)),
+            };
+            [distance, back, share as u32].map(u32::to_le_bytes)
+        }));
+        compress_lightly(plain.as_flattened().as_flattened(), &mut bytes);
+        bytes.shrink_to_fit();
+        bytes
+    }
+
+    /// What one of the three kinds of lengths come to.
+    fn each_ns(&self, kind: usize, ns: impl Fn(Length) -> i64) -> Result<Vec<i64>, TileError> {
+        let (plain, mut last) = (decompress_lightly(&mut &self.lengths[kind][..])?, 0u32);
+        let each = plain.as_chunks::<4>().0.as_chunks::<3>().0.iter().map(|words| {
+            let [distance, back, share] = words.map(u32::from_le_bytes);
+            let is_part = distance != Self::NO_PART;
+            last = last.wrapping_add(if is_part { distance } else { 0 });
+            ns(Length { index: if is_part { last } else { NONE }, back, share: share as i32 })
+        });
+        Ok(each.collect())
+    }
+
+    /// For each edge, what it costs more.
+    fn more_ns(&self, end: Option<End>) -> impl Iterator<Item = i64> {
+        let reading = end.map_or(2, |end| end as usize);
+        self.edge_more.iter().map(move |&at| self.more_ns[at as usize][reading])
+    }
+
+    fn bytes(&self) -> usize {
+        let lengths: usize = self.lengths.iter().map(Vec::len).sum();
+        lengths + size_of_val(&self.edge_more[..]) + size_of_val(&self.more_ns[..])
+    }
 }
 
 /// The same by places in the source's program.
@@ -220,7 +288,7 @@ impl ByPieces {
 pub struct Remap {
     template: TileTemplate,
     slots: usize,
-    sources: Arc<Sources>,
+    sources: Arc<PackedSources>,
     backs: Vec<u32>,
     by_pieces: Option<(Arc<Wiring>, Arc<ByPieces>)>,
 }
@@ -270,8 +338,8 @@ impl Remap {
             let wiring = places.wiring.clone();
             let by_pieces = ByPieces::of(&template.plan.pieces, &sources, places)
                 .map(|own| (wiring, shared(own, &known_pieces)));
-            let (slots, sources) = (tile.slots() as usize, shared(sources, &known_sources));
-            Self { template, slots, sources, backs, by_pieces }
+            let sources = shared(PackedSources::of(sources), &known_sources);
+            Self { template, slots: tile.slots() as usize, sources, backs, by_pieces }
         });
         Ok(remaps.collect())
     }
@@ -319,10 +387,10 @@ impl Remap {
             sum_ns = sum_ns.wrapping_add(at(&values, place));
             sum_ns
         }));
-        let edges = by_pieces.edges.iter().zip(&self.sources.costs);
-        let cost_ns = Vec::from_iter(edges.map(|(&[place, link, work], cost)| {
+        let edges = by_pieces.edges.iter().zip(self.sources.more_ns(end));
+        let cost_ns = Vec::from_iter(edges.map(|(&[place, link, work], more_ns)| {
             let own_ns = at(&preamble.link_cost_ns, link) - at(&values, place);
-            (own_ns + at(&values, work) + cost.more_ns(end)).max(0)
+            (own_ns + at(&values, work) + more_ns).max(0)
         }));
         let mut bytes = Vec::with_capacity(self.template.head.len() + program.times.len() + 256);
         bytes.extend_from_slice(&self.template.head);
@@ -348,10 +416,11 @@ impl Remap {
         let tiles = sources.iter().map(Tile::decode).collect::<Result<Vec<_>, _>>()?;
         let lengths = Vec::from_iter(tiles.iter().map(Lengths::of));
         let ns = |length: Length| length.ns(&self.backs, &lengths);
+        let [entries_ns, edges_ns, work_ns] = [0, 1, 2].map(|it| self.sources.each_ns(it, ns));
         let (gap_ns, residual_ns): (Vec<_>, Vec<_>) =
-            self.sources.lengths.iter().map(|&[gap, residual]| (ns(gap), ns(residual))).unzip();
-        let cost = |cost: &Cost| (ns(cost.edge) + ns(cost.work) + cost.more_ns(end)).max(0);
-        let cost_ns = Vec::from_iter(self.sources.costs.iter().map(cost));
+            entries_ns?.as_chunks().0.iter().map(|&[gap, residual]| (gap, residual)).unzip();
+        let costs = edges_ns?.into_iter().zip(work_ns?).zip(self.sources.more_ns(end));
+        let cost_ns = Vec::from_iter(costs.map(|((edge, work), more)| (edge + work + more).max(0)));
         let tracks = &tiles[0].tracks;
         Ok(self.template.encode(TileTimes {
             lengths_ns: [&gap_ns, &residual_ns, &cost_ns],
@@ -364,8 +433,7 @@ impl Remap {
 
     /// About the memory that it holds.
     pub fn bytes(&self) -> usize {
-        let Sources { lengths, costs, .. } = &*self.sources;
-        let sources = size_of_val(&lengths[..]) + size_of_val(&costs[..]);
+        let sources = self.sources.bytes();
         let by_pieces = self.by_pieces.as_ref().map_or(0, |(wiring, own)| {
             let wired = 8 * wiring.instructions.len() + 8 * own.edges.len();
             (8 * own.work.len() + 12 * own.edges.len()) / Arc::strong_count(own) + wired
