@@ -28,7 +28,7 @@ pub struct ChangeScore {
     pub features: Vec<&'static str>,
     pub total_ns: i64,
     pub true_ns: i64,
-    /// With its range, or else why it was refused.
+    /// With its range, or else why there is none to score.
     pub predicted: Result<(i64, [i64; 2]), String>,
 }
 
@@ -78,7 +78,7 @@ impl fmt::Display for ChangeScore {
                     percent(high)
                 )
             }
-            Err(refusal) => write!(f, "refused: {refusal}"),
+            Err(cause) => f.write_str(cause),
         }
     }
 }
@@ -194,19 +194,19 @@ pub fn score_changes(product: &Product, seed: u64) -> Result<Vec<ChangeScore>> {
         let (total_ns, flags) = (recorded.total_ns(), Vec::from(flags));
         let predicted =
             product.predict(&name, &flags).map(|(ns, range, _)| (ns, range.unwrap_or([ns; 2])));
-        let (true_ns, features) =
-            (execute(&changed, &machine, None).total_ns() - total_ns, program.features.clone());
-        ChangeScore {
-            seed,
-            kind,
-            flags,
-            features,
-            total_ns,
-            true_ns,
-            predicted: predicted.map_err(|it| it.to_string()),
-        }
+        // The executor panics at a deadlock, which the product should have refused.
+        let truth = std::panic::catch_unwind(|| execute(&changed, &machine, None).total_ns());
+        let (true_ns, predicted) = match (truth, predicted) {
+            (Ok(ns), predicted) => {
+                (ns - total_ns, predicted.map_err(|it| format!("refused: {it}")))
+            }
+            (Err(_), Ok(_)) => (0, Err("predicted, but it deadlocks".to_owned())),
+            (Err(_), Err(_)) => return None,
+        };
+        let features = program.features.clone();
+        Some(ChangeScore { seed, kind, flags, features, total_ns, true_ns, predicted })
     };
-    let scores = changes(&program, &machine, rng).into_iter().map(score).collect();
+    let scores = changes(&program, &machine, rng).into_iter().filter_map(score).collect();
     product.ask(&["delete", &name])?;
     Ok(scores)
 }

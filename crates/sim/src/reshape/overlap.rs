@@ -58,7 +58,7 @@ impl Started {
                 self.start((editor, place), &mut entry, (nodes, findings));
             }
             self.has_worked = (self.has_worked || entry.action.op == Op::Compute)
-                && !standing.is_selected()
+                && !(standing.is_selected() && entry.action.has_residual())
                 && self.progress != Progress::Outside;
             if self.later.is_empty() && self.progress == Progress::Outside {
                 self.clause = 0;
