@@ -44,7 +44,13 @@ They grew from [rehearsals](rehearsals.md), which ran a guessed tail of each sla
 | The same; all ranks | 1.4, 4.1 | 8.1, 14.6 | 23, 21, 17, 13, 11, 9, 5, 4, 1 |
 
 The last row lost badly: a job with no collective takes many slabs to forget its start, and each round cost a pass of the engine. So the sweep learnt to draw from waits, and such jobs now unpack each slab once and sweep it in every round.
-That also leaves the relay as the way out for a job that never forgets.
+That also leaves the relay as the way out for a job that never forgets. The swept rounds give the engine's digests, but were not timed in a release build.
+
+Two more things went wrong:
+
+- **Losing the leader cost up to 3.4 s** in the seeded simulation's `delays`, on five servers. Rounds had saved nothing when it fell, and the next leader began again. Each round's trials are now saved.
+  And with under eight cores a run is relayed as before, which is as fast there and saves results from its first slab on. Only that second change bears on `delays`, so it no longer tries rounds.
+- **Rounds under repeating noise were tried on a short job,** since its period was tiny. On 48 steps of `split` three rounds settled three slabs of 23, and the relay then did the rest. They now also need 400,000 events for each rank.
 
 | Option | Outcome |
 |---|---|
@@ -58,4 +64,5 @@ That also leaves the relay as the way out for a job that never forgets.
 - The rules for repeating noise, and for long jobs with neither noise nor collectives, rest on that model. They were not timed at the length at which they apply.
 - The relay, its strips, scouts, pruned sweeps and delay graphs all remain. Noise with `shared=node`, measured files and short jobs under repeating noise have nothing faster yet.
 - Without interleaved slabs, strips hardly overlap on the hour. That slows what is still relayed there, such as periodic jitter on one node of `split`. It was not timed.
+- A leader that is lost in the last pass costs the time to notice, which was 1.4 s for a pause, and that pass again. That is over 2 s where a pass takes over 0.6 s. Smaller tasks in that pass, from the marks at cuts, would mend it.
 - Each round waits for its slowest server. Handing each new end straight on, as a relay does, would make rounds no slower than a relay in the worst case, and could replace it.

@@ -51,7 +51,7 @@ const PATIENCE: usize = 3;
 const PERIODIC_PATIENCE: usize = 8;
 /// Jobs that forget that phase take up to a few thousand periods for it.
 const LOCKING_PERIODS: i64 = 20_000;
-/// Without noise or collectives, a large grid takes about half as many events for each rank to forget its start.
+/// Without random noise or collectives, a large grid takes up to half as many events for each rank to forget its start.
 const FORGETTING_EVENTS: u64 = 400_000;
 /// A relay cannot prune the paths of ranks that wait more often than this between two cuts.
 const PRUNED_STAGES: usize = 32;
@@ -95,9 +95,12 @@ impl<'a> Rounds<'a> {
         let partitions = if is_difference { 1 } else { partitions };
         let is_wide = slabs.len().min(cores) as f64 > PASSES * partitions as f64;
         let has_many_cores = is_wide && each >= MANY_CORES;
+        let is_long = model.plan().events() >= FORGETTING_EVENTS * u64::from(model.plan().ranks());
         let pays = match longest_ns {
             _ if slabs.is_empty() => false,
-            Some(period_ns) => has_many_cores && may_lock(leader, model, &slabs, period_ns).await,
+            Some(period_ns) => {
+                has_many_cores && is_long && may_lock(leader, model, &slabs, period_ns).await
+            }
             None if has_many_cores || !model.has_noise() => has_many_cores,
             None if is_difference => is_wide && each as f64 > PASSES,
             None if each < RELAYED_CORES && Unpacker::suits(model) => false,
@@ -121,7 +124,6 @@ impl<'a> Rounds<'a> {
         let joins = |own: &Option<Arc<Wiring>>| own.as_ref().is_none_or(|it| it.joins > 0);
         let forgets_soon =
             longest_ns.is_none() && (at_cuts || sampled(leader, &slabs).await.iter().any(joins));
-        let is_long = model.plan().events() >= FORGETTING_EVENTS * u64::from(model.plan().ranks());
         if !(forgets_soon || model.has_noise() || must || is_long && Unpacker::suits(model)) {
             return Ok(None);
         }
