@@ -1,6 +1,7 @@
 # Watching a job
 
 The aim: a fault of 5% of a step, or a hang, is named within 60 s, for hundreds of jobs, while a server fails.
+Most jobs that mark their steps are now [watched through excerpts](watching-excerpts.md), and the snapshots below serve the others.
 
 ## Who follows a job
 

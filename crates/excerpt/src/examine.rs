@@ -115,7 +115,7 @@ pub fn examine(
         return Err(Error::Unsuited("its ranks do not step together".into()));
     }
     if selection.judged.is_some() && judged.is_empty() {
-        return Err(Error::Unavailable("some ranks have not saved their latest steps yet".into()));
+        return Err(Error::Unsuited("some ranks lack the latest steps".into()));
     }
     let (judged, periodic, diagnosis) = judge(&run, judged, &selection.periodic)?;
     steps.truncate(first_judged + judged.end);
