@@ -33,6 +33,19 @@ An excerpt has 1.4 times the new events at 10 s between looks, and 1.9 times at 
 Building it as a whole trace, and not as a snapshot, saved a fifth of the build (167 against 208), but needs a second way to end a job's last step. It was dropped.
 The process peaked at 1.2 GB for 50 million events of 32,768 ranks, with the job's own chunks.
 
+`benches/watching.py --jobs 6 --ranks 9600 --servers 4 --threads 1 --seed 3 --kill`, once each, at nice -15 on a machine with a load of 130 to 240 on 32 cores.
+The servers still waited for cores, and more so in the run with snapshots, so only the first row compares well. Nothing here has run on separate machines yet.
+
+| | Snapshots | Excerpts |
+|---|---|---|
+| Servers' cores, with uploads | 2.38 | 1.51 |
+| Slow rank named after, median and worst | 17 s, 65 | 14 s, 32 |
+| Hang named after | 15 s, 19 | 14 s, 17 |
+| From the end to `why` | 2.8 s, 12 | **9.1 s, 16** |
+
+The last row is the price: a watched job used to be built forward by its snapshots. Now only those that are built ahead are, and these jobs were too small or too many for that.
+Without that priority, so that looks got a fraction of a core, six jobs of 12,000 ranks in all had their slow ranks named after 46 s at the median, their hangs within 21 s, and no false alarm.
+
 ## Agreement
 
 `--example agreement` compares the smallest excerpt, 10 first steps and 12 judged, with `diagnose --steps` on a snapshot. On 500 fresh programs of the judge (seeds from 920,000):
