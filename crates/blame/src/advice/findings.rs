@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use ripplecast_sim::{Clause, Scenario};
-use ripplecast_trace::Nanos;
 use ripplecast_trace::words::counted;
+use ripplecast_trace::{Nanos, RankId};
 
 use super::{Proposal, Proposals, clause, holds, name_of, named};
 use crate::Summary;
@@ -95,10 +95,12 @@ fn cure(finding: &Finding, diagnosis: &Diagnosis) -> Option<(AdviceKind, String,
             "Find and remove what slowed communication, such as a bad link or another job's traffic",
             "The slow calls had no more to do than the others.",
         ),
-        (Bottleneck, _) if finding.kept_ns.is_some() && !finding.evidence.is_empty() => Some((
+        // Without evidence, a finding that has a part to keep is priced by removing its work.
+        (Bottleneck, _) if finding.kept_ns.is_none() || !finding.evidence.is_empty() => Some((
             AdviceKind::Balance,
-            "Share this work among all the ranks that wait for it".to_owned(),
-            "The work can be divided, and moving its data costs nothing.",
+            "Divide this work among all the ranks that wait for it, to be done at the same time"
+                .to_owned(),
+            "The work can be divided, and moving its data costs nothing. The flags shorten it by what that saves.",
         )),
         _ => None,
     }
@@ -110,6 +112,14 @@ impl Summary {
     fn balance(&self, finding: &Finding, diagnosis: &Diagnosis) -> Option<Vec<Clause>> {
         let rank = finding.ranks.first()?.0;
         let peers = diagnosis.peers.iter().find(|runs| members(runs).contains(&rank))?;
+        let mut peers = members(peers).collect_vec();
+        // Ranks that all have too much can share it only with those that have other work.
+        let is_of_roles =
+            peers.iter().all(|&rank| finding.ranks.binary_search(&RankId(rank)).is_ok())
+                && finding.evidence.is_empty();
+        if is_of_roles {
+            peers = self.plan.group_ranks(finding.group as usize).map(|rank| rank.0).collect();
+        }
         let steps = &self.plan.groups[finding.group as usize].steps;
         let stalls = diagnosis.findings.iter().filter(|other| {
             matches!(other.kind, FindingKind::Stall | FindingKind::Recurring)
@@ -125,8 +135,8 @@ impl Summary {
         }
         let kept = steps.iter().map(|step| step.0).filter(|step| !stalled.contains(step));
         let steps = Some(if stalled.is_empty() { "0..".to_owned() } else { listed(kept) });
-        let is_all = members(peers).count() == self.plan.ranks() as usize;
-        let ranks = (!is_all).then(|| listed(members(peers)));
+        let is_all = peers.len() == self.plan.ranks() as usize;
+        let ranks = (!is_all).then(|| listed(peers.into_iter()));
         let of = |path: Option<&str>| {
             // A name is shorter than a path, and will do if it selects no other work.
             let is_alone = |name: &&str| {
@@ -142,7 +152,7 @@ impl Summary {
                 ("step", steps.clone()),
             ])
         };
-        let paths = uneven_paths(finding);
+        let paths = if is_of_roles { Vec::new() } else { uneven_paths(finding) };
         Some(if paths.is_empty() {
             vec![of(None)]
         } else {
@@ -170,11 +180,11 @@ impl Summary {
                 (
                     AdviceKind::Balance,
                     format!(
-                        "Share the work{} evenly, by a decomposition that is weighted by cost",
+                        "Share the work{} evenly, by weighting the decomposition by cost or by giving the heavy part more ranks",
                         named(uneven_paths(finding).into_iter())
                     ),
                     "The work can be divided anew in each step, and no message changes. A fixed decomposition \
-                     leaves the scatter from step to step, and gains less.",
+                     leaves the scatter from step to step, and may gain less.",
                     Scenario { balance, ..Scenario::default() },
                 )
             }

@@ -2,7 +2,8 @@
 
 use std::fmt::Write;
 
-use serde_json::Value;
+use rustix::process::Signal;
+use serde_json::{Value, json};
 
 use crate::support::{Site, int, succeeded};
 
@@ -99,6 +100,36 @@ fn a_solver_sums_less_often_but_a_steps_only_sum_stays() {
     let site = Site::embedded();
     import(&site, &[iteration]);
     assert_eq!(gain_us(&advice(&site), "drop"), None);
+}
+
+#[test]
+fn work_that_only_some_ranks_have_is_shared_with_the_others() {
+    for pattern in ["hotspot", "coupled"] {
+        let site = Site::embedded();
+        site.json(&format!("generate {pattern} --name t --ranks 256 --steps 20"));
+        let lines = advice(&site);
+        assert_eq!(lines[0]["kind"], "balance", "{lines:?}");
+        assert!(!lines[0]["scenario"].to_string().contains("slow-compute"), "{lines:?}");
+    }
+}
+
+#[test]
+fn a_search_outlives_the_server_that_began_it() {
+    let site = Site::cluster(3);
+    site.json("generate solver --name t --ranks 16 --steps 4");
+    let begun: Value = site.client().post("/v1/advise?wait_ms=0", &json!({"trace": "t"})).unwrap();
+    assert_eq!(begun["advice"].as_array().unwrap().is_empty(), !begun["progress"].is_null());
+    site.signal(0, Signal::KILL);
+    let gains = |site: &Site| {
+        Vec::from_iter(
+            advice(site).iter().map(|line| (line["scenario"].clone(), int(&line["gain_ns"]))),
+        )
+    };
+    let alone = Site::embedded();
+    alone.json("generate solver --name t --ranks 16 --steps 4");
+    let expected = gains(&alone);
+    assert!(!expected.is_empty());
+    assert_eq!(gains(&site), expected);
 }
 
 #[test]
