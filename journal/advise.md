@@ -23,6 +23,15 @@ three edited graphs: the likeliest, and both ends of its range. So `advise` must
 
 ## Speed
 
-These are from a debug build (`opt-level = 1`) on 32 cores with a load of over 200, so wall times say little. MITgcm takes 6.4 s of user time for its 7 tries,
-and 89% of a repeat's samples lay in editing windows. One lock made all edits take turns, so windows of up to 2^18 events are now edited side by side.
-Under that load this raised the system time from 2 s to 7 s, and the wall time went from 10.7 s for 9 tries to 8.3 s for 7. Its gain on an idle machine is not measured.
+These are from a debug build (`opt-level = 1`) on 32 shared cores. A release build and a cluster of real machines are not measured.
+
+| Trace | Tries | Wall | CPU | Load |
+|---|---|---|---|---|
+| MITgcm, 12 ranks, three new homes | 7 | 2.0, 2.1 and 2.1 s | 6.7 s | 56 |
+| The same again | 7 found | 0.27 s | 0.4 s | 56 |
+| `generate ocean`, 4,096 ranks, 29 million events | 2 | 2.0 s | 17 s | 68 |
+| `generate solver`, 256 ranks, 20 steps | 5 | 29 s | 55 s | about 200 |
+
+On MITgcm 89% of the samples lay in editing windows. One lock made all edits take turns, which bounds the wall time by their CPU time, over 5 s.
+So windows of up to 2^18 events are now edited side by side. At a load of over 200 that raised the system time from 2 s to 7 s, and gained nothing that could be seen.
+The solver was not profiled. Its steps differ in length, so its windows probably share no edits.
