@@ -28,7 +28,7 @@ edits each kind of window for itself, and one of 65,536 ranks has 4.8 million ev
 
 ## What failed
 
-- An edit kept 24 bytes an entry and 48 an edge. A few windows overfilled the cache of a server with 2.9 GiB, and a repeated run of 57 million events took 23 CPU s. They are now packed.
+- An edit kept 24 bytes an entry and 48 an edge. A few windows overfilled the cache of a server with 2.9 GiB, and a repeated run of 57 million events took 23 CPU s. They are now packed, and the cache is twice as large: it takes 2.9 s in a debug build.
 - At the high end, each of an exchange's waits began its own transfers, and so did waits for transfers that the recording had hidden. A gain of 9% had a range up to a loss of 70%.
 - A handshake crossed a switch up to three times at the high end. That made the median range as wide as the change.
 
