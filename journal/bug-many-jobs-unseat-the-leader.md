@@ -94,7 +94,20 @@ Two lighter tries on 66 came first. One had an election, but its clients' own pr
 
 **Cost.** Two yields for each call. On three real servers and a busy machine, four alternate tries gave 9,100 to 11,300 reads a second before, and 6,800 to 10,800 now. One change took 3.9 to 4.7 ms, and now 3.8 to 5.0. While calls wait for the leader, a dead server that no peer has complained of is found up to five times later.
 
-**Open.** With voters at about 1% of a core, simulated clusters of 20 to 50 still elect under this load. In the three seeds of 20 that were looked at, the followers oust the leader for being slow, as they may below 64 servers, and then its successors.
-That was found too late to try a fix. A leader could say in its echo that its line is long, and be spared. With a forty-fifth of a core, 40 servers had no election. The elections of real processes above have another cause, since 70 servers oust nobody for slowness.
+## Sparing a crowded leader
+
+With voters at about 1% of a core, simulated clusters of 20 to 50 still elected under this load: the followers ousted the leader for being slow, as they may below 64 servers, and then its successors.
+Now a leader tells the voters whenever a call has waited 50 ms in its line, and for 4 s they do not oust it for a late echo. It cannot say so in the echo, which comes too late.
+
+| `overload 7 --servers 20` | Elections |
+|---|---|
+| Before | The first after 16 s, and eight within 53 s, all by ousting |
+| Spared | The first after 214 s, and seven in all. One was by ousting, and the others after over 1 s without a heartbeat |
+| Spared, and 2 s more before any election | One, by ousting. Seeds 15 and 23 had three and two |
+
+The last was not kept. It does not close the bug, and the death of a busy leader would then cost every call over 3 s.
+
+**Open.** Those three seeds still elect. The cause of the remaining oustings was not traced. With a forty-fifth of a core, 40 servers had no election.
+The elections of real processes above have another cause, since 70 servers oust nobody for slowness. What filled the leader of 300 real machines is in [reads through relays](reads-through-relays.md).
 
 **Expected failure.** `tests/known_issues/cluster/many-jobs-unseat-the-leader.py`.

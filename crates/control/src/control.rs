@@ -102,6 +102,7 @@ impl Control {
             has_failed_disk: false.into(),
             losses: Mutex::default(),
             unreached_leader: Mutex::default(),
+            leader_crowded: Mutex::default(),
             unanswered: Mutex::default(),
             offered_copy: Default::default(),
             fetching: Arc::new(Instant::now().into()),

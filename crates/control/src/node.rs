@@ -55,6 +55,8 @@ pub(crate) struct Node {
     pub losses: Mutex<crate::losses::Losses>,
     /// The vote of a leader that this voter's last call did not reach.
     pub unreached_leader: Mutex<Option<Vote>>,
+    /// When a leader last said that calls wait for its core.
+    pub leader_crowded: Mutex<Option<Instant>>,
     pub unanswered: Mutex<Unanswered>,
     pub offered_copy: tokio::sync::Mutex<Option<Offered>>,
     /// Held over a fetch of the catalogue. When the last one ended.

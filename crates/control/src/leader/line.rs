@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::yield_now;
 use tokio::time::Instant;
 
@@ -15,17 +15,24 @@ use crate::node::PROMPT;
 const CALLS_PER_ROUND: usize = 8;
 /// A thread that takes longer to come back from a yield has more to do.
 const QUICK_ROUND: Duration = Duration::from_millis(5);
+/// A call that waits so long for its turn shows that the thread has more calls than it can take.
+const CROWDED_WAIT: Duration = Duration::from_millis(50);
 /// The line moves at least this often.
 const LONGEST_TURN: Duration = Duration::from_millis(200);
 
 pub(crate) struct Line {
     turns: Semaphore,
     last_wait: Mutex<Duration>,
+    crowded: Notify,
 }
 
 impl Default for Line {
     fn default() -> Self {
-        Self { turns: Semaphore::new(CALLS_PER_ROUND), last_wait: Mutex::default() }
+        Self {
+            turns: Semaphore::new(CALLS_PER_ROUND),
+            last_wait: Mutex::default(),
+            crowded: Notify::new(),
+        }
     }
 }
 
@@ -35,6 +42,9 @@ impl Line {
         let _turn = self.turns.acquire().await;
         let begun = Instant::now();
         *self.last_wait.lock() = begun - arrived;
+        if begun - arrived > CROWDED_WAIT {
+            self.crowded.notify_one();
+        }
         loop {
             let yielded = Instant::now();
             yield_now().await;
@@ -42,6 +52,10 @@ impl Line {
                 return;
             }
         }
+    }
+
+    pub async fn crowded(&self) {
+        self.crowded.notified().await;
     }
 
     pub(super) fn is_long(&self) -> bool {

@@ -205,6 +205,7 @@ pub(crate) async fn lead_when_elected(node: &Arc<Node>) {
             let detector = detector::run(node, &raft, &lead, stalled);
             futures::future::join(detector, voters::run(node, &raft, stalled)).await;
         };
-        tokio::select! { biased; () = deposed => {}, () = lead => {} }
+        let tell = OptionFuture::from(term.map(|_| crate::raft::tell_when_crowded(node)));
+        tokio::select! { biased; () = deposed => {}, Some(()) = tell => {}, () = lead => {} }
     }
 }

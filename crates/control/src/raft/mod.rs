@@ -27,7 +27,7 @@ pub(crate) use self::lineage::History;
 pub(crate) use self::log::{Edit, FILE as LOG_FILE, Log, Room, STALL, Stall, Standing};
 pub(crate) use self::machine::logged_catalogue;
 pub(crate) use self::network::register;
-pub(crate) use self::ousting::Echo;
+pub(crate) use self::ousting::{Echo, tell_when_crowded};
 pub(crate) use self::recovery::{found, run, stand_first};
 use crate::Outcome;
 use crate::identity::Contact;

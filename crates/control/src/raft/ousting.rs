@@ -3,6 +3,8 @@
 //! Its followers decide, because whatever it did itself would cross its slow link. They must reach each
 //! other promptly, so a cluster that is slow all over keeps its leader. The election is an ordinary
 //! one that does not wait for the lease, on which no read relies.
+//!
+//! A leader that is slow from its line of calls says so, and is spared: its heir would get the same line.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,6 +37,8 @@ const REST: Duration = Duration::from_secs(10);
 const MAX_MEMBERS: usize = 63;
 /// So it is for this long after a server has joined, and any other leader would be too.
 const GROWTH_LASTS: Duration = Duration::from_secs(1);
+/// A leader's word that calls crowd it holds for this long, and it repeats that four times as often.
+const CROWD_LASTS: Duration = Duration::from_secs(4);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Echo;
@@ -44,6 +48,16 @@ impl Request for Echo {
     const LANE: Lane = Lane::Control;
     /// How long its last write took.
     type Reply = Duration;
+}
+
+/// Tells a voter that calls wait for the leader's core.
+#[derive(Serialize, Deserialize)]
+struct Crowded;
+
+impl Request for Crowded {
+    const NAME: &'static str = "raft.crowded";
+    const LANE: Lane = Lane::Control;
+    type Reply = ();
 }
 
 /// Asks a voter whether it finds this leader slow.
@@ -80,6 +94,7 @@ impl Request for Stand {
 
 pub(super) fn register(node: &Arc<Node>) {
     node.handle(|node, Echo| async move { node.log.write_time() });
+    node.handle(|node, Crowded| async move { *node.leader_crowded.lock() = Some(Instant::now()) });
     node.handle(|node, Poll(vote)| async move {
         // A trial write on a disk that is known to be slow would only hold up Raft's own.
         if node.log.write_time() > SLOW_TRIP {
@@ -89,7 +104,7 @@ pub(super) fn register(node: &Arc<Node>) {
         let echo = node.net.call(vote.leader_id.node_id, &Echo, SLOW_TRIP);
         let (echo, written) =
             tokio::join!(biased; echo, timeout(SLOW_TRIP, node.log.rewrite_vote()));
-        let is_slow = !echo.is_ok_and(|write_time| write_time <= SLOW_WRITE);
+        let is_slow = echo.map_or(!is_leader_crowded(&node), |write_time| write_time > SLOW_WRITE);
         (is_slow && written.is_ok() && metrics.borrow_watched().vote == vote)
             .then(|| node.log.last_log_id())
     });
@@ -101,6 +116,21 @@ pub(super) fn register(node: &Arc<Node>) {
         let request = TransferLeaderRequest::new(vote, node.contact.id, None);
         raft.handle_transfer_leader(request).await.ok();
     });
+}
+
+fn is_leader_crowded(node: &Node) -> bool {
+    node.leader_crowded.lock().is_some_and(|it| it.elapsed() < CROWD_LASTS)
+}
+
+/// For the leader to run.
+pub(crate) async fn tell_when_crowded(node: &Node) {
+    loop {
+        node.line.crowded().await;
+        let catalogue = node.replica.get();
+        let voters = catalogue.voters.iter().filter(|_| catalogue.members.len() <= MAX_MEMBERS);
+        let calls = voters.map(|&voter| node.net.call(voter, &Crowded, CROWD_LASTS / 4));
+        tokio::join!(biased; join_all(calls), sleep(CROWD_LASTS / 4));
+    }
 }
 
 /// Polls the followers whenever a heartbeat is late, or on the leader when a write is.
