@@ -91,7 +91,7 @@ pub(super) fn evenly(windows: Range<u32>, seats: &[ServerId]) -> Vec<Run> {
 }
 
 /// Gives each server's seats the windows that it is the first to hold whole. None unless each
-/// has one range of them and a seat. A trace with one shard and few cuts has few such servers.
+/// has one range of them and a seat.
 pub(super) fn as_held(placement: &Placement, seats: &[ServerId]) -> Option<Vec<Run>> {
     let (mut runs, mut seen) = (Vec::new(), BTreeSet::new());
     for rows in placement.rows.chunk_by(|a, b| a.main_holder() == b.main_holder()) {

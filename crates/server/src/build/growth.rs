@@ -8,6 +8,7 @@ use ripplecast_trace::ServerId;
 use rustc_hash::FxHashMap;
 
 use super::placement::ROW_WINDOWS;
+use super::rest::Rest;
 use super::{Cell, Placement, Row};
 
 /// With a cut in so many windows, a job will soon have enough for each server to take whole windows.
@@ -29,7 +30,7 @@ impl Placement {
         let mut rows = earlier.map_or(Vec::new(), |earlier| earlier.around(&(0..new.start)).rows);
         rows.last_mut().into_iter().for_each(|last| last.windows.end = new.start);
         if rows.is_empty() && !has_cuts {
-            return Self::new(recipe, servers, count);
+            return Self::new(recipe, (servers, count), Rest::Now);
         }
         let mut loads = FxHashMap::<ServerId, usize>::default();
         for row in &rows {

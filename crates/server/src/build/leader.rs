@@ -332,9 +332,14 @@ impl Workers for Leader {
         if before.is_some() {
             tracing::info!(trace = %self.trace, windows = ?new, "going on from a snapshot");
         }
+        let cores: u64 = servers[..count].iter().map(|member| u64::from(member.cores)).sum();
+        let is_large = self.events / cores.max(1) >= self.server.config.large_build_events;
+        // Later snapshots rest on shared tiles, and nothing copies those of a temporary one.
+        let waits = is_large && shared.is_none() && count > 1;
+        self.rest = if waits { Rest::Later } else { Rest::Now };
         self.placement = match shared {
             Some(_) => Placement::growing(before, recipe, &servers, count),
-            None => Placement::new(recipe, &servers, count),
+            None => Placement::new(recipe, (&servers, count), self.rest),
         };
         let (builders, count) = self.window_builders(recipe, servers)?;
         let at_once = |member: &Arc<Member>| {
@@ -347,11 +352,6 @@ impl Workers for Leader {
             let share = seats.len().div_ceil(self.server.control.catalogue().running_jobs().max(1));
             seats.truncate(share.max(new.len().div_ceil(MOST_SEAT_WINDOWS)));
         }
-        let cores: u64 = builders[..count].iter().map(|member| u64::from(member.cores)).sum();
-        let is_large = self.events / cores.max(1) >= self.server.config.large_build_events;
-        // Later snapshots rest on shared tiles, and nothing copies those of a temporary one.
-        let waits = is_large && shared.is_none() && count > 1;
-        self.rest = if waits { Rest::Later } else { Rest::Now };
         let runs = Some(&self.placement).filter(|_| waits).and_then(|it| deal::as_held(it, &seats));
         let runs = runs.unwrap_or_else(|| deal::evenly(0..new.len() as u32, &seats));
         let (windows, firsts) = deal::windows(&runs);

@@ -16,6 +16,8 @@ use ripplecast_tile::WindowId;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
+use super::rest::Rest;
+
 pub(crate) const CREW_SERVERS: usize = 4;
 /// A crew has one server for this many ranks.
 pub(crate) const SERVER_RANKS: usize = 2048;
@@ -54,13 +56,17 @@ impl Placement {
     pub(crate) const TEAM_SERVERS: usize = 24;
 
     /// Gives the tiles to the first `count` of `servers`, and their copies to any.
-    pub(super) fn new(recipe: &Recipe, servers: &[Arc<Member>], count: usize) -> Self {
+    pub(super) fn new(
+        recipe: &Recipe,
+        (servers, count): (&[Arc<Member>], usize),
+        rest: Rest,
+    ) -> Self {
         let windows = recipe.windows();
         let starts: Vec<_> = (1..windows).filter(|&window| recipe.likely_cut(window - 1)).collect();
         let machines = Vec::from_iter(servers.iter().map(|it| (it.id, &*it.domain)));
         let shards = 0..recipe.shard_bounds(1)[1];
         Self::of_whole_windows((windows, &starts), shards, &machines, count)
-            .unwrap_or_else(|| Self::of_crews(recipe, &starts, servers, count))
+            .unwrap_or_else(|| Self::of_crews(recipe, &starts, (servers, count), rest))
     }
 
     /// None if the windows that follow cuts, `starts`, are too few or lie too unevenly.
@@ -105,7 +111,12 @@ impl Placement {
         Some(Self { rows })
     }
 
-    fn of_crews(recipe: &Recipe, starts: &[u32], servers: &[Arc<Member>], count: usize) -> Self {
+    fn of_crews(
+        recipe: &Recipe,
+        starts: &[u32],
+        (servers, count): (&[Arc<Member>], usize),
+        rest: Rest,
+    ) -> Self {
         let width = (recipe.plan().ranks() as usize / SERVER_RANKS).clamp(1, CREW_SERVERS);
         let (windows, crews) = (recipe.windows(), (count / width).max(1));
         let nearest = |crew| {
@@ -138,7 +149,10 @@ impl Placement {
                     shards: shards[0]..shards[1],
                     holders: holders(index, member),
                 };
-                let cells = cuts.windows(2).zip(crew.clone()).map(cell).collect();
+                // A single shard would lie first on one server, which would have to fetch it from all builders.
+                let is_single = cuts.len() == 2 && rest == Rest::Later;
+                let firsts = if is_single { member..crew.end } else { crew.clone() };
+                let cells = cuts.windows(2).zip(firsts).map(cell).collect();
                 rows.push(Row { windows: pair[0] + own.start..pair[0] + own.end, cells });
             }
         }
