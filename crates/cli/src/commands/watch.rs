@@ -67,9 +67,10 @@ impl Watch {
         output.show(&status, describe)?;
         let (mut shown, mut alerts) = (Shown::default(), Alerts::new(self.alerts));
         alerts.take(&status, any_but_hang(&shown.add(&status)));
+        let mut is_taken_over = false;
         while !self.once && (status.state != JobState::Ended || status.is_preparing) {
             std::thread::sleep(LOOK_EVERY);
-            let next = match look(None) {
+            let mut next = match look(None) {
                 Err(error) if error.kind == ErrorKind::NotFound => {
                     note(format!("The trace {} has been deleted.", self.trace));
                     return Ok(());
@@ -82,12 +83,17 @@ impl Watch {
             };
             // Another server has just taken over.
             if next.is_preparing && next.trend.is_none() && next.state == status.state {
-                status.is_preparing = true;
+                (status.is_preparing, is_taken_over) = (true, true);
                 continue;
+            }
+            let lasting_notes = next.notes.len();
+            if std::mem::take(&mut is_taken_over) {
+                next.notes.extend(passed_over(&status, &next));
             }
             let new_faults = shown.add(&next);
             alerts.take(&next, any_but_hang(&new_faults));
-            if !new_faults.is_empty() || outline(&next) != outline(&status) {
+            let has_news = !new_faults.is_empty() || next.notes.len() > lasting_notes;
+            if has_news || outline(&next) != outline(&status) {
                 output.show(&next, |text, next| {
                     text.line("");
                     describe(text, next);
@@ -95,10 +101,23 @@ impl Watch {
             } else if headway(&next) != headway(&status) || output.json && next.run != status.run {
                 output.show(&next, brief)?;
             }
+            next.notes.truncate(lasting_notes);
             status = next;
         }
         Ok(())
     }
+}
+
+/// A job's new owner does not know which steps the last one judged, so only a watcher sees the gap.
+fn passed_over(before: &JobStatus, after: &JobStatus) -> Option<String> {
+    let first = before.trend.as_ref()?.judged.last_step.0 + 1;
+    let last = after.trend.as_ref()?.judged.first_step.0.checked_sub(1)?;
+    (first <= last).then(|| {
+        format!(
+            "Steps {first}..{last} were not judged, since another server took the job over. \
+             A snapshot has them."
+        )
+    })
 }
 
 /// What is worth more than a line when it changes.
@@ -189,5 +208,21 @@ fn brief(text: &mut Text, status: &JobStatus) {
             time(status.age_ns)
         )),
         (None, None) => text.line(&status.answer),
+    }
+}
+
+#[test]
+fn the_steps_between_two_owners_looks_are_named() {
+    use ripplecast_api::watch::{StepSpan, Trend};
+    let judging = |first, last| {
+        let (first_step, last_step, mean_step_ns) = (Step(first), Step(last), Default::default());
+        let judged = StepSpan { first_step, last_step, mean_step_ns };
+        let trend = Some(Trend { judged, before: None, history: Vec::new() });
+        JobStatus { trend, ..JobStatus::default() }
+    };
+    let before = judging(34, 56);
+    assert!(passed_over(&before, &judging(60, 67)).unwrap().starts_with("Steps 57..59 "));
+    for after in [judging(57, 67), judging(50, 67), judging(0, 67), JobStatus::default()] {
+        assert_eq!(passed_over(&before, &after), None);
     }
 }
