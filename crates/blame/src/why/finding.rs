@@ -172,8 +172,9 @@ impl<'a> Finding<'a> {
             events.extend(event);
         }
         let left_ns = left.iter().map(|entry| entry.excess_ns()).sum::<i64>();
+        let has_events = !events.is_empty() && !run.replayer.model().divides_compute;
         let windows: Vec<_> =
-            if !events.is_empty() && left_ns <= least_ns && all.iter().all(|it| it.0 == phase) {
+            if has_events && left_ns <= least_ns && all.iter().all(|it| it.0 == phase) {
                 let windows = events.iter().map(|&(_, window)| window..window + 1).collect();
                 self.leave_out(&left);
                 self.removal = events.into_iter().map(|(event, _)| event).collect();

@@ -281,6 +281,8 @@ pub struct Model {
     /// By variant.
     pub(crate) notes: Vec<Arc<[String]>>,
     pub(crate) size_bytes: usize,
+    /// Whether an `--overlap` divides compute blocks, so that no time can be taken out of one event.
+    pub divides_compute: bool,
     /// It never changes a result.
     pub instructions: InstructionSet,
     pub(crate) probe: Option<Probe>,
@@ -408,6 +410,7 @@ impl Model {
             straddled,
             notes: vec![notes.into()],
             size_bytes: 0,
+            divides_compute: changes.edits.divides_compute(),
             probe: None,
             instructions,
         })
