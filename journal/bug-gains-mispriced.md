@@ -41,3 +41,6 @@ If all ranks rise by under a third of what the median does, that rise is in no f
 
 **Real traces are still open.** On fresh seeds 144000000..144000029, `benches/planted.py` prices 79 of 90 faults within 25%, both before and after that pass. Six of the eleven misses slow all ranks of a LAMMPS trace.
 Most are the two truths above, as far as earlier seeds show, but these were not read. The judge's `diagnose` on 144000000..144000499 has the same misses as before, less one.
+
+**Expected failures,** in `tests/known_issues/explanations`. `gains-mispriced.real.py` plants seed 144000009 in the LAMMPS trace of eight ranks: a slowdown of all that costs 18.5 ms gains 11.1.
+`gains-mispriced.py` has the moved median on six ranks: 218 ms for 80. On the two LAMMPS traces, a second reader (a model) counted 9 of 60 faults mispriced and 1 not named, with the seeds above and the bar of eight ranks.

@@ -31,8 +31,9 @@ edits each kind of window for itself, and one of 65,536 ranks has 4.8 million ev
 - An edit kept 24 bytes an entry and 48 an edge. A few windows overfilled the cache of a server with 2.9 GiB, and a repeated run of 57 million events took 23 CPU s. They are now packed, and the cache is twice as large: it takes 2.9 s in a debug build.
 - At the high end, each of an exchange's waits began its own transfers, and so did waits for transfers that the recording had hidden. A gain of 9% had a range up to a loss of 70%.
 - A handshake crossed a switch up to three times at the high end. That made the median range as wide as the change.
+- `why`, `stalls` and `report` failed on a stall in a block that `--overlap share=` had divided: they tried `--shorten event=`, which such a run refuses. They now take it out by `--mend`.
 
 ## Open
 
 [Accuracy](../docs/accuracy.md#predictions) has the judge's counts. A merged message that outgrows the eager limit pays for a handshake, but its sender
-gets no edge from the receive. So a merge may be slower than its range, and a deadlock of two such blocking sends is not refused.
+gets no edge from the receive. So a merge may be slower than its range, and a deadlock of two such blocking sends [is not refused](bug-merge-misjudges-deadlocks.md).

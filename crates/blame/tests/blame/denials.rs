@@ -486,3 +486,19 @@ fn one_ranks_only_write_is_the_origin_of_the_step_that_it_holds_up() {
     assert_eq!(place(&built.why(15)), Some((1, 15)));
     assert_eq!(faults(&diagnosis(&built)), [(FindingKind::Stall, vec![1], [15, 15])]);
 }
+
+/// Rank 3 has 5% more to do, or is 5% slower. Both give these rows.
+#[test]
+fn the_slowest_of_a_few_uneven_ranks_gets_both_readings() {
+    let built = Built::new(&Job::with_servers([4, 0], 40, |job| {
+        for (rank, percent) in (0..).zip([96, 100, 102, 105]) {
+            job.rank(rank).region("work").compute(percent * MS / 10);
+        }
+        job.allreduce_of(1, &[0, 1, 2, 3]);
+    }));
+    let why = built.why(20);
+    assert!(why.answer.contains("it is slow, or it has more to do"), "{}", why.answer);
+    for doubt in [why.doubt, built.stalls().doubt] {
+        assert_eq!(doubt.map(|it| (it.kind, it.ranks)), Some((DoubtKind::Rank, vec![[3, 3]])));
+    }
+}

@@ -10,8 +10,9 @@ const SEA: &str =
     "generate ocean --name sea --ranks 128 --steps 8 --seed 2 --stall rank=7,step=5,for=300ms";
 const TOPOLOGY: &str =
     "SwitchName=a Nodes=[0-1]\nSwitchName=b Nodes=[2-3]\nSwitchName=top Switches=a,b";
-const CHANGES: [&str; 7] = [
+const CHANGES: [&str; 8] = [
     "--overlap region=halo",
+    "--overlap region=halo,share=40%",
     "--overlap call=allreduce,share=60%",
     "--drop call=allreduce",
     "--drop call=allreduce,keep=3 --jitter share=2%",
@@ -46,6 +47,25 @@ fn a_changed_jobs_export_is_a_trace_of_the_same_length() {
         site.json(&format!("import {at}.csv --name again{at}"));
         assert_eq!(site.json(&format!("run again{at}"))["total_ns"], run["total_ns"], "{flags}");
     }
+}
+
+#[test]
+fn a_stall_in_a_divided_block_is_removed_whole() {
+    let site = sea(Site::embedded());
+    let run = site.json("run sea --overlap region=halo,share=40%");
+    let origin = &site.json(&format!("why {} --step 5", run["run"].as_str().unwrap()))["origin"];
+    let words = origin["scenario"].as_array().unwrap().iter().map(|it| it.as_str().unwrap());
+    let mended = site.json(&format!("run sea {}", Vec::from_iter(words).join(" ")));
+    let gain_ns = int(&run["total_ns"]) - int(&mended["total_ns"]);
+    assert_eq!(int(&origin["gain_ns"]), gain_ns);
+    assert!((250_000_000..=300_000_000).contains(&gain_ns), "{origin}");
+}
+
+#[test]
+fn a_changed_job_does_not_claim_the_accuracy_of_a_changed_network() {
+    let site = sea(Site::embedded());
+    let said = site.text("run sea --merge region=halo,every=2 --network latency=+5us");
+    assert!(said.contains("of merges 92%") && !said.contains("over 98%"), "{said}");
 }
 
 #[test]
@@ -94,4 +114,14 @@ fn predictions_hold_against_the_program_run_again_with_the_change() {
     let scores = (0..6).flat_map(|seed| score_changes(&product, seed).unwrap());
     let misses = Vec::from_iter(scores.filter(|it| it.counts() && !it.holds()));
     assert!(misses.iter().all(|it| (it.seed, it.kind) == (2, "merge")), "{misses:#?}");
+}
+
+/// The open bug merge-misjudges-deadlocks.
+#[test]
+#[should_panic(expected = "the job would deadlock")]
+fn a_merge_that_runs_is_not_refused() {
+    let product = Product::start(Path::new(env!("CARGO_BIN_EXE_ripplecast"))).unwrap();
+    for score in score_changes(&product, 8143).unwrap() {
+        score.predicted.unwrap();
+    }
 }

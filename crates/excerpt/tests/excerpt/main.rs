@@ -213,3 +213,24 @@ fn periodic_work_is_no_fault_though_its_likes_are_omitted_and_hides_none() {
         }
     }
 }
+
+/// The open bug uneven-output-is-an-alarm.
+#[test]
+#[should_panic(expected = "a false alarm")]
+fn output_at_uneven_intervals_is_no_fault() {
+    let is_due = |step| [37, 61, 104, 133, 185, 204, 251, 299].contains(&step);
+    let output_ns = |step| if is_due(step) { 500 * MS } else { 0 };
+    let work = |own: &mut RankBuilder, rank: u32, step: u32| {
+        own.compute(90 * MS);
+        if is_due(step) && rank == 0 {
+            own.region("output").compute(output_ns(step));
+        }
+    };
+    let trace = stepping(320, |step| 91 * MS + output_ns(step), work);
+    let (job, mut pilot) = (Saved::of(&trace, |_, _| {}), Pilot::default());
+    pilot.follow(&*job).unwrap();
+    let found = job.examine(&pilot.select(1 << 19, None, Some(Step(290))).unwrap()).unwrap();
+    assert_eq!(faults(&job.diagnose_snapshot(&found).unwrap()), [""; 0]);
+    let own = faults(&found.diagnosis);
+    assert!(own.is_empty(), "a false alarm: {own:?}");
+}
