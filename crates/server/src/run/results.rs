@@ -25,7 +25,12 @@ use crate::Server;
 /// The sim crate's `range` and `remedies` tests measure this.
 const RANGE_HOLDS: &str = "The range of a slower network held the truth in over 98% of fresh test \
     programs, that of a faster one in over 95%, and that of one node's mended links in about 90%. \
-    Their network was simulated, and had no contention.";
+    A miss by under a twentieth of the change counted as held. Their network was simulated, \
+    and had no contention.";
+/// `ripplecast-judge changes` measures this.
+const CHANGED_RANGE_HOLDS: &str = "Of predictions for another program or placement, about 95% were \
+    within 10% or in their range in fresh test programs, and of merges 92%. That was not measured \
+    together with another network.";
 
 /// Of some tasks. Results merge in any order.
 #[derive(Default, Serialize, Deserialize)]
@@ -141,7 +146,9 @@ impl Results {
         let calibration = spec.calibration.iter().flat_map(|(_, own)| [own.in_words(), own.note()]);
         summary.notes.extend(calibration.flatten());
         let rests_on_fit = Model::rests_on_fit(passes[0].plan(), &spec.scenario);
-        summary.notes.extend((rests_on_fit && !spec.ends.is_empty()).then(|| RANGE_HOLDS.into()));
+        let is_changed = passes[0].plan().reshaping.is_some();
+        let holds = if is_changed { CHANGED_RANGE_HOLDS } else { RANGE_HOLDS };
+        summary.notes.extend((rests_on_fit && !spec.ends.is_empty()).then(|| holds.into()));
         summary.notes.extend(Tally::note(unqueued_sends));
         let stretches = self.stretches().filter(|own| own.pass == 0).cloned().collect();
         let finished = self.finished;

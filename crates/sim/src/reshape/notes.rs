@@ -33,7 +33,9 @@ pub(super) fn of(
             }
             CallChange::Merge { .. } => {
                 "--merge assumes that the work between the exchanges needs none \
-                of their data, and takes as long as before. A wider halo would add work."
+                of their data, and takes as long as before. A wider halo would add work. \
+                No sender is made to wait for a message that outgrows the eager limit, so the job \
+                may be slower than the range, or deadlock."
                     .to_owned()
             }
         };
@@ -100,6 +102,6 @@ fn unknown_costs(recorded: &GraphPlan, placed: &GraphPlan, off_node: bool) -> Op
     };
     let place = if off_node { "between nodes" } else { "on a node" };
     is_needed.then(|| {
-        format!("The trace does not show the {costs} {place}, so the figure rests on a default. Trust the range.")
+        format!("The trace does not show the {costs} {place}, so the figure rests on a default. Go by the range.")
     })
 }
