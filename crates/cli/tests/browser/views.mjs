@@ -249,7 +249,9 @@ test('every kind of change survives the label and the form', async () => {
   writeFileSync('bare.csv', ['rank,node,step,op,region,start_ns,end_ns,peer,tag,comm,bytes,request', ...[0, 1, 2, 3].flatMap((step) => [0, 1].flatMap((rank) => {
     const [start, work] = [step * 9e6, (rank + 1) * 3e6];
     return [`${rank},${rank},${step},compute,,${start},${start + 1e6},,,,,`, `${rank},${rank},${step},compute,it's work,${start + 1e6},${start + work},,,,,`,
-      `${rank},${rank},${step},barrier,sync,${start + work},${start + 9e6},,,0,0,`];
+      `${rank},${rank},${step},send,halo,${start + work},${start + work + 1e3},${1 - rank},0,0,8,`,
+      `${rank},${rank},${step},recv,halo,${start + work + 1e3},${start + 7e6},${1 - rank},0,0,8,`,
+      `${rank},${rank},${step},barrier,sync,${start + 7e6},${start + 9e6},,,0,0,`];
   }))].join('\n'));
   await command('import bare.csv --name bare');
   const { kinds } = await call('scenario-kinds');
