@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use ripplecast_api::{ApiError, Finding, RunId, RunRequest, RunState, Scenario};
 use ripplecast_control::{Caller, Catalogue, JobId, Run};
-use ripplecast_sim::{Digest, Variants};
+use ripplecast_sim::{Digest, NoiseClock, Variants};
 
 use super::{LONGEST_WAIT, scenario};
 use crate::run::{self, Gives, Spec};
@@ -21,10 +21,16 @@ fn timeline(scenario: &Scenario) -> Option<Scenario> {
     scenario.first_variant().ok()
 }
 
-/// What a successor has to simulate. None if the run needs none.
-fn wanted(catalogue: &Catalogue, run: &Run) -> Option<Scenario> {
+/// What a successor may have to simulate, in the order to try. Nothing if the run needs none.
+///
+/// Up to 0.6.0, most random noise lay on one clock without being asked to.
+fn wanted(catalogue: &Catalogue, run: &Run) -> Vec<Scenario> {
     let is_former = run.state == RunState::Published && run::is_former(catalogue, run);
-    timeline(&is_former.then(|| scenario::of_published(run).ok())??)
+    let own = is_former.then(|| timeline(&scenario::of_published(run).ok()?)).flatten();
+    let on_one_clock = (own.clone())
+        .filter(|it| !it.jitter.is_empty() && it.noise_clock != Some(NoiseClock::Exact))
+        .map(|it| Scenario { noise_clock: Some(NoiseClock::Exact), ..it });
+    own.into_iter().chain(on_one_clock).collect()
 }
 
 fn successor(catalogue: &Catalogue, run: &Run, wanted: &Scenario) -> Option<Arc<Run>> {
@@ -55,24 +61,27 @@ fn times(catalogue: &Catalogue, run: &Run) -> Option<impl PartialEq + use<>> {
     Some([of(run)?, of(recorded)?])
 }
 
-/// The run that answers questions about this one: a successor with its timeline, or else itself.
+/// A successor with the run's timeline.
 ///
 /// A graph with more edges counts more of the same calls as waiting, and gives another digest. It never
 /// stands in for totals that were stored.
-pub(crate) async fn answering_run(
-    server: &Arc<Server>,
-    catalogue: &Catalogue,
-    id: RunId,
-) -> Result<RunId, ApiError> {
-    let run = &*catalogue.run(id)?;
+fn stand_in(catalogue: &Catalogue, run: &Run) -> Option<Arc<Run>> {
     let digest = |run: &Run| run::summary(run).map(|summary| summary.digest);
     let stands_in = |it: &Arc<Run>| {
         digest(it) == digest(run) && repairs(catalogue, it) == repairs(catalogue, run)
             || !run::has_stored_totals(run)
                 && times(catalogue, run).is_some_and(|own| Some(own) == times(catalogue, it))
     };
-    let successor = wanted(catalogue, run).and_then(|wanted| successor(catalogue, run, &wanted));
-    let Some(successor) = successor.filter(stands_in) else { return Ok(id) };
+    wanted(catalogue, run).iter().filter_map(|it| successor(catalogue, run, it)).find(stands_in)
+}
+
+/// The run that answers questions about this one: a successor with its timeline, or else itself.
+pub(crate) async fn answering_run(
+    server: &Arc<Server>,
+    catalogue: &Catalogue,
+    id: RunId,
+) -> Result<RunId, ApiError> {
+    let Some(successor) = stand_in(catalogue, &*catalogue.run(id)?) else { return Ok(id) };
     // A digest has only lengths, and so can miss a rank that was moved as a whole.
     let (then, now) = tokio::try_join!(run::open(server, id), run::open(server, successor.id))?;
     let [then, now] = [&then, &now].map(|it| (it.graph.plan.origin, &it.graph.plan.rank_start));
@@ -88,18 +97,24 @@ pub(crate) async fn make_successor(
 ) -> Result<(), ApiError> {
     let catalogue = server.control.catalogue();
     let run = &*catalogue.run(id)?;
-    let is_missing = |wanted: &Scenario| successor(&catalogue, run, wanted).is_none();
-    let wanted = wanted(&catalogue, run).filter(|_| run::has_comparable_digest(run));
-    let Some(mut scenario) = wanted.filter(is_missing) else { return Ok(()) };
-    scenario.seed.take_if(|seed| *seed == 0);
-    let trace = catalogue.trace(run.trace)?;
+    if !run::has_comparable_digest(run) {
+        return Ok(());
+    }
     let made = async {
-        super::catalogue_for(server, by, &trace.name).await?;
-        let trace = server.control.catalogue().trace(trace.id)?.clone();
-        let request = RunRequest { scenario, ..RunRequest::default() };
-        let job =
-            JobId::Run(run::submit_for(server, by.clone(), &trace, request, Gives::Figures).await?);
-        server.settled(|now| now.jobs.contains_key(&job).then_some(job)).await
+        for mut scenario in wanted(&catalogue, run) {
+            let now = server.control.catalogue();
+            if stand_in(&now, run).is_some() || successor(&now, run, &scenario).is_some() {
+                continue;
+            }
+            scenario.seed.take_if(|seed| *seed == 0);
+            super::catalogue_for(server, by, &now.trace(run.trace)?.name).await?;
+            let trace = server.control.catalogue().trace(run.trace)?.clone();
+            let request = RunRequest { scenario, ..RunRequest::default() };
+            let made = run::submit_for(server, by.clone(), &trace, request, Gives::Figures);
+            let job = JobId::Run(made.await?);
+            server.settled(|now| now.jobs.contains_key(&job).then_some(job)).await?;
+        }
+        Ok::<_, ApiError>(())
     };
     match tokio::time::timeout(LONGEST_WAIT, made).await {
         Ok(Err(error)) if error.is_transient() => Err(error),
