@@ -58,3 +58,35 @@ Commit `a9c510d3`, `ocean`, one try each.
 
 **The question.** Rounds replace the relay, a what-if's `why` makes no table, flights come from programs, and a build sends no tiles. Each was measured only on one machine.
 What do they cost on 300 for each pattern, does `diagnose` now stay within memory, and which phase is the longest then?
+
+All on one cluster, whose cores took 1.6 times as long as the first one's to read the same ranks. The start's binary did not run on it, so **the two tables do not show whether the build gained.**
+[The manual](../docs/performance.md) has every try of commit `37841c40`. Rows marked * are of `6086c5c1`. All were recorded before the cluster had settled.
+
+| Command | Took | Limit | Phase | Half | 90% | Last | Computing | Sending | Stolen | Waiting, and for what | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `ocean`, from the seal | 71.5 | 4.7 with the next | Reading ranks | 6.2 | 6.9 | 7.8 | 67% | 4% | 3% | 16% others | Machines 10% slower |
+| | | | Connecting all to all, from 7.5 | 13.9 | 14.9 | 15.9 | 51% | 28% | 12% | 7% handshakes | A third more CPU time |
+| | | | Slicing, from 9.4 | 17.8 | 21.0 | 21.8 | 48% | 14% | 8% | 19% others | 4.6 s without the core |
+| | | | Matching windows | 48.7 | 56.4 | 66.9 | 23% | 30% | 14% | 18% slices, 15% others | Usual work, and 24 s without the core |
+| | | | The recording's run | 69.2 | 70.0 | 71.5 | 26% | 25% | 11% | 17% others, 9% first task | Machines 12% slower |
+| Its first `why` | 12.6 | | The loss table | 11.6 | 11.8 | 12.4 | 11% | 21% | 9% | 34% between its stages | They waited too |
+| Random jitter on one node* | 0.55 | 0.05 | Two passes of tasks | 0.41 | 0.44 | 0.48 | 20% | 12% | 6% | 38% between the passes, 11% inputs | No tail |
+| Its `why`* | 0.33 | 0.03 | One server | | | | 64% | 14% | 10% | 7% reads | |
+| Random jitter everywhere* | 3.40 | 0.28 | Two passes of tasks | 2.69 | 2.92 | 3.35 | 33% | 11% | 6% | 41% between the passes | 60% more CPU time, on machines 17% slower |
+| Periodic jitter everywhere* | 2.71 | 0.28 | Timetables and tasks | 2.45 | 2.50 | 2.60 | 55% | 5% | 4% | 31% between the passes | Machines 23% slower |
+| `split`, random jitter on one node | 7.90 | 0.3 | Rounds and tasks | 5.6 | 5.9 | 7.9 | 21% | 5% | 4% | 63% between rounds | 70% more CPU time |
+| Its `why` | 1.01 | 0.03 | One server | | | | 85% | 11% | 1% | | |
+| `split`, the recording's first `why` | 34.1 | | The loss table | 32.5 | 32.6 | 33.3 | 5% | 16% | 7% | 41% between stages, 23% first task | They waited too |
+
+No phase waited for a disk. The summary ended by itself, in under three minutes, and no server was killed. Before the centre's load, the largest peaked at 2,719 MiB.
+
+**What stands in the way,** worst first:
+
+1. **Barriers.** Runs under noise wait 31 to 63% of the time between their passes, for the slowest holder. Nobody else has its tiles. A pass should start on each server as soon as its own start is known.
+2. **Late copies move tiles later, and under the user's wait.** They cut a build's tiles from 52 to 14 GB, but the first run then fetched 13 GB, and the table of `split` 70 GB. Tasks must go only to servers that have their tiles.
+   Matching also has a tail of 10 s, where it had 1.5.
+3. **Slices are still 106 GB.** Only a pass over the chunks where they lie removes them: see [the plan](first-answer.md).
+4. **A `why` is 0.25 to 0.3 s on one core,** and 1 s on `split`. That is a third of the quickest pairs.
+
+**What failed on the way.** At `6086c5c1`, builders hopped between rows and fetched 163 GB of slices: 107 s and 20 for the first `why`. With late copies off it sent 110 GB of tiles, and took 97 and 10.
+In both, some tiles had to be built again right after the build, for up to 18 s. That was not traced, and did not show at `37841c40`.
