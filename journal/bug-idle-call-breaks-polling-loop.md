@@ -39,3 +39,6 @@ All 14 spins then gave back 294 to 306 ms.
 `record::hangs::repeated_finds_and_cancelled_receives_in_a_loop_of_polls_hide_no_hang` kills real jobs under both MPIs.
 `record::calls::a_tight_loop_of_vain_calls_is_a_few_runs_of_polls_and_keeps_its_messages` has the spins.
 `ends::cancelled_receives_in_a_programs_polling_loops_change_no_prediction` in `crates/sim` adds them to the judge's programs.
+
+**Left.** The spins' test failed once on a host with a load of over 100: Open MPI's freed receives left 179,570 calls, of about 800,000, where 100,000 are allowed.
+The likely cause is that such a host stretches the gaps between calls past 500 ns, so that 16 in a row come seldom. That was not confirmed. No answer was wrong.

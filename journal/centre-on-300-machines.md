@@ -10,7 +10,7 @@ Does the leader stay idle, how soon are faults named, and what does the hour's m
 | The leader's machine | 31% busy; 54% in its busiest 10 s | Full |
 | The leader sent | 68 kB a second | 12 MB |
 | The median machine; the busiest | 61%; 90% | 52 to 63% for the median |
-| Slow ranks named within about 60 s | Nearly 95% | 1% |
+| Slow ranks named | 95% within 66 s | 1% within 60 s |
 
 So the leader's bytes are gone. The targets are missed all the same:
 
