@@ -12,3 +12,13 @@ Not tried: Arrow's writer, which takes dictionaries as they are, and would spare
 
 **Paraver.** 15% of an import was `memcmp` on the empty name, which each row looked up under a lock, and 8% `memmove` of single bytes as values were put aside. Both are gone.
 Lines are parsed on a second thread, which also inflates them, and bins of ranks become rows side by side unless they are large. These four were not measured apart.
+
+**Whole commands,** one run each on a shared machine of 32 cores, in seconds. The aims of 1.5 s and 300 MB a second are not shown to be met.
+
+| | 0.6.0 | Now |
+|---|---|---|
+| `export` of 9.7 million events as CSV | 5.5 | 2.2 |
+| As Parquet | 9.3 | 2.0 |
+| `import` of 267 MB of Paraver, with its build | 9.9 | 2.5 |
+
+What is left of an export is mostly the one thread that replays the run and decodes its chunks.
