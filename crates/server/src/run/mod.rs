@@ -6,6 +6,7 @@
 //! gives the same result. Only the leader's fenced commit publishes anything. Where segments are few
 //! and long, `timetables`, `rounds` or a `relay` find the tasks' starts ahead of them.
 
+mod ahead;
 mod attempt;
 mod calibration;
 mod earlier;

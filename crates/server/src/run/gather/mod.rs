@@ -24,6 +24,7 @@ use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use self::columns::Columns;
+use super::ahead::Ahead;
 use super::record::{self, Stretch, Sums};
 use super::{PublishedRun, failure, stopping};
 use crate::Server;
@@ -245,7 +246,20 @@ impl PublishedRun {
         };
         if !windows.is_empty() {
             let reruns = Vec::from_iter(windows.into_iter().map(Rerun::whole));
-            self.replayer(server)?.rerun(&reruns, add).map_err(failure)?;
+            let ahead = |source| {
+                Arc::new(Ahead {
+                    source,
+                    server: server.clone(),
+                    graph: self.graph.clone(),
+                    runtime: Handle::current(),
+                    windows: reruns.iter().map(|own| own.windows.clone()).collect(),
+                    fetched: Default::default(),
+                }) as _
+            };
+            let replayer = self.replayer(server)?;
+            // It reads the windows in an order of its own.
+            replayer.measure_mends().map_err(failure)?;
+            replayer.through(ahead).rerun(&reruns, add).map_err(failure)?;
         }
         Ok(sum.into_inner())
     }
