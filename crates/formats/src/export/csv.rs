@@ -11,9 +11,7 @@ use super::table::{self, Group, Kind, Row};
 use crate::table::cells::{COLUMNS, Envelope, guard};
 
 /// So many rows are one thread's work.
-const PIECE_ROWS: usize = 1 << 14;
-/// So many pieces are held at once.
-const PIECES: usize = 8;
+const PIECE_ROWS: usize = 1 << 12;
 
 pub(super) struct Encoder(BufWriter<Output>);
 
@@ -25,12 +23,13 @@ impl Encoder {
 }
 
 impl table::Encoder for Encoder {
+    /// The file shows no groups, so they only need to keep eight threads busy.
+    const GROUP_ROWS: usize = 8 * PIECE_ROWS;
+
     fn write(&mut self, group: &Group) -> io::Result<()> {
-        for rows in group.rows.chunks(PIECES * PIECE_ROWS) {
-            let pieces = rows.par_chunks(PIECE_ROWS).map(|rows| lines(group, rows));
-            for piece in pieces.collect::<io::Result<Vec<_>>>()? {
-                self.0.write_all(&piece)?;
-            }
+        let pieces = group.rows.par_chunks(PIECE_ROWS).map(|rows| lines(group, rows));
+        for piece in pieces.collect::<io::Result<Vec<_>>>()? {
+            self.0.write_all(&piece)?;
         }
         Ok(())
     }

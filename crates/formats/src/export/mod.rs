@@ -15,7 +15,6 @@ use ripplecast_trace::{
 use rustc_hash::FxHashMap;
 
 pub use self::pairing::{Pairing, Unpaired};
-pub use self::table::table_bytes;
 use crate::calls::has_root;
 use crate::table::cells::{CONTINUED, NO_EVENTS, OVERLAPS};
 
@@ -189,4 +188,13 @@ pub fn writer(
         Format::Perfetto => Box::new(perfetto::Writer::new(context, out)),
         Format::Goal => Box::new(goal::Writer::new(context, out)?),
     })
+}
+
+/// The memory that a [`writer`] may take for the rows that it gathers of so many events.
+pub fn table_bytes(format: Format, events: u64) -> u64 {
+    match format {
+        Format::Csv => table::bytes::<csv::Encoder>(events),
+        Format::Parquet => table::bytes::<parquet::Encoder>(events),
+        Format::Perfetto | Format::Goal => 0,
+    }
 }

@@ -55,6 +55,8 @@ impl Encoder {
 }
 
 impl table::Encoder for Encoder {
+    const GROUP_ROWS: usize = 1 << 18;
+
     fn write(&mut self, group: &Group) -> io::Result<()> {
         let (columns, properties) = (self.0.schema_descr().columns(), self.0.properties());
         let encode = |column: &ColumnDescPtr| ColumnOf { group, column, properties }.encode();

@@ -14,15 +14,14 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use super::{Context, TimelineWriter};
 use crate::table::cells::{self, Envelope};
 
-const GROUP_ROWS: usize = 1 << 18;
 /// Ends a group early, so that long cells cannot make it large.
 const GROUP_TEXT_BYTES: usize = 8 << 20;
 /// The memory that a table's writer may take for each row of its groups, encoding included.
 const BYTES_PER_ROW: u64 = 512;
 
 /// The memory that writing a table of so many events may take.
-pub fn table_bytes(events: u64) -> u64 {
-    events.min(2 * GROUP_ROWS as u64) * BYTES_PER_ROW
+pub(super) fn bytes<E: Encoder>(events: u64) -> u64 {
+    events.min(2 * E::GROUP_ROWS as u64) * BYTES_PER_ROW
 }
 
 /// What rows of one rank have in common. Its texts are in its [`Group`].
@@ -76,6 +75,8 @@ impl Group {
 
 /// Writes groups in one format. It may use all threads of the current pool.
 pub(super) trait Encoder: Send + 'static {
+    const GROUP_ROWS: usize;
+
     fn write(&mut self, group: &Group) -> io::Result<()>;
     fn finish(self) -> io::Result<()>;
 }
@@ -175,7 +176,7 @@ impl<E: Encoder> TimelineWriter for Writer<E> {
         let (kind, Event { step, start, end, .. }) = (self.kind_of(&event), event);
         self.group.rows.push(Row { kind, step, start, end, waited, awaited });
         let bytes = self.group.texts.len() + size_of_val(&self.group.parts[..]);
-        if self.group.rows.len() == GROUP_ROWS || bytes >= GROUP_TEXT_BYTES {
+        if self.group.rows.len() == E::GROUP_ROWS || bytes >= GROUP_TEXT_BYTES {
             self.send_group()?;
         }
         Ok(())
@@ -194,7 +195,7 @@ impl<E: Encoder> TimelineWriter for Writer<E> {
 mod tests {
     use std::io::{Read, Seek};
 
-    use super::super::{Format, writer};
+    use super::super::{Format, parquet, writer};
     use super::*;
 
     fn table(format: Format, threads: usize, rows: usize) -> Vec<u8> {
@@ -217,7 +218,7 @@ mod tests {
 
     #[test]
     fn several_groups_come_in_order_with_one_mark_on_any_threads() {
-        let rows = 2 * GROUP_ROWS + 1;
+        let rows = 2 * parquet::Encoder::GROUP_ROWS + 1;
         let text = String::from_utf8(table(Format::Csv, 1, rows)).unwrap();
         assert_eq!(text.lines().count(), rows + 1);
         for (at, line) in text.lines().skip(1).enumerate() {

@@ -68,7 +68,8 @@ pub async fn export(
     };
     let trace = server.open_trace(&opened.trace).await?;
     let events = summary.events_in(summary.windows_of_any(&phases));
-    let bytes = events.min(BATCH_ENTRIES) * 2 * size_of::<Timed>() as u64 + table_bytes(events);
+    let bytes =
+        events.min(BATCH_ENTRIES) * 2 * size_of::<Timed>() as u64 + table_bytes(format, events);
 
     let request = format!("{run} {query:?}");
     let write = move |opened: &Opened, run: &Run, out| {
