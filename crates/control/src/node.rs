@@ -154,7 +154,8 @@ impl Node {
         let (mut leader, asked) = (self.leader.subscribe(), Instant::now());
         let tries = async {
             let mut backoff = Backoff::from_millis(2, 250);
-            loop {
+            // No answer counts in another cluster, and all of this server's later reads wait for one that is under way.
+            while self.cluster() == ask.cluster {
                 let target = leader.borrow_and_update().as_ref().map(|lead| lead.contact.id);
                 ask.have = if catches_up { self.replica.version() } else { u64::MAX };
                 let pause = backoff.next_pause();
@@ -200,6 +201,7 @@ impl Node {
                     return outcome;
                 }
             }
+            Err(self.no_majority())
         };
         timeout(LEADER_TIMEOUT, tries).await.unwrap_or_else(|_| Err(self.no_majority()))
     }
