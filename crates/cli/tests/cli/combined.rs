@@ -44,7 +44,7 @@ impl Table {
         self.step += 1;
     }
 
-    fn import(self, site: &Site, name: &str) {
+    fn import(&self, site: &Site, name: &str) {
         let header = "rank,step,start_ns,end_ns,op,region,peer,comm,bytes,request\n";
         std::fs::write(site.path("t.csv"), header.to_owned() + &self.rows.concat()).unwrap();
         site.json(&format!("import t.csv --name {name}"));
@@ -122,16 +122,25 @@ fn questions_answer_for_a_what_if_that_looks_like_a_task_farm() {
 
 #[test]
 fn a_relayed_balance_does_not_panic_over_ranks_that_never_wait() {
-    let (site, mut table) = (plans::cluster("--servers 2 --threads 16", 0), Table::new(8));
+    let mut table = Table::new(8);
     for step in 0..200_000 {
         table.step = step;
         (0..8).for_each(|rank| table.compute(rank, 10_000_000 + 1000 * rank as i64));
         (0..4).for_each(|rank| table.message(rank, (rank + 1) % 4));
     }
-    table.import(&site, "t");
-    run_as_planned(&site, "run t --balance region=work", was_relayed);
-    let log = site.cluster.as_ref().unwrap()["servers"][0]["log"].as_str().unwrap();
-    assert!(!std::fs::read_to_string(log).unwrap().contains("panicked"));
+    // A relay pays from 20 cores on, and rounds take its place from 24.
+    let [relayed, in_rounds] = [(11, true), (16, false)].map(|(threads, is_relayed)| {
+        let site = plans::cluster(&format!("--servers 2 --threads {threads}"), 0);
+        table.import(&site, "t");
+        let is_as_planned = |run: &_| was_relayed(run) == is_relayed;
+        let run = run_as_planned(&site, "run t --balance region=work", is_as_planned);
+        for server in site.cluster.as_ref().unwrap()["servers"].as_array().unwrap() {
+            let log = std::fs::read_to_string(server["log"].as_str().unwrap()).unwrap();
+            assert!(!log.contains("panicked"));
+        }
+        run
+    });
+    assert_eq!(relayed["variants"], in_rounds["variants"]);
 }
 
 #[test]
