@@ -40,5 +40,5 @@ All 14 spins then gave back 294 to 306 ms.
 `record::calls::a_tight_loop_of_vain_calls_is_a_few_runs_of_polls_and_keeps_its_messages` has the spins.
 `ends::cancelled_receives_in_a_programs_polling_loops_change_no_prediction` in `crates/sim` adds them to the judge's programs.
 
-**Left.** The spins' test failed once on a host with a load of over 100: Open MPI's freed receives left 179,570 calls, of about 800,000, where 100,000 are allowed.
-The likely cause is that such a host stretches the gaps between calls past 500 ns, so that 16 in a row come seldom. That was not confirmed. No answer was wrong.
+**Short gaps.** The spins' test failed in 6 of 9 runs on a shared host. There, enough gaps between calls passed 500 ns that 16 close calls in a row came seldom, and each such gap began the count again.
+Now a gap of under 2 us has only the next vain call recorded. In eight spins of 800,000 calls each, that left 7,000 to 67,000 calls, against 51,000 to 214,000. Leaving the record's own time out of the gap added nothing.

@@ -10,6 +10,8 @@ use crate::wire::{part, record};
 
 /// So many vain calls in a row are recorded.
 const RECORDED_CALLS: u32 = 16;
+/// A shorter gap may be a few misses of the cache. It ends the run, and only the next vain call is recorded.
+const PAUSE_NS: u64 = 4 * POLL_GAP_NS;
 const MOST_PUT_OFF: usize = 64;
 
 /// A receive's post: its site, the first word of its call, its request, and its part.
@@ -34,8 +36,11 @@ impl Spin {
     #[inline]
     pub fn pass(&mut self, [how, start, end, _]: [u64; 4]) {
         let (thread, last_end) = std::mem::replace(&mut self.last, (how >> 32, end));
-        if thread != how >> 32 || start.wrapping_sub(last_end) >= POLL_GAP_NS {
-            self.calls = 0;
+        match start.wrapping_sub(last_end) {
+            _ if thread != how >> 32 => self.calls = 0,
+            ..POLL_GAP_NS => {}
+            POLL_GAP_NS..PAUSE_NS => self.calls = self.calls.min(RECORDED_CALLS - 1),
+            PAUSE_NS.. => self.calls = 0,
         }
     }
 
