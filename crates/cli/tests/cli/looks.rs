@@ -76,9 +76,13 @@ fn looks_make_no_trace_find_what_diagnose_does_and_go_on_without_any_one_server(
 
     for server in 0..3 {
         site.signal(server, Signal::KILL);
-        look = look_after(&site, int(&look["step"]));
+        // The first may be of steps from before the kill.
+        let since = look_after(&site, int(&look["step"]));
+        look = look_after(&site, int(&since["step"]));
         assert_eq!(faults(&look), faults(&diagnosis), "{look}");
         site.up(3);
+        // Until it has its copies again, the next kill would be a second fault, and uploads would wait.
+        eventually("it has caught up", || site.json("cluster status")["healthy"] == true);
     }
 }
 
