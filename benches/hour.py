@@ -32,6 +32,10 @@ WHAT_IFS = {
     "compute": "--slow-compute by={}%",
     "periodic-node": "--jitter node=417,share=2%,pattern=periodic",
     "periodic": "--jitter share=2%,pattern=periodic",
+    "place": "--place per-node={}",
+    "overlap": "--overlap region=halo,share={}%",
+    "drop": "--drop call=allreduce,keep={}",
+    "merge": "--merge region=halo,every={}",
 }
 ENGINEERS, CROWD_SECONDS = 20, 60
 
@@ -119,6 +123,10 @@ class Hour:
                 is_right = (reply["origin"] or {}).get("rank") != self.rank
             print(f"{command}: {seconds:.2f}", "" if is_right else "WRONG")
 
+    def advise(self) -> None:
+        reply, seconds = self.ask(f"advise {self.trace}")
+        print(f"advise: {seconds:.1f}, {len(reply['advice'])} changes")
+
     def crowd(self) -> None:
         """Engineers who ask without pause, a few steps and nodes far more often than the rest."""
         end = time.monotonic() + CROWD_SECONDS
@@ -160,7 +168,12 @@ class Hour:
 
 
 def main() -> None:
-    others = {"first": Hour.first_answer, "questions": Hour.questions, "crowd": Hour.crowd}
+    others = {
+        "first": Hour.first_answer,
+        "questions": Hour.questions,
+        "advise": Hour.advise,
+        "crowd": Hour.crowd,
+    }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("trace")
     parser.add_argument("rank", type=int, help="of the stall")

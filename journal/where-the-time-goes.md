@@ -90,3 +90,8 @@ No phase waited for a disk. The summary ended by itself, in under three minutes,
 
 **What failed on the way.** At `6086c5c1`, builders hopped between rows and fetched 163 GB of slices: 107 s and 20 for the first `why`. With late copies off it sent 110 GB of tiles, and took 97 and 10.
 In both, some tiles had to be built again right after the build, for up to 18 s. That was not traced, and did not show at `37841c40`.
+
+## The other patterns, and the build against 0.6.0
+
+**The question.** Did late copies slow the first answer? Only the two binaries on the same machines can say. And which of the other patterns' cells are furthest from their limits, and in which phase?
+Their rounds and tails depend on 300 slabs on uneven cores.
