@@ -44,6 +44,6 @@ pub use memory::{Effort, MemoryGraph, MemoryJob, build_as, build_as_old, build_s
 pub use memory::{build_in_memory, build_in_memory_with, build_with_effort, build_with_steps};
 pub use read::Chunks;
 pub use recipe::{BUILD_BYTES, Groups, Recipe, Reuse};
-pub use slice::{BLOCK_WINDOWS, slice, trim_block};
+pub use slice::{BLOCK_WINDOWS, join_blocks, slice};
 pub use stretch::{Making, Seam, Stretch, StretchReport, StretchSpec, WindowTiles};
 pub use survey::{CheckpointId, Partners, Survey, SurveySpec, survey};

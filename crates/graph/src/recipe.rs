@@ -137,6 +137,11 @@ impl Recipe {
         self.boundaries.len() as u32 + 1
     }
 
+    /// How many events a window has on average.
+    pub fn window_events(&self) -> u64 {
+        self.plan.shards.iter().map(|shard| shard.events).sum::<u64>() / u64::from(self.windows())
+    }
+
     /// The plan, as yet without its costs and its windows.
     pub fn plan(&self) -> &GraphPlan {
         &self.plan

@@ -10,6 +10,8 @@ use crate::Server;
 
 /// The timeout of a call that something else will end.
 pub(crate) const NO_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+/// Most calls end sooner, and so need no ping.
+pub(crate) const PING_AFTER: Duration = Duration::from_millis(150);
 
 /// What pings must show for a call to be given up.
 #[derive(Clone, Copy)]
@@ -17,6 +19,8 @@ pub(crate) enum Until {
     Silent(Limits),
     /// The same, with no ping in the first 200 ms. It suits short calls to many servers.
     LaterSilent(Limits),
+    /// The same, with no ping for so long.
+    SilentAfter(Duration, Limits),
     /// Or slow, if the limits do not tolerate that.
     SlowOrSilent(Limits),
 }
@@ -31,14 +35,18 @@ impl Server {
     ) -> Result<R::Reply, NetError> {
         let is_beyond = |health: &Health, _| {
             let is_beyond = match until {
-                Until::Silent(limits) | Until::LaterSilent(limits) => health.is_silent(to, limits),
+                Until::Silent(limits)
+                | Until::LaterSilent(limits)
+                | Until::SilentAfter(_, limits) => health.is_silent(to, limits),
                 Until::SlowOrSilent(limits) => health.exceeds(to, limits),
             };
             is_beyond.then_some(())
         };
         let silence = async {
-            if let Until::LaterSilent(_) = until {
-                tokio::time::sleep(Duration::from_millis(150)).await;
+            match until {
+                Until::LaterSilent(_) => tokio::time::sleep(PING_AFTER).await,
+                Until::SilentAfter(quiet, _) => tokio::time::sleep(quiet).await,
+                Until::Silent(_) | Until::SlowOrSilent(_) => {}
             }
             self.net.watch(&[to], is_beyond).await;
         };

@@ -1,7 +1,7 @@
 //! The bytes of a block: one group's slices of some consecutive windows, with each pattern once.
 //!
-//! After a version come, for each window, its pattern's hash and where its pattern and its times
-//! lie. Stores and networks charge for each item, and a slice by itself is only a few kilobytes.
+//! After a version and its range of windows come, for each window, its pattern's hash and where its pattern
+//! and its times lie. Stores and networks charge for each item, and a slice by itself is only a few kilobytes.
 
 use std::ops::Range;
 
@@ -13,6 +13,7 @@ use crate::BuildError;
 
 pub const BLOCK_WINDOWS: u32 = 8;
 const VERSION: u8 = 8;
+const HEAD_BYTES: usize = 9;
 const ENTRY_BYTES: usize = 24;
 
 /// One window of a block.
@@ -41,9 +42,12 @@ pub(crate) fn damaged() -> BuildError {
 impl<'a> Slice<'a> {
     pub fn of(block: &'a [u8], window: u32) -> Result<Self, BuildError> {
         let find = || {
-            let entries = block.strip_prefix(&[VERSION])?.as_chunks::<ENTRY_BYTES>().0;
-            let (hash, bounds) =
-                entries.get((window % BLOCK_WINDOWS) as usize)?.split_first_chunk()?;
+            let (first, rest) = block.strip_prefix(&[VERSION])?.split_first_chunk()?;
+            let (end, rest) = rest.split_first_chunk()?;
+            let [first, end] = [first, end].map(|bytes| u32::from_le_bytes(*bytes));
+            let place = (first..end).contains(&window).then(|| window - first)?;
+            let entries = rest.as_chunks::<ENTRY_BYTES>().0;
+            let (hash, bounds) = entries.get(place as usize)?.split_first_chunk()?;
             let bound = |at: usize| u32::from_le_bytes(bounds.as_chunks().0[at]) as usize;
             let [pattern, times] = [0, 2].map(|at| block.get(bound(at)..bound(at + 1)));
             Some(Self { hash: u64::from_le_bytes(*hash), pattern: pattern?, times: times? })
@@ -76,56 +80,58 @@ impl<'a> Slice<'a> {
     }
 }
 
-/// Appends to `out` a block that has only some `windows` of this one. The others read as damaged.
-pub fn trim_block(block: &[u8], windows: Range<u32>, out: &mut Vec<u8>) -> Result<(), BuildError> {
-    let mut trimmed = Block::default();
-    trimmed.bytes.reserve(block.len());
-    trimmed.patterns.resize((windows.start % BLOCK_WINDOWS) as usize, (0, 0..0));
-    for window in windows {
+/// Appends to `out` one block with a group's slices of some `windows`. `stored` are the blocks
+/// that [`slice`](super::slice) made of those windows.
+pub fn join_blocks<'a>(
+    stored: impl IntoIterator<Item = &'a [u8]>,
+    windows: Range<u32>,
+    out: &mut Vec<u8>,
+) -> Result<(), BuildError> {
+    let (mut stored, mut block) = (stored.into_iter(), &[][..]);
+    let mut joined = Block::begin(windows.clone(), out);
+    for window in windows.clone() {
+        if window == windows.start || window.is_multiple_of(BLOCK_WINDOWS) {
+            block = stored.next().ok_or_else(damaged)?;
+        }
         let Slice { hash, pattern, times } = Slice::of(block, window)?;
-        trimmed.push(hash, pattern, |out| out.extend_from_slice(times));
+        joined.push(hash, pattern, |out| out.extend_from_slice(times));
     }
-    out.extend_from_slice(&trimmed.bytes);
     Ok(())
 }
 
-/// A block being written.
-#[derive(Default)]
-pub(super) struct Block {
-    bytes: Vec<u8>,
+/// A block being written at the end of some bytes.
+pub(super) struct Block<'a> {
+    bytes: &'a mut Vec<u8>,
+    start: usize,
     /// For each window so far, the hash and the place of its pattern.
     patterns: Vec<(u64, Range<usize>)>,
 }
 
-impl Block {
+impl<'a> Block<'a> {
+    pub fn begin(windows: Range<u32>, bytes: &'a mut Vec<u8>) -> Self {
+        let start = bytes.len();
+        bytes.push(VERSION);
+        bytes.extend([windows.start, windows.end].map(u32::to_le_bytes).as_flattened());
+        bytes.resize(start + HEAD_BYTES + windows.len() * ENTRY_BYTES, 0);
+        Self { bytes, start, patterns: Vec::with_capacity(windows.len()) }
+    }
+
     /// Adds the next window. `write_times` appends to the bytes.
     pub fn push(&mut self, hash: u64, pattern: &[u8], write_times: impl FnOnce(&mut Vec<u8>)) {
-        if self.bytes.is_empty() {
-            self.bytes.resize(1 + BLOCK_WINDOWS as usize * ENTRY_BYTES, 0);
-            self.bytes[0] = VERSION;
-        }
-        let known = self.patterns.iter().find(|(known, at)| *known == hash && !at.is_empty());
+        let known = self.patterns.iter().find(|(known, _)| *known == hash);
         let place = known.map(|(_, place)| place.clone()).unwrap_or_else(|| {
             self.bytes.extend_from_slice(pattern);
             self.bytes.len() - pattern.len()..self.bytes.len()
         });
         let first = self.bytes.len();
-        write_times(&mut self.bytes);
-        let bounds = [place.start, place.end, first, self.bytes.len()];
+        write_times(self.bytes);
+        let bounds = [place.start, place.end, first, self.bytes.len()].map(|at| at - self.start);
         let bounds = bounds.map(|at| u32::try_from(at).expect("a block is small").to_le_bytes());
-        let entry = &mut self.bytes[1 + self.patterns.len() * ENTRY_BYTES..][..ENTRY_BYTES];
+        let at = self.start + HEAD_BYTES + self.patterns.len() * ENTRY_BYTES;
+        let entry = &mut self.bytes[at..at + ENTRY_BYTES];
         entry[..8].copy_from_slice(&hash.to_le_bytes());
         entry[8..].copy_from_slice(bounds.as_flattened());
         self.patterns.push((hash, place));
-    }
-
-    pub fn bytes(&self) -> &[u8] {
-        &self.bytes
-    }
-
-    pub fn clear(&mut self) {
-        self.bytes.clear();
-        self.patterns.clear();
     }
 }
 
@@ -191,9 +197,10 @@ mod tests {
         }
     }
 
-    fn block(windows: u64) -> Vec<u8> {
-        let (pattern, mut block, mut draft) = (pattern(), Block::default(), Draft::default());
-        for window in 0..windows {
+    fn block(windows: Range<u32>) -> Vec<u8> {
+        let (pattern, mut bytes, mut draft) = (pattern(), Vec::new(), Draft::default());
+        let mut block = Block::begin(windows.clone(), &mut bytes);
+        for window in windows.map(u64::from) {
             (draft.heads, draft.phases) = (vec![HEAD], vec![Phase(2)]);
             (draft.lengths.gap_ns, draft.lengths.took_ns) =
                 (0..200).map(|call| times_ns(window, call)).unzip();
@@ -202,13 +209,13 @@ mod tests {
                 (Classes::of(&pattern.kinds, &pattern.kind), Turns::of(&pattern));
             block.push(1, &pattern.encode(), |out| draft.encode((&classes, &turns), out));
         }
-        block.bytes
+        bytes
     }
 
     #[test]
     fn slices_survive_their_bytes_and_share_a_pattern() {
-        let bytes = block(3);
-        let slices = [0, 1, 2].map(|window| Slice::of(&bytes, BLOCK_WINDOWS + window).unwrap());
+        let bytes = block(0..3);
+        let slices = [0, 1, 2].map(|window| Slice::of(&bytes, window).unwrap());
         assert!(slices.iter().all(|slice| std::ptr::eq(slice.pattern, slices[0].pattern)));
         for (window, slice) in (0..).zip(slices) {
             let Decoded { pattern: own, times, lengths, numbers, .. } = slice.decode(1).unwrap();
@@ -223,23 +230,20 @@ mod tests {
     }
 
     #[test]
-    fn a_trimmed_block_has_the_same_slices_in_fewer_bytes() {
-        let (whole, mut trimmed) = (block(8), Vec::new());
-        trim_block(&whole, 11..13, &mut trimmed).unwrap();
-        assert!(trimmed.len() < block(3).len());
-        for window in 11..13 {
-            let [own, other] = [&trimmed, &whole].map(|block| Slice::of(block, window).unwrap());
-            assert_eq!(
-                (own.hash, own.pattern, own.times),
-                (other.hash, other.pattern, other.times)
-            );
+    fn a_joined_block_has_the_same_slices_and_one_pattern() {
+        let (stored, mut out) = ([block(8..16), block(16..24)], vec![7; 5]);
+        join_blocks(stored.iter().map(Vec::as_slice), 13..19, &mut out).unwrap();
+        let joined = &out[5..];
+        assert_eq!(joined, block(13..19));
+        for outside in [12, 19] {
+            assert!(Slice::of(joined, outside).is_err());
         }
-        assert!(Slice::of(&trimmed, 10).and_then(|slice| slice.decode(1)).is_err());
+        assert!(join_blocks([&stored[0][..]], 13..19, &mut out).is_err());
     }
 
     #[test]
     fn damaged_bytes_never_panic() {
-        let good = block(2);
+        let good = block(0..2);
         assert!((0..good.len()).all(|length| Slice::of(&good[..length], 1).is_err()));
         for seed in 0..40_000 {
             let mut bytes = good.clone();

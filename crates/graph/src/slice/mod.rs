@@ -19,7 +19,7 @@ use ripplecast_tile::Seen;
 use ripplecast_trace::{ChunkHash, Op};
 
 use self::block::Block;
-pub use self::block::{BLOCK_WINDOWS, trim_block};
+pub use self::block::{BLOCK_WINDOWS, join_blocks};
 pub(crate) use self::block::{Decoded, Slice, damaged};
 use self::cursor::Cursor;
 pub(crate) use self::lengths::{Classes, Lengths};
@@ -64,7 +64,7 @@ pub(crate) struct Slicer<'a> {
     /// The one used last comes first.
     known: Vec<Known>,
     drafts: [Draft; BLOCK_WINDOWS as usize],
-    block: Block,
+    bytes: Vec<u8>,
 }
 
 impl<'a> Slicer<'a> {
@@ -77,13 +77,13 @@ impl<'a> Slicer<'a> {
         let mut tables = Tables::default();
         let cursor = |rank| Cursor::at(recipe, (rank, block * BLOCK_WINDOWS), chunks, &mut tables);
         let (cursors, seen) = ranks.map(cursor).collect::<Result<_, _>>()?;
-        let (known, drafts, block) = Default::default();
-        Ok(Self { recipe, cursors, seen, tables, most_items: SPARE_ITEMS, known, drafts, block })
+        let (known, drafts, bytes) = Default::default();
+        Ok(Self { recipe, cursors, seen, tables, most_items: SPARE_ITEMS, known, drafts, bytes })
     }
 
     /// Blocks must be asked for in order.
     pub fn block(&mut self, number: u32) -> Result<&[u8], BuildError> {
-        let Self { recipe, cursors, seen, tables, most_items, known, drafts, block } = self;
+        let Self { recipe, cursors, seen, tables, most_items, known, drafts, bytes } = self;
         if tables.items() > *most_items {
             tables.kinds.clear();
             tables.sides.clear();
@@ -99,7 +99,8 @@ impl<'a> Slicer<'a> {
                 cursor.cut(recipe.boundaries.get(window as usize), tables, draft)?;
             }
         }
-        block.clear();
+        bytes.clear();
+        let mut block = Block::begin(windows, bytes);
         for draft in drafts {
             draft.pattern.set_seen(seen);
             let found = known.iter().position(|known| known.drafted == draft.pattern);
@@ -116,7 +117,7 @@ impl<'a> Slicer<'a> {
                 seen.clone_from(&known[0].seen);
             }
         }
-        Ok(block.bytes())
+        Ok(bytes)
     }
 }
 

@@ -8,9 +8,9 @@ use ripplecast_control::Member;
 use ripplecast_trace::ServerId;
 use rustc_hash::FxHashMap;
 
-use super::gather::SPAN_WINDOWS;
 use super::pass::Seat;
 use super::placement::{Placement, share};
+use super::prefetch::SPAN_WINDOWS;
 use super::teams;
 
 /// A slot's groups are divided into about so many tasks, so that others can take the last ones.

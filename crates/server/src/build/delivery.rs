@@ -62,7 +62,7 @@ fn is_well(server: &Server, holder: ServerId) -> bool {
     server.net.health(|health, now| health.link(now, holder) < Link::Slow)
 }
 
-/// Gives a window to one of the servers that hold all of it, and says which. If that one fails or
+/// Gives a window to the first of the servers that hold all of it, since readers go there, and says which. If that one fails or
 /// is slow, it gives it to all holders.
 pub(super) async fn deliver_once(
     server: &Arc<Server>,
@@ -75,7 +75,7 @@ pub(super) async fn deliver_once(
     let is_fit = |&holder: &ServerId| {
         peers::is_usable(server, holder) && is_well(server, holder) && !backlogs.lags(holder)
     };
-    let keeper = holders.into_iter().filter(is_fit).min_by_key(|&holder| holder != server.id);
+    let keeper = holders.into_iter().find(is_fit);
     if let Some(keeper) = keeper {
         let shelf = basis.shelf(made.window, made.seam, made.hash);
         let parcel = KeepTiles::new(shelf, 0, made.tiles.clone());

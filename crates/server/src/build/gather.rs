@@ -4,22 +4,23 @@
 //! The groups of one that fails or is late are sliced again by stand-ins, and all who need a group
 //! ask the same one. A slicer that only stuttered is usually back first, so it is asked again meanwhile.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::future::{OptionFuture, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use ripplecast_api::TraceId;
 use ripplecast_control::JobId;
-use ripplecast_graph::{BLOCK_WINDOWS, BuildError, Recipe};
+use ripplecast_graph::{BuildError, Recipe};
 use ripplecast_net::{Lane, Request, hedge};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
 
 use super::late::Lateness;
@@ -28,13 +29,13 @@ use super::ranks::abandoned;
 use super::slices::{Basis, GetSlices, Parcel};
 use super::teams::{self, Route};
 use crate::Server;
+use crate::calls::PING_AFTER;
 
-/// So many windows are fetched at once. With the next ones on their way, that is one block.
-pub(super) const SPAN_WINDOWS: u32 = BLOCK_WINDOWS / 2;
 /// So many groups' slices are a few megabytes, which one request brings and one thread reads.
 const GROUPS_AT_ONCE: usize = 256;
-/// Of more slicers than [`teams::MAX_DIRECT`], so many are asked at a time. Calls then end before they need pings.
-const CALLS_AT_ONCE: usize = 16;
+/// A slicer among very many is pinged only once a call has taken so long. Pings would open a second
+/// connection to each, and the build's leader notices one that has stopped.
+const DIRECT_PING_AFTER: Duration = Duration::from_secs(1);
 const CONNECT_EVERY: Duration = Duration::from_millis(4);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const LEAST_TIMEOUT: Duration = Duration::from_millis(400);
@@ -53,8 +54,7 @@ pub(super) struct Sliced {
 
 /// Whether a build's slices go straight from each slicer to each builder, however many those are.
 pub(super) fn goes_direct(server: &Server, recipe: &Recipe) -> bool {
-    let events: u64 = recipe.plan().shards.iter().map(|shard| shard.events).sum();
-    let events = events / u64::from(recipe.windows()) * recipe.new_windows().len() as u64;
+    let events = recipe.window_events() * recipe.new_windows().len() as u64;
     is_worth_connecting(server, events / workers(server))
 }
 
@@ -79,8 +79,9 @@ impl Request for Connect {
 }
 
 /// Connects to one worker after another ahead of time, so that matching meets no rush of handshakes.
-pub(super) async fn connect_ahead(server: Arc<Server>, job: JobId) {
-    let leader = server.control.catalogue().jobs.get(&job).and_then(|job| job.leader);
+/// It leaves out the leader of a `spared` build, which is busy with its plan.
+pub(super) async fn connect_ahead(server: Arc<Server>, spared: Option<JobId>) {
+    let leader = spared.and_then(|job| server.control.catalogue().jobs.get(&job)?.leader);
     let workers = peers::usable_workers(&server, server.id.0).into_iter();
     for id in workers.filter(|&id| Some(id) != leader) {
         let net = server.net.clone();
@@ -98,19 +99,24 @@ impl Sliced {
         groups
     }
 
-    /// Each group's slices of some windows of one block.
+    pub fn slicer_count(&self) -> usize {
+        BTreeSet::from_iter(&*self.slicers).len()
+    }
+
+    /// Each group's slices of some windows. With `turns`, no proxy is used, and each call takes one.
     pub async fn gather(
         &self,
         server: &Arc<Server>,
         windows: Range<u32>,
-        is_direct: bool,
+        turns: Option<&Semaphore>,
     ) -> Result<Vec<Bytes>, BuildError> {
         let (shares, time_limit) = (self.by_slicer(), (self.took / 4).max(LEAST_TIMEOUT));
         let time_limit =
             time_limit * if shares.len() > teams::MAX_DIRECT { teams::PROXIED_TIMEOUT } else { 1 };
-        let request = Gather { basis: self.basis, windows, time_limit, is_direct, shares };
+        let ping_after = if turns.is_some() { DIRECT_PING_AFTER } else { PING_AFTER };
+        let request = Gather { basis: self.basis, windows, time_limit, ping_after, shares };
         let mut slices = vec![Bytes::new(); self.slicers.len()];
-        for parcel in gather(server.clone(), request).await? {
+        for parcel in request.gather(server, turns).await? {
             parcel.unpack().for_each(|(group, slice)| slices[group as usize] = slice);
         }
         Ok(slices)
@@ -123,8 +129,7 @@ pub(super) struct Gather {
     windows: Range<u32>,
     /// No slicer is late sooner.
     time_limit: Duration,
-    /// Whether no proxy is used.
-    is_direct: bool,
+    ping_after: Duration,
     /// Each slicer's groups.
     shares: BTreeMap<ServerId, Vec<u32>>,
 }
@@ -138,27 +143,8 @@ impl Request for Gather {
 
 type Gathered = Result<Vec<Parcel>, BuildError>;
 
-pub(super) async fn gather(server: Arc<Server>, all: Gather) -> Gathered {
-    let mut slicers = Vec::from_iter(all.shares.keys().copied());
-    let (routes, at_once) = if all.is_direct {
-        // Each builder has an order of its own, so that no slicer is asked by all at once.
-        slicers.sort_unstable_by_key(|&id| peers::draw(id, server.id.0));
-        (Vec::from_iter(slicers.iter().map(teams::direct)), CALLS_AT_ONCE)
-    } else {
-        (teams::routes(&server, &slicers), usize::MAX)
-    };
-    let lateness = Lateness::new(routes.len(), all.time_limit);
-    let (server, all, lateness) = (&server, &all, &lateness);
-    let along = |route: Route| async move {
-        let parcels = match route.targets[..] {
-            [slicer] => all.ask_slicer(server, slicer, lateness).await,
-            _ => all.ask_team(server, &route, lateness).await,
-        };
-        lateness.note_reply();
-        parcels
-    };
-    let calls = Vec::from_iter(routes.into_iter().map(along));
-    stream::iter(calls).buffer_unordered(at_once).try_concat().await
+pub(super) async fn gather_for_team(server: Arc<Server>, request: Gather) -> Gathered {
+    request.gather(&server, None).await
 }
 
 /// Slicers whose groups their stand-ins have sliced too, and since when.
@@ -174,6 +160,28 @@ impl Replaced {
 }
 
 impl Gather {
+    async fn gather(&self, server: &Arc<Server>, turns: Option<&Semaphore>) -> Gathered {
+        let mut slicers = Vec::from_iter(self.shares.keys().copied());
+        let routes = if turns.is_some() {
+            // Each builder has an order of its own, so that no slicer is asked by all at once.
+            slicers.sort_unstable_by_key(|&id| peers::draw(id, server.id.0));
+            Vec::from_iter(slicers.iter().map(teams::direct))
+        } else {
+            teams::routes(server, &slicers)
+        };
+        let lateness = &Lateness::new(routes.len(), self.time_limit);
+        let along = |route: Route| async move {
+            let _turn = OptionFuture::from(turns.map(Semaphore::acquire)).await;
+            let parcels = match route.targets[..] {
+                [slicer] => self.ask_slicer(server, slicer, lateness).await,
+                _ => self.ask_team(server, &route, lateness).await,
+            };
+            lateness.note_reply();
+            parcels
+        };
+        FuturesUnordered::from_iter(routes.into_iter().map(along)).try_concat().await
+    }
+
     async fn ask_team(&self, server: &Server, route: &Route, lateness: &Lateness) -> Gathered {
         let shares = route.targets.iter().map(|id| (*id, self.shares[id].clone())).collect();
         let request = Self { shares, windows: self.windows.clone(), ..*self };
@@ -194,7 +202,7 @@ impl Gather {
             return unless_back(server, slicer, &wanted, stand_ins).boxed().await;
         }
         let ask = |by_stand_ins| match by_stand_ins {
-            false => ask_server(server, slicer, &wanted).boxed(),
+            false => ask_server(server, (slicer, self.ping_after), &wanted).boxed(),
             true => unless_back(server, slicer, &wanted, replace(server, slicer, wanted.clone()))
                 .boxed(),
         };
@@ -229,7 +237,7 @@ async fn unless_back(
         loop {
             tokio::time::sleep(ASK_AGAIN_AFTER).await;
             if server.control.catalogue().is_at_work(slicer)
-                && let Ok(parcels) = ask_server(server, slicer, wanted).await
+                && let Ok(parcels) = ask_server(server, (slicer, PING_AFTER), wanted).await
             {
                 return parcels;
             }
@@ -257,11 +265,15 @@ async fn replace(server: &Arc<Server>, slicer: ServerId, wanted: GetSlices) -> G
     parcels.await.unwrap_or_else(|_| Err(abandoned()))
 }
 
-async fn ask_server(server: &Server, id: ServerId, wanted: &GetSlices) -> Gathered {
+async fn ask_server(
+    server: &Server,
+    (id, ping_after): (ServerId, Duration),
+    wanted: &GetSlices,
+) -> Gathered {
     let ask = |groups: &[u32]| {
         let request =
             GetSlices { groups: groups.to_vec(), windows: wanted.windows.clone(), ..*wanted };
-        async move { peers::call(server, id, &request, PATIENT).await }
+        async move { peers::reach_quietly(server, id, &request, (PATIENT, ping_after)).await? }
     };
     try_join_all(wanted.groups.chunks(GROUPS_AT_ONCE).map(ask)).await
 }
@@ -283,7 +295,7 @@ async fn ask_stand_ins(server: &Server, slicer: ServerId, wanted: &GetSlices) ->
         }
         let ask = |(id, groups)| async move {
             let request = GetSlices { groups, windows: wanted.windows.clone(), ..*wanted };
-            (id, ask_server(server, id, &request).await, request.groups)
+            (id, ask_server(server, (id, PING_AFTER), &request).await, request.groups)
         };
         for (id, reply, groups) in futures::future::join_all(shares.into_iter().map(ask)).await {
             match reply {

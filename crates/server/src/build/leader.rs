@@ -37,6 +37,7 @@ const MAX_COLLECTIONS: usize = 6;
 /// Less work than this is not worth another server.
 pub(crate) const SERVER_EVENTS: u64 = 250_000;
 /// From this size on, a build's leader takes no tasks, so that its core is free and its loss loses nothing.
+/// In a large build it does read the chunks that it holds.
 const SPARE_LEADER_FROM: usize = 32;
 /// However busy the cluster is, a build that goes on from a snapshot may have a seat for so many.
 const MOST_SEAT_WINDOWS: usize = 8;
@@ -192,11 +193,20 @@ fn summarise(Built { plan, report, .. }: &Built) -> TraceSummary {
 }
 
 impl Leader {
+    fn able_servers(&self) -> Vec<Arc<Member>> {
+        let job = &self.attempt.job;
+        room::with_disk(&self.server.control.catalogue(), job.needs.disk_bytes, job.attempt)
+    }
+
+    /// Whether the build is limited by the work of these servers, and not by its round trips.
+    fn is_large(&self, servers: &[Arc<Member>]) -> bool {
+        let cores: u64 = servers.iter().map(|member| u64::from(member.cores)).sum();
+        self.events / cores.max(1) >= self.server.config.large_build_events
+    }
+
     /// The servers that may take work now, in an order of this trace's own.
     fn servers(&self) -> Vec<Arc<Member>> {
-        let catalogue = self.server.control.catalogue();
-        let job = &self.attempt.job;
-        let mut servers = room::with_disk(&catalogue, job.needs.disk_bytes, job.attempt);
+        let mut servers = self.able_servers();
         servers.sort_by_key(|member| {
             (member.id != self.server.id, peers::draw(member.id, self.job.0))
         });
@@ -212,7 +222,15 @@ impl Leader {
 
     /// The servers that tasks are dealt to, and how many of them the trace needs.
     fn roster(&mut self, roster: Roster) -> Result<(Vec<Arc<Member>>, usize), BuildError> {
-        let servers = self.rosters.get(&self.server, roster, self.servers());
+        let mut servers = self.servers();
+        // Otherwise the two other holders of its chunks would each read half as much again, and all would wait.
+        if matches!(roster, Roster::Readers)
+            && self.is_large(&servers)
+            && servers.iter().all(|member| member.id != self.server.id)
+        {
+            servers.extend(self.able_servers().into_iter().filter(|it| it.id == self.server.id));
+        }
+        let servers = self.rosters.get(&self.server, roster, servers);
         match self.servers_wanted().min(servers.len()) {
             0 => Err(BuildError::Unavailable("no server is up".into())),
             count => Ok((servers, count)),
@@ -332,10 +350,8 @@ impl Workers for Leader {
         if before.is_some() {
             tracing::info!(trace = %self.trace, windows = ?new, "going on from a snapshot");
         }
-        let cores: u64 = servers[..count].iter().map(|member| u64::from(member.cores)).sum();
-        let is_large = self.events / cores.max(1) >= self.server.config.large_build_events;
         // Later snapshots rest on shared tiles, and nothing copies those of a temporary one.
-        let waits = is_large && shared.is_none() && count > 1;
+        let waits = self.is_large(&servers[..count]) && shared.is_none() && count > 1;
         self.rest = if waits { Rest::Later } else { Rest::Now };
         self.placement = match shared {
             Some(_) => Placement::growing(before, recipe, &servers, count),
@@ -374,8 +390,9 @@ impl Workers for Leader {
         let ends = self.builders.iter().skip(1).map(|&(first, _)| first).chain([u32::MAX]);
         let seat = |(&(first, server), end)| Seat::new(server, before(first)..before(end));
         let seats = self.builders.iter().zip(ends).map(seat).collect();
-        let mut matching = Matching::new(recipe, specs, self.placement.clone(), self.rest);
         let (able, _) = self.window_builders(recipe, self.servers())?;
+        let cores = able.iter().map(|member| member.cores).fold(1, u32::max);
+        let mut matching = Matching::new(recipe, specs, self.placement.clone(), self.rest, cores);
         self.run("matching messages", (seats, &able), &mut matching, &[]).await?;
         Ok(matching.reports())
     }

@@ -17,6 +17,7 @@ mod needs;
 mod pass;
 mod peers;
 mod placement;
+mod prefetch;
 mod ranks;
 mod rebuild;
 mod recall;
@@ -141,7 +142,7 @@ pub(crate) fn register(server: &Arc<Server>) {
     server.handle(|server, _, request| tasks::share(server, request));
     server.handle(|server, _, request| tasks::collect(server, request));
     server.handle(|server, _, request| recall::recall(server, request));
-    server.handle(|server, _, request| gather::gather(server, request));
+    server.handle(|server, _, request| gather::gather_for_team(server, request));
     server.handle(|_, _, gather::Connect| async {});
     server.handle(|server, _, request| slices::serve(server, request));
     server.handle(|server, _, request| finish::finish(server, request));

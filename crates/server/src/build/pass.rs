@@ -26,9 +26,6 @@ use crate::dispatch::Dispatcher;
 /// A task that has failed this often fails the attempt.
 const MAX_TRIES: u32 = 6;
 const SET_ASIDE_FOR: Duration = Duration::from_secs(5);
-/// What it takes to read chunks from afar in a large cluster. See journal/build-traffic.md.
-const MOVE_NS_PER_EVENT: u64 = 250;
-const MOST_MOVE_COST: Duration = Duration::from_secs(2);
 /// How often servers that were set aside are looked at again.
 const REGROUP_EVERY: Duration = Duration::from_millis(500);
 
@@ -53,8 +50,8 @@ impl Seat {
 pub(super) trait Tasks {
     /// How many groups or windows each has.
     fn sizes(&self) -> Vec<u32>;
-    /// Whether their input lies on their seats' disks.
-    fn reads_chunks(&self) -> bool;
+    /// How much longer a task of so many events takes on a seat that it was not meant for, among so many servers.
+    fn move_cost(&self, events: u64, servers: usize) -> Duration;
     fn work(&self, task: u32, seat: (u32, &Seat)) -> Work;
     fn accept(&mut self, task: u32, server: ServerId, done: Done);
     /// The accepted tasks whose outputs have since gone down with a server, each once.
@@ -124,12 +121,8 @@ impl Pass<'_> {
             self.groups(&seated),
         ));
         let total: u64 = sizes.iter().copied().map(u64::from).sum();
-        // Among many servers some are always idle, and they would all fetch from the one that is behind.
-        if tasks.reads_chunks() && routes.len() > teams::MAX_DIRECT {
-            let events = self.events / total * u64::from(sizes.iter().copied().max().unwrap_or(0));
-            let cost = Duration::from_nanos(events.saturating_mul(MOVE_NS_PER_EVENT));
-            running.scheduler.handle_cost_of_moves(cost.min(MOST_MOVE_COST));
-        }
+        let most_events = self.events / total * u64::from(sizes.iter().copied().max().unwrap_or(0));
+        running.scheduler.handle_cost_of_moves(tasks.move_cost(most_events, routes.len()));
         let mut progress = Progress { doing: self.doing.into(), done: 0, total };
         progress.done = done.iter().map(|&task| u64::from(sizes[task as usize])).sum();
         let (mut regroup_at, mut started) = (began + REGROUP_EVERY, 0);

@@ -4,6 +4,7 @@
 //! made again only once.
 
 use std::hash::BuildHasher;
+use std::time::Duration;
 
 use ripplecast_control::Catalogue;
 use ripplecast_graph::BuildError;
@@ -14,7 +15,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::{build_error, room};
 use crate::Server;
-use crate::calls::Until;
+use crate::calls::{PING_AFTER, Until};
 
 /// For a call whose failure costs more than a moment's wait.
 pub(super) const PATIENT: Limits = Limits { leniency: 1 };
@@ -48,7 +49,17 @@ pub(super) async fn reach<R: Request>(
     request: &R,
     limits: Limits,
 ) -> Result<R::Reply, BuildError> {
-    let reply = server.call(id, request, Until::LaterSilent(limits)).await;
+    reach_quietly(server, id, request, (limits, PING_AFTER)).await
+}
+
+/// The same, with no ping until the call has taken so long.
+pub(super) async fn reach_quietly<R: Request>(
+    server: &Server,
+    id: ServerId,
+    request: &R,
+    (limits, ping_after): (Limits, Duration),
+) -> Result<R::Reply, BuildError> {
+    let reply = server.call(id, request, Until::SilentAfter(ping_after, limits)).await;
     reply.inspect_err(|_| shun(server, id)).map_err(build_error)
 }
 

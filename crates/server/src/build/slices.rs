@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,11 +14,12 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use ripplecast_api::TraceId;
 use ripplecast_control::JobId;
-use ripplecast_graph::{BLOCK_WINDOWS, BuildError, Partners, Recipe, trim_block};
-use ripplecast_net::{Lane, Payload, Request};
+use ripplecast_graph::{BLOCK_WINDOWS, BuildError, Partners, Recipe, join_blocks};
+use ripplecast_net::{Buffer, Lane, Payload, Request};
 use ripplecast_store::{BlobRef, CacheKey, Owner};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::{blocking, build_error, load, ranks, spill, unwritable};
@@ -31,6 +32,8 @@ pub(super) const BINS: u32 = 256;
 const IDLE: Duration = Duration::from_secs(30);
 /// After a large build they stay for at least so long, which is as long as work waits for a lull.
 const FOR_THE_REST: Duration = Duration::from_secs(600);
+/// Enough to keep a disk busy.
+const PACKERS_A_THREAD: usize = 4;
 
 fn bin_blocks(recipe: &Recipe) -> u32 {
     recipe.blocks().div_ceil(BINS)
@@ -88,7 +91,8 @@ pub(super) async fn make(
     let (recipe, mut all) = (basis.recipe(server).await?, Partners::default());
     for group in groups {
         // An earlier attempt's slices will do, but it kept no partners.
-        let enough = Some(recipe.blocks() - 1).filter(|_| !recipe.has_partners(group));
+        let enough =
+            Some(recipe.blocks() - 1..recipe.blocks()).filter(|_| !recipe.has_partners(group));
         all.merge(ensure(server.clone(), basis, (enough, group), Keep::OnDisk).await?);
     }
     Ok(all)
@@ -97,7 +101,6 @@ pub(super) async fn make(
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct GetSlices {
     pub basis: Basis,
-    /// They lie in one block.
     pub windows: Range<u32>,
     pub groups: Vec<u32>,
 }
@@ -109,7 +112,7 @@ impl Request for GetSlices {
     type Reply = Result<Parcel, BuildError>;
 }
 
-/// Some groups' trimmed blocks, in one buffer.
+/// Some groups' slices, a block for each, in one buffer.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Parcel {
     /// Each group, and where its block lies.
@@ -118,15 +121,16 @@ pub(super) struct Parcel {
 }
 
 impl Parcel {
-    fn pack(request: &GetSlices, blocks: &[Bytes]) -> Result<Self, BuildError> {
-        let whole: usize = blocks.iter().map(Bytes::len).sum();
-        let (mut places, mut bytes) = (Vec::new(), Vec::with_capacity(whole * 5 / 8));
-        for (&group, block) in request.groups.iter().zip(blocks) {
-            let start = bytes.len();
-            trim_block(block, request.windows.clone(), &mut bytes)?;
+    /// `stored` are by block and then by group.
+    fn pack(request: &GetSlices, stored: &[Vec<Bytes>]) -> Result<Self, BuildError> {
+        let whole: usize = stored.iter().flatten().map(Bytes::len).sum();
+        let (mut places, mut bytes) = (Vec::new(), Buffer::new(whole));
+        for (at, &group) in request.groups.iter().enumerate() {
+            let (start, own) = (bytes.len(), stored.iter().map(|blocks| &*blocks[at]));
+            join_blocks(own, request.windows.clone(), &mut bytes)?;
             places.push((group, start..bytes.len()));
         }
-        Ok(Self { places, bytes: Payload(bytes.into()) })
+        Ok(Self { places, bytes: Payload(bytes.freeze()) })
     }
 
     pub fn unpack(self) -> impl Iterator<Item = (u32, Bytes)> {
@@ -134,27 +138,42 @@ impl Parcel {
     }
 }
 
+/// Lets a few parcels be packed at a time. A server that falls behind is asked by all builders at once.
+#[derive(Default)]
+struct Packers(OnceLock<Semaphore>);
+
 pub(super) async fn serve(server: Arc<Server>, request: GetSlices) -> Result<Parcel, BuildError> {
-    let (basis, block) = (request.basis, request.windows.start / BLOCK_WINDOWS);
+    let (basis, Range { start, end }) = (request.basis, request.windows.clone());
     let _use = Kept::begin_use(&server, basis.trace);
     let (recipe, request) = (basis.recipe(&server).await?, Arc::new(request));
-    let keys: Arc<[_]> =
-        request.groups.iter().map(|&group| basis.block_key(&recipe, block, group)).collect();
+    let blocks = start / BLOCK_WINDOWS..end.div_ceil(BLOCK_WINDOWS);
+    let keys_of = |block| {
+        Vec::from_iter(request.groups.iter().map(|&group| basis.block_key(&recipe, block, group)))
+    };
+    let (keys, packers) = (Arc::<[_]>::from_iter(blocks.clone().map(keys_of)), server.state());
+    let Packers(packers) = &*packers;
+    let packers = packers.get_or_init(|| Semaphore::new(PACKERS_A_THREAD * server.config.threads));
     // A slice can be evicted, or found damaged, right after it was seen to be there.
     for makes_left in (0..=3).rev() {
         let (holder, keys, wanted) = (server.clone(), keys.clone(), request.clone());
+        let turn = packers.acquire().await;
         let found = blocking(move || {
             let (cache, owner) = (holder.store.cache(), basis.owner());
-            let get = |&key| cache.get(owner, key).or_else(|| spill::get(&holder, (owner, key)));
+            let get = |key| cache.get(owner, key).or_else(|| spill::get(&holder, (owner, key)));
             // Each is read, since only that makes the cache drop one that is damaged.
-            let each = || Vec::from_iter(keys.iter().map(get)).into_iter().collect();
-            let blocks = cache.get_many(owner, &keys).or_else(each);
-            blocks.map(|blocks| Parcel::pack(&wanted, &blocks))
+            let each = |keys: &[CacheKey]| {
+                Vec::from_iter(keys.iter().copied().map(get)).into_iter().collect()
+            };
+            let stored = keys.iter().map(|keys| cache.get_many(owner, keys).or_else(|| each(keys)));
+            let stored: Option<Vec<_>> = Vec::from_iter(stored).into_iter().collect();
+            stored.map(|stored| Parcel::pack(&wanted, &stored))
         });
         if let Some(parcel) = found.await {
             return parcel;
         }
-        let make = |&group| ensure(server.clone(), basis, (Some(block), group), Keep::Anywhere);
+        drop(turn);
+        let make =
+            |&group| ensure(server.clone(), basis, (Some(blocks.clone()), group), Keep::Anywhere);
         try_join_all(request.groups.iter().filter(|_| makes_left > 0).map(make)).await?;
     }
     // Only a disk that damages them, or a lack of room, loses slices as fast as they are made.
@@ -251,24 +270,28 @@ enum Keep {
     Anywhere,
 }
 
-/// Slices a group, unless it is `enough` that some block is here, and it is.
+/// Slices a group, unless it is `enough` that some blocks are here, and they are.
 async fn ensure(
     server: Arc<Server>,
     basis: Basis,
-    (enough, group): (Option<u32>, u32),
+    (enough, group): (Option<Range<u32>>, u32),
     place: Keep,
 ) -> Result<Partners, BuildError> {
     let _turn = Turns::take(&server, basis.key(SLICE_KIND, 0, group)).await;
     let (holder, recipe) = (server.clone(), basis.recipe(&server).await?);
-    let key = enough.map(|block| basis.block_key(&recipe, block, group));
     let is_spilled =
         |key| place == Keep::Anywhere && spill::get(&server, (basis.owner(), key)).is_some();
-    if key.is_some_and(|key| server.store.cache().contains(basis.owner(), key) || is_spilled(key)) {
+    let is_here = |block| {
+        let key = basis.block_key(&recipe, block, group);
+        server.store.cache().contains(basis.owner(), key) || is_spilled(key)
+    };
+    if enough.clone().is_some_and(|mut blocks| blocks.all(is_here)) {
         return Ok(Partners::default());
     }
     let sealed = ranks::open(&server, basis.trace).await?;
     let mut batch = Batch { server: holder, owner: basis.owner(), place, blocks: Vec::new() };
-    let (own, wanted) = (recipe.groups().ranks(group), enough.unwrap_or(recipe.first_new_block()));
+    let own = recipe.groups().ranks(group);
+    let wanted = enough.map_or(recipe.first_new_block(), |blocks| blocks.start);
     let resume = recipe.reuse.and_then(|reuse| reuse.slices).map(|(id, _)| id);
     ranks::read(&server, &sealed, (own, resume), move |chunks| {
         let keep = |block, bytes: &[u8]| batch.add(basis.block_key(&recipe, block, group), bytes);

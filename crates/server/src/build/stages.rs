@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use ripplecast_control::Catalogue;
 use ripplecast_graph::{Partners, Recipe, StretchReport, StretchSpec};
@@ -13,6 +14,12 @@ use super::rest::Rest;
 use super::slices::{BINS, bins_of};
 use super::stretches::{Matched, Windows};
 use super::tasks::{Done, Shares, Work};
+use super::teams;
+
+/// What it takes one core to read chunks from afar, or to fetch slices and send tiles. See journal/build-traffic.md.
+const MOVE_NS_AN_EVENT: u64 = 250;
+const MOST_READING_MOVE: Duration = Duration::from_secs(2);
+const MOST_MATCHING_MOVE: Duration = Duration::from_secs(4);
 
 /// Surveying or slicing.
 pub(super) struct Reading {
@@ -40,8 +47,10 @@ impl Reading {
 }
 
 impl Tasks for Reading {
-    fn reads_chunks(&self) -> bool {
-        true
+    /// Among many servers some are always idle, and they would all fetch from the one that is behind.
+    fn move_cost(&self, events: u64, servers: usize) -> Duration {
+        let ns = if servers > teams::MAX_DIRECT { MOVE_NS_AN_EVENT } else { 0 };
+        Duration::from_nanos(events.saturating_mul(ns)).min(MOST_READING_MOVE)
     }
 
     fn sizes(&self) -> Vec<u32> {
@@ -72,12 +81,20 @@ pub(super) struct Matching {
     needs: Vec<u32>,
     spent_bins: Vec<u32>,
     rest: Rest,
+    /// Those of the largest server.
+    cores: u32,
     /// The tasks of whose windows each server has the only copy.
     kept: BTreeMap<ServerId, Vec<u32>>,
 }
 
 impl Matching {
-    pub fn new(recipe: &Recipe, specs: Vec<StretchSpec>, placement: Placement, rest: Rest) -> Self {
+    pub fn new(
+        recipe: &Recipe,
+        specs: Vec<StretchSpec>,
+        placement: Placement,
+        rest: Rest,
+        cores: u32,
+    ) -> Self {
         let bins = |spec: &StretchSpec| bins_of(recipe, spec.warm_up_from..spec.windows.end);
         let (bins, mut needs) = (Vec::from_iter(specs.iter().map(bins)), vec![0; BINS as usize]);
         bins.iter().cloned().flatten().for_each(|bin| needs[bin as usize] += 1);
@@ -90,6 +107,7 @@ impl Matching {
             needs,
             spent_bins: Vec::new(),
             rest,
+            cores,
             kept: BTreeMap::new(),
         }
     }
@@ -100,8 +118,10 @@ impl Matching {
 }
 
 impl Tasks for Matching {
-    fn reads_chunks(&self) -> bool {
-        false
+    /// The seat that it was meant for has its slices already, and in a large build would send no tiles.
+    fn move_cost(&self, events: u64, _: usize) -> Duration {
+        let ns = if self.rest == Rest::Later { MOVE_NS_AN_EVENT } else { 0 };
+        (Duration::from_nanos(events.saturating_mul(ns)) / self.cores).min(MOST_MATCHING_MOVE)
     }
 
     fn sizes(&self) -> Vec<u32> {

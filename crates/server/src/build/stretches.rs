@@ -5,11 +5,9 @@
 //! elsewhere still gets the templates and the memory.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use ripplecast_graph::{BuildError, Making, Stretch, StretchReport, StretchSpec, WindowTiles};
@@ -17,11 +15,10 @@ use ripplecast_net::Permit;
 use ripplecast_tile::LinkCosts;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use super::gather::{self, SPAN_WINDOWS, Sliced};
-use super::ranks::abandoned;
+use super::gather::{self, Sliced};
+use super::prefetch::Prefetch;
 use super::rest::Rest;
 use super::{Placement, delivery, room};
 use crate::Server;
@@ -76,8 +73,7 @@ pub(super) async fn run(
             Builder::new(server, sliced, (network, rest.first_making(), spec), held).await?
         }
     };
-    builder.slices.until = until.max(end);
-    builder.slices.is_direct = gather::goes_direct(server, &recipe);
+    builder.slices.expect(end, until, gather::goes_direct(server, &recipe));
     let keepers = Mutex::new(BTreeSet::new());
     let deliver = |made| async {
         match rest {
@@ -107,7 +103,7 @@ pub(super) async fn run(
 /// A stretch, with all that it holds.
 pub(super) struct Builder {
     stretch: Stretch,
-    slices: Slices,
+    slices: Prefetch,
     /// What is enough for any of its windows.
     most_bytes: u64,
     _memory: (Reservation, Option<Permit>),
@@ -121,10 +117,10 @@ impl Builder {
         _memory: (Reservation, Option<Permit>),
     ) -> Result<Self, BuildError> {
         let recipe = sliced.basis.recipe(server).await?;
-        let (sliced, until) = (sliced.clone(), spec.windows.end);
+        let (mut slices, end) = (Prefetch::new(sliced.clone(), &recipe), spec.windows.end);
         // All servers make their ends at about the same time, as in a build.
         let is_direct = making == Making::Ends && gather::goes_direct(server, &recipe);
-        let slices = Slices { sliced, until, is_direct, held: Default::default(), next: None };
+        slices.expect(end, end, is_direct);
         let most_bytes = recipe.most_window_bytes();
         let stretch = server.compute(move || Stretch::new(recipe, network, making, spec)).await;
         Ok(Self { stretch, slices, most_bytes, _memory })
@@ -155,7 +151,7 @@ impl Builder {
                 self.slices.seek(server, window).await?;
                 let slices_ms = began.elapsed().as_millis() as u64;
                 // The work goes on if this is dropped, and so must its hold on the memory.
-                let work = move || self.stretch.advance(&self.slices.held.1).map(|it| (self, it));
+                let work = move || self.stretch.advance(self.slices.held()).map(|it| (self, it));
                 let made = server.compute(work).await;
                 let work_ms = began.elapsed().as_millis() as u64 - slices_ms;
                 tracing::debug!(window, slices_ms, work_ms, "a window is matched");
@@ -173,47 +169,5 @@ impl Builder {
                 deliveries.try_next().await?;
             }
         }
-    }
-}
-
-type Coming = oneshot::Receiver<Result<Vec<Bytes>, BuildError>>;
-
-/// The slices of a few windows by group, and those that follow.
-struct Slices {
-    sliced: Sliced,
-    until: u32,
-    is_direct: bool,
-    held: (Range<u32>, Vec<Bytes>),
-    next: Option<(Range<u32>, Coming)>,
-}
-
-impl Slices {
-    /// Makes `held` include a window.
-    async fn seek(&mut self, server: &Arc<Server>, window: u32) -> Result<(), BuildError> {
-        if !self.held.0.contains(&window) {
-            self.held = Default::default();
-            let next = self.next.take().filter(|(windows, _)| windows.contains(&window));
-            let (windows, coming) = next.unwrap_or_else(|| self.fetch(server, window));
-            self.held = (windows, coming.await.map_err(|_| abandoned())??);
-        }
-        if self.next.is_none() && self.held.0.end < self.until {
-            self.next = Some(self.fetch(server, self.held.0.end));
-        }
-        Ok(())
-    }
-
-    fn fetch(&self, server: &Arc<Server>, first: u32) -> (Range<u32>, Coming) {
-        let windows = first..(first + 1).next_multiple_of(SPAN_WINDOWS).min(self.until);
-        let (mut sender, coming) = oneshot::channel();
-        let (asker, sliced, wanted) = (server.clone(), self.sliced.clone(), windows.clone());
-        let is_direct = self.is_direct;
-        server.spawn(async move {
-            let slices = tokio::select! {
-                slices = sliced.gather(&asker, wanted, is_direct) => slices,
-                () = sender.closed() => return,
-            };
-            sender.send(slices).ok();
-        });
-        (windows, coming)
     }
 }

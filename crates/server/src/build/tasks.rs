@@ -52,12 +52,12 @@ pub(super) enum Inputs {
 
 impl Inputs {
     /// What a server does once, before its first task of the stage.
-    fn prepare(&self, server: &Arc<Server>, id: StageId) -> Meter {
+    fn prepare(&self, server: &Arc<Server>) -> Meter {
         let doing = match self {
             Self::Survey { .. } => "a survey",
             Self::Slice { recipe, .. } => {
                 if gather::goes_direct(server, recipe) {
-                    server.spawn(gather::connect_ahead(server.clone(), id.fence.job));
+                    server.spawn(gather::connect_ahead(server.clone(), None));
                 }
                 "slicing"
             }
@@ -195,7 +195,7 @@ pub(super) async fn run(
             return peers::call(&server, task.worker, &task, Limits { leniency: task.leniency })
                 .await;
         }
-        stage.meter.get_or_init(|| inputs.prepare(&server, id));
+        stage.meter.get_or_init(|| inputs.prepare(&server));
         let began = Instant::now();
         let done = match (&**inputs, task.work) {
             (Inputs::Survey { trace, spec }, Work::Groups(groups)) => {
@@ -292,7 +292,7 @@ async fn take_surveys(
     let all = blocking(merged).await;
     // The server is idle from now until the leader has made its plan.
     if is_whole && gather::is_worth_connecting(server, all.survey.events()) {
-        let connect = gather::connect_ahead(server.clone(), id.fence.job);
+        let connect = gather::connect_ahead(server.clone(), Some(id.fence.job));
         server.spawn(tokio::time::sleep(REPLY_HEAD_START).then(|()| connect));
     }
     Ok(all)
