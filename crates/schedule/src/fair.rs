@@ -9,6 +9,7 @@
 //!
 //! Sizes keep a quick request from waiting behind long ones, also its own user's or those of hundreds
 //! of users. They get equal shares and no priority, so quick work cannot starve long work either.
+//! Only [`Urgency`] is a priority.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -37,13 +38,31 @@ pub enum Cost {
     Seal,
 }
 
+/// Which work has a core first, from the least urgent to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    Background,
+    Watching,
+    Asked,
+}
+
 impl Claim {
-    /// What no user waits for, such as following all watched jobs, counts as one user's work.
+    /// What nobody has asked for, such as the builds of a centre's jobs, counts as one user's work.
     pub const BACKGROUND: Self = Self { user: 0, size: 0 };
+    /// So does following all watched jobs.
+    pub const WATCHING: Self = Self { user: 1, size: 0 };
 
     pub fn of(user: &str) -> Self {
         let step = |hash: u32, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193);
-        Self { user: user.bytes().fold(0x811c_9dc5, step), size: 0 }
+        Self { user: user.bytes().fold(0x811c_9dc5, step).max(Self::WATCHING.user + 1), size: 0 }
+    }
+
+    pub fn urgency(self) -> Urgency {
+        match (Self { size: 0, ..self }) {
+            Self::BACKGROUND => Urgency::Background,
+            Self::WATCHING => Urgency::Watching,
+            _ => Urgency::Asked,
+        }
     }
 
     #[must_use]
@@ -130,6 +149,12 @@ impl Shares {
         of_size == 0
             || is_first && total <= capacity.usual
             || may_stretch && total <= capacity.stretched
+    }
+
+    /// Whether all that is held is held by less urgent work, which may get little of a core to finish on.
+    fn are_all_behind(&self, claim: Claim) -> bool {
+        let most_urgent = self.users.last_key_value().map(|(&user, _)| Claim { user, size: 0 });
+        most_urgent.is_some_and(|other| other.urgency() < claim.urgency())
     }
 
     /// For a `room` that cannot stretch: whether work may go ahead of the `first`, which does not fit
@@ -220,8 +245,10 @@ impl<T> Line<T> {
     pub fn poll_start(&mut self, shares: &mut Shares, capacity: Capacity) -> Option<(Place, T)> {
         let mut sizes = BTreeSet::new();
         let firsts = self.heads(shares).into_iter().filter(|it| sizes.insert(it.claim.size));
-        let may_start =
-            |(at, it): &(usize, Place)| shares.admits(it.claim, it.amount, capacity, *at == 0);
+        let may_start = |(at, it): &(usize, Place)| {
+            shares.admits(it.claim, it.amount, capacity, *at == 0)
+                || shares.are_all_behind(it.claim)
+        };
         let (_, place) = firsts.enumerate().find(may_start)?;
         shares.take(place.claim, place.amount);
         Some((place, self.remove(place)?))
@@ -272,10 +299,10 @@ mod tests {
     #[test]
     fn a_lone_user_has_all_and_a_second_gets_half_at_once() {
         let mut cores = Cores::new(8);
-        assert_eq!(cores.ask(claim(1, 3), 100, 1), 8);
-        assert_eq!(cores.ask(claim(2, 3), 100, 1), 4);
+        assert_eq!(cores.ask(claim(2, 3), 100, 1), 8);
+        assert_eq!(cores.ask(claim(3, 3), 100, 1), 4);
         (0..40).for_each(|_| _ = cores.end_one());
-        assert_eq!([1, 2].map(|user| cores.1.held(claim(user, 3)).0), [4, 4]);
+        assert_eq!([2, 3].map(|user| cores.1.held(claim(user, 3)).0), [4, 4]);
     }
 
     #[test]
@@ -284,6 +311,14 @@ mod tests {
         (0..200).for_each(|user| _ = cores.ask(claim(user, 2 + user as u8 % 3), 3, 1));
         assert_eq!(cores.ask(claim(0, 0), 1, 1), 1);
         assert_eq!(cores.1.total(), 4);
+    }
+
+    #[test]
+    fn work_that_was_asked_for_starts_at_once_where_only_less_urgent_work_is_going() {
+        let mut cores = Cores::new(1);
+        (2..6).for_each(|size| _ = cores.ask(claim(Claim::BACKGROUND.user, size), 3, 1));
+        assert_eq!(cores.ask(claim(7, 4), 2, 1), 1);
+        assert_eq!(cores.ask(claim(Claim::WATCHING.user, 4), 1, 1), 0);
     }
 
     #[test]

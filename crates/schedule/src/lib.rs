@@ -15,7 +15,7 @@ mod workers;
 
 pub use backoff::Backoff;
 pub use budget::Budget;
-pub use fair::{Capacity, Claim, Cost, Line, Place, Shares};
+pub use fair::{Capacity, Claim, Cost, Line, Place, Shares, Urgency};
 pub use health::{Health, Limits, Link, PING_TICK, Ping};
 pub use queue::{Sizes, Window};
 pub use ration::Ration;

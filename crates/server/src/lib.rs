@@ -23,6 +23,7 @@ pub mod http;
 mod lull;
 mod memory;
 mod pools;
+mod priority;
 pub mod query;
 mod quota;
 mod reshaped;
@@ -44,9 +45,10 @@ pub use backup::BackupContents;
 pub use config::Config;
 pub use context::Server;
 pub use folder::Folder;
+pub use priority::yield_to_control;
 pub use ripplecast_control::{Ended, MAX_VOTERS};
 pub use ripplecast_store::disk::is_full;
-pub use start::{IO_THREAD, plain_address, yield_to_control};
+pub use start::{IO_THREAD, plain_address};
 
 /// Each driver adds its handlers, job runners and background tasks, before any request is served.
 fn register(server: &Arc<Server>) {

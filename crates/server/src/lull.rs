@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
+use ripplecast_net::claim;
+use ripplecast_schedule::Claim;
 use tokio::time::timeout;
 
 use crate::Server;
 
 /// Longer than the gaps between the passes of one question, or between a script's commands.
 const LULL: Duration = Duration::from_secs(2);
-/// On a cluster that is busy for so long, such work takes its turn as one more user's.
+/// On a cluster that is busy for so long, such work goes on behind all other.
 const LONGEST_WAIT: Duration = Duration::from_secs(600);
 
 /// Ends once the cluster has a build or a run.
@@ -32,13 +34,14 @@ pub(crate) async fn lull(server: &Server) {
 }
 
 /// Asks questions in a lull, and breaks off whenever a job comes. Servers keep the shares that they have done,
-/// so little is lost.
+/// so little is lost. Shares that are still going step behind users' work.
 pub(crate) async fn in_lulls<F: Future>(server: &Server, ask: impl Fn() -> F) -> F::Output {
+    let ask = || claim::scope(Claim::BACKGROUND, Box::pin(ask()));
     let yielding = async {
         loop {
             lull(server).await;
             tokio::select! {
-                outcome = Box::pin(ask()) => return outcome,
+                outcome = ask() => return outcome,
                 () = job(server) => {}
             }
         }
@@ -46,5 +49,5 @@ pub(crate) async fn in_lulls<F: Future>(server: &Server, ask: impl Fn() -> F) ->
     if let Ok(outcome) = timeout(LONGEST_WAIT, yielding).await {
         return outcome;
     }
-    Box::pin(ask()).await
+    ask().await
 }

@@ -9,9 +9,11 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuildError};
 use ripplecast_net::{FairQueue, Permit};
+use ripplecast_schedule::Urgency;
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use crate::start::lower_priority;
+use crate::priority::{self, Threads, lower_priority};
 
 /// Behind the threads that move bytes.
 const PRIORITY: i32 = 4;
@@ -22,6 +24,7 @@ pub(crate) const CROWDED_PRIORITY: i32 = 10;
 struct Pool {
     threads: ThreadPool,
     priority: i32,
+    members: Arc<Threads>,
     /// Each piece in it holds a clone. The number is their size.
     pieces: Arc<u8>,
 }
@@ -41,6 +44,7 @@ pub(crate) struct Pools {
     places: usize,
     queue: FairQueue,
     pools: Arc<Mutex<Vec<Pool>>>,
+    runtime: Handle,
 }
 
 impl Pools {
@@ -51,20 +55,25 @@ impl Pools {
     ) -> Result<Self, ThreadPoolBuildError> {
         let (threads, places) = (threads.max(1), places.max(1));
         let queue = FairQueue::new(places as u64);
-        let own = Self { name, threads, places, queue, pools: Arc::default() };
-        let first = own.new_pool(PRIORITY)?;
+        let (pools, runtime) = (Arc::default(), Handle::current());
+        let own = Self { name, threads, places, queue, pools, runtime };
+        let first = own.new_pool(PRIORITY, Urgency::Asked)?;
         own.pools.lock().push(first);
         Ok(own)
     }
 
-    fn new_pool(&self, priority: i32) -> Result<Pool, ThreadPoolBuildError> {
-        let name = self.name;
+    fn new_pool(&self, priority: i32, urgency: Urgency) -> Result<Pool, ThreadPoolBuildError> {
+        let (name, members) = (self.name, Threads::new(urgency));
+        let joined = members.clone();
         let threads = rayon::ThreadPoolBuilder::new()
             .num_threads(self.threads)
             .thread_name(move |index| format!("{name}-{index}"))
-            .start_handler(move |_| lower_priority(priority))
+            .start_handler(move |_| {
+                joined.join();
+                lower_priority(priority);
+            })
             .panic_handler(move |_| tracing::error!("work on the {name} pool hit a bug"));
-        Ok(Pool { threads: threads.build()?, priority, pieces: Arc::default() })
+        Ok(Pool { threads: threads.build()?, priority, members, pieces: Arc::default() })
     }
 
     /// Runs `work` in its turn, unless the caller has left by then. The error is its panic.
@@ -83,7 +92,10 @@ impl Pools {
 
     pub fn spawn(&self, work: impl FnOnce() + Send + 'static) {
         let own = self.clone();
-        self.queue.enqueue(1, move |place| own.spawn_in(place, work));
+        self.queue.enqueue(1, move |place| match priority::may_step_behind() {
+            true => _ = own.runtime.clone().spawn(async move { own.spawn_in(place, work) }),
+            false => own.spawn_in(place, work),
+        });
     }
 
     /// A place for work that must prepare before it needs a thread.
@@ -92,17 +104,25 @@ impl Pools {
     }
 
     pub fn spawn_in(&self, place: Permit, work: impl FnOnce() + Send + 'static) {
-        let (mut pools, size) = (self.pools.lock(), place.claim().size());
-        let is_alike =
-            |pool: &Pool| *pool.pieces == size && (1..self.places).contains(&pool.pieces());
+        let (mut pools, claim) = (self.pools.lock(), place.claim());
+        let (size, urgency) = (claim.size(), claim.urgency());
+        pools.retain(|pool| pool.pieces() > 0 || !pool.members.are_left_behind());
+        let is_peer = |pool: &Pool| pool.members.urgency == urgency;
+        let is_alike = |pool: &Pool| {
+            is_peer(pool) && *pool.pieces == size && (1..self.places).contains(&pool.pieces())
+        };
         let free = pools.iter().position(is_alike);
-        let priority = if place.claim().is_quick() { PRIORITY } else { CROWDED_PRIORITY };
-        let is_idle =
-            |&at: &usize| pools[at].pieces() == 0 && (at == 0 || pools[at].priority == priority);
+        let is_crowded = !claim.is_quick() && pools.iter().any(|it| is_peer(it) && it.pieces() > 0);
+        let priority = if is_crowded { CROWDED_PRIORITY } else { PRIORITY };
+        let first = pools.iter().position(is_peer);
+        let is_idle = |&at: &usize| {
+            let pool = &pools[at];
+            is_peer(pool) && pool.pieces() == 0 && (Some(at) == first || pool.priority == priority)
+        };
         let free = free.or_else(|| (0..pools.len()).find(is_idle));
         // If the system refuses more threads, the piece waits for those that there are.
         let at = free.unwrap_or_else(|| {
-            pools.extend(self.new_pool(priority));
+            pools.extend(self.new_pool(priority, urgency));
             pools.len() - 1
         });
         let pool = &mut pools[at];
@@ -110,7 +130,7 @@ impl Pools {
             *own = size;
         }
         // The pool must be seen to have room before the next piece starts.
-        let held = (pool.pieces.clone(), place);
+        let held = (pool.members.begin(claim), pool.pieces.clone(), place);
         pool.threads.spawn_fifo(move || {
             let _held = held;
             work();
@@ -149,7 +169,8 @@ mod tests {
     #[tokio::test]
     async fn one_request_uses_one_pool() {
         let pools = Pools::new("test", 2, 2).unwrap();
-        futures::future::join_all((0..500).map(|_| pools.run(|| ()))).await;
+        let pieces = futures::future::join_all((0..500).map(|_| pools.run(|| ())));
+        claim::scope(Claim::of("ana"), pieces).await;
         assert_eq!(pools.pools.lock().len(), 1);
     }
 }

@@ -25,6 +25,7 @@ use crate::auth::OwnUser;
 use crate::config::{host_name, kernel};
 use crate::http::reply::Hangup;
 use crate::pools::Pools;
+pub(crate) use crate::priority::lower_priority;
 use crate::{Config, Folder, Server};
 
 /// Room for a host name and any path.
@@ -285,23 +286,6 @@ fn settings(config: &Config, address: &str, access: &Access) -> Result<Settings,
         snapshot_every: SNAPSHOT_EVERY,
         ..Settings::default()
     })
-}
-
-/// Puts the calling thread behind the control plane's, however many such threads share its core.
-pub fn yield_to_control() {
-    lower_priority(3);
-}
-
-/// Puts the calling thread this far behind the process's first, whichever thread started it.
-///
-/// Linux gives each thread its own priority. Failing to lower it only costs latency.
-pub(crate) fn lower_priority(by: i32) {
-    use rustix::process::{getpid, getpriority_process, setpriority_process};
-    if cfg!(target_os = "linux")
-        && let Ok(first) = getpriority_process(Some(getpid()))
-    {
-        setpriority_process(None, first + by).ok();
-    }
 }
 
 async fn serve_client(client: Stream, router: axum::Router, leaving: CancellationToken) {

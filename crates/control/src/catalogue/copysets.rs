@@ -9,7 +9,7 @@ use std::sync::Arc;
 use ripplecast_common::TraceId;
 use ripplecast_store::{Block, COPIES, Copyset, Era, Owner};
 
-use super::{Catalogue, Member, Rules};
+use super::{Catalogue, Member, Rules, Trace};
 
 /// With fewer servers, each has few peers anyway, and scattered groups spread more evenly.
 const MIN_SERVERS: usize = 24;
@@ -47,6 +47,12 @@ impl Catalogue {
             Placement::Running => Block::for_running_job(ranks, sets),
             Placement::Like(job) => Block::of(Owner::Trace(job.0), self.additions.v7.blocks_after),
         })
+    }
+
+    /// Whether a trace came to a crew as its job ran, and is built for no other reason than that the job has ended.
+    pub(super) fn is_centres_job(&self, trace: &Trace) -> bool {
+        let block = Block::of(Owner::Trace(trace.id.0), self.additions.v7.blocks_after);
+        block != Block::default() && trace.snapshot.is_none() && trace.generation() == 0
     }
 
     pub fn is_large_enough_for_copysets(&self) -> bool {

@@ -38,7 +38,7 @@ const SENIORS: usize = 256;
 /// A job is small up to about a second of one core, or a twentieth of a second of all of them.
 const SMALL_EVENTS: u64 = 32_000_000;
 const SMALL_EVENTS_PER_CORE: u64 = 1_600_000;
-/// All watched jobs together count as one user, under a name that no token can have.
+/// All snapshots for watching, and the first builds of a centre's jobs, together count as one user, under a name that no token can have.
 const WATCHING: &str = "";
 
 /// Why a job has not started.
@@ -110,8 +110,9 @@ impl Catalogue {
 enum Class {
     Large,
     Small,
-    /// The small ones that follow running jobs.
+    /// The small ones that nobody has asked for.
     Watching,
+    LargeUnasked,
 }
 
 /// The jobs that have been found unable to start, of those that compete for the same slots.
@@ -207,6 +208,7 @@ impl Catalogue {
 
     fn class(&self, job: &Job, limit: Needs) -> Class {
         match job.needs.events <= limit.events {
+            false if self.rules >= Rules::V7 && self.sharer(job) == WATCHING => Class::LargeUnasked,
             false => Class::Large,
             true if self.sharer(job) == WATCHING => Class::Watching,
             true => Class::Small,
@@ -223,8 +225,9 @@ impl Catalogue {
 
     /// The user whose turns a job takes.
     fn sharer<'a>(&self, job: &'a Job) -> &'a str {
-        let temporary = self.traces.get(&job.trace).filter(|trace| trace.is_temporary());
-        let is_watching = temporary.is_some_and(|trace| self.pending_job(trace) == Some(job.id));
+        let unasked =
+            self.traces.get(&job.trace).filter(|it| it.is_temporary() || self.is_centres_job(it));
+        let is_watching = unasked.is_some_and(|trace| self.pending_job(trace) == Some(job.id));
         if is_watching { WATCHING } else { &job.owner }
     }
 
@@ -296,7 +299,7 @@ impl Catalogue {
 
         let mut held: Vec<&Arc<Job>> = running;
         let (mut starting, mut waiting) = (Vec::new(), Vec::new());
-        let mut blocked: [Blocked; 3] = Default::default();
+        let mut blocked: [Blocked; 4] = Default::default();
         let mut heads = BTreeMap::new();
         for job in queued {
             let rival = held.iter().find(|it| it.crashes.is_suspect()).map(|it| it.id);
@@ -483,7 +486,7 @@ impl Catalogue {
             return None;
         }
         let (class, mut slots) = (self.class(job, limit), Shares::default());
-        let small = class != Class::Large;
+        let small = matches!(class, Class::Small | Class::Watching);
         for other in held.iter().filter(|other| self.class(other, limit) == class) {
             slots.take(self.claim(other), 1);
         }
@@ -493,7 +496,9 @@ impl Catalogue {
                 let slots = limit.events / SMALL_EVENTS_PER_CORE / CORES_PER_WATCHING_SLOT;
                 Capacity::of((slots as usize).clamp(WATCHING_SLOTS[0], WATCHING_SLOTS[1]) as u64)
             }
-            Class::Large => Capacity { usual: LARGE_SLOTS as u64, stretched: LARGE_SLOTS as u64 },
+            Class::Large | Class::LargeUnasked => {
+                Capacity { usual: LARGE_SLOTS as u64, stretched: LARGE_SLOTS as u64 }
+            }
         };
         let has_slot = match self.rules >= Rules::V5 {
             true => slots.admits(self.claim(job), 1, capacity, is_first),

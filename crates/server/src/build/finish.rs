@@ -1,4 +1,4 @@
-//! Tells the servers that a build is over, so that they drop its slices, or keep them for [the rest](super::rest).
+//! Tells a build's servers that it is over, so that they drop its slices, or keep them for [the rest](super::rest).
 //!
 //! One that does not hear it drops them within a minute.
 

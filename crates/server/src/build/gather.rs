@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
 
+use super::crowd::Crowd;
 use super::late::Lateness;
 use super::peers::{self, PATIENT, Tries};
 use super::ranks::abandoned;
@@ -110,7 +111,8 @@ impl Sliced {
         windows: Range<u32>,
         turns: Option<&Semaphore>,
     ) -> Result<Vec<Bytes>, BuildError> {
-        let (shares, time_limit) = (self.by_slicer(), (self.took / 4).max(LEAST_TIMEOUT));
+        let least = Crowd::on(server).time_limit(LEAST_TIMEOUT);
+        let (shares, time_limit) = (self.by_slicer(), (self.took / 4).max(least));
         let time_limit =
             time_limit * if shares.len() > teams::MAX_DIRECT { teams::PROXIED_TIMEOUT } else { 1 };
         let ping_after = if turns.is_some() { DIRECT_PING_AFTER } else { PING_AFTER };

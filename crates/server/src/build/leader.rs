@@ -3,6 +3,7 @@
 //! It holds nothing that the workers do not. A new attempt goes through the same stages, and
 //! [recalls](super::recall) the tasks that are done.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
@@ -18,6 +19,7 @@ use ripplecast_store::{Owner, SealedTrace};
 use ripplecast_tile::LinkCosts;
 use ripplecast_trace::{Nanos, RankId, ServerId};
 
+use super::crowd::Crowd;
 use super::finish::{Finish, finish};
 use super::gather::Sliced;
 use super::pass::{Pass, Seat, SetAside, Tasks};
@@ -48,6 +50,7 @@ struct Leader {
     trace: TraceId,
     sealed: SealedTrace,
     events: u64,
+    crowd: Crowd,
     /// The latest.
     stage: StageId,
     set_aside: SetAside,
@@ -85,6 +88,7 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         trace,
         sealed,
         events,
+        crowd: Crowd::on(&server),
         stage,
         set_aside,
         placement,
@@ -96,8 +100,12 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     };
     let built = ripplecast_graph::build(&mut leader, &input).await;
     let rest = leader.rest;
+    let mut involved = BTreeSet::from_iter(leader.sliced.iter().flat_map(|it| it.slicers.to_vec()));
+    let placements = leader.earlier.iter().map(|it| &it.placement).chain([&leader.placement]);
+    let cells = placements.flat_map(|it| &it.rows).flat_map(|row| &row.cells);
+    involved.extend(cells.flat_map(|cell| &cell.holders));
     let tell = |basis: Basis, rest: Rest| {
-        let servers = server.control.catalogue().bulk_workers().map(|member| member.id).collect();
+        let servers = Vec::from_iter(involved.iter().copied());
         let spent = (job, earlier::spent_generations(&server.control.catalogue(), job, basis));
         let told = finish(server.clone(), Finish { basis, rest, spent, servers });
         server.spawn(async { _ = told.await });
@@ -207,9 +215,9 @@ impl Leader {
     /// The servers that may take work now, in an order of this trace's own.
     fn servers(&self) -> Vec<Arc<Member>> {
         let mut servers = self.able_servers();
-        servers.sort_by_key(|member| {
-            (member.id != self.server.id, peers::draw(member.id, self.job.0))
-        });
+        // A crowd of builds has few leaders.
+        let is_first = |id| id == self.server.id && self.crowd.is_none();
+        servers.sort_by_key(|member| (!is_first(member.id), peers::draw(member.id, self.job.0)));
         if servers.len().min(self.servers_wanted()) >= SPARE_LEADER_FROM {
             servers.retain(|member| member.id != self.server.id);
         }
@@ -217,7 +225,8 @@ impl Leader {
     }
 
     fn servers_wanted(&self) -> usize {
-        self.events.div_ceil(self.server.config.server_events).max(1) as usize
+        let each = self.crowd.server_events(self.server.config.server_events);
+        self.events.div_ceil(each).max(1) as usize
     }
 
     /// The servers that tasks are dealt to, and how many of them the trace needs.

@@ -4,6 +4,7 @@
 //! misses one makes it again, to the same bytes.
 
 mod checkpoints;
+mod crowd;
 mod deal;
 mod delivery;
 mod earlier;

@@ -113,7 +113,7 @@ async fn here(
     let tiles = Tiles { server: server.clone(), graph: graph.clone(), runtime: Handle::current() };
     let over = CancellationToken::new();
     let _until_dropped = over.clone().drop_guard();
-    let work = tokio::task::spawn_blocking(move || {
+    let work = tokio::task::spawn_blocking(ripplecast_net::claim::inherit_blocking(move || {
         let _reservation = reservation;
         // Reads block, so they stay off the threads that other work needs.
         let threads = tiles.server.config.threads.min(tiles.graph.plan.shards.len());
@@ -124,6 +124,6 @@ async fn here(
             of_tiles,
         )?;
         Ok(latest.insert((of, calibration)).1)
-    });
+    }));
     work.await.map_err(ApiError::internal)?
 }

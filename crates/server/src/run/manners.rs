@@ -17,8 +17,6 @@ const SPIN_BACKOFF: u32 = 100;
 const BUSY_NS: i64 = 50_000_000;
 
 const PRIORITY: i32 = 8;
-/// On one core a question stands beside the tasks of all runs at once, and should outweigh them all.
-const ONE_CORE_PRIORITY: i32 = 16;
 
 pub(super) struct Manners {
     next_spin: Instant,
@@ -52,8 +50,7 @@ impl Manners {
 
     pub fn step_back(&mut self) {
         if !std::mem::replace(&mut self.has_stepped_back, true) {
-            let is_alone = std::thread::available_parallelism().is_ok_and(|cores| cores.get() == 1);
-            crate::start::lower_priority(if is_alone { ONE_CORE_PRIORITY } else { PRIORITY });
+            crate::priority::lower_priority(PRIORITY);
         }
     }
 }

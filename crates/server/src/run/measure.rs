@@ -25,14 +25,14 @@ async fn reading<T: Send + 'static>(
     let (server, graph, runtime) = (server.clone(), graph.clone(), Handle::current());
     let over = CancellationToken::new();
     let _until_dropped = over.clone().drop_guard();
-    let outcome = tokio::task::spawn_blocking(move || {
+    let outcome = tokio::task::spawn_blocking(ripplecast_net::claim::inherit_blocking(move || {
         let threads = server.config.threads.min(graph.plan.shards.len());
         let fetch =
             |read: &_| stopping::wait(&runtime, graph.fetch(&server, read)).map_err(source_failure);
         let read = |read: &_| graph.local(&server, read).map_or_else(|| fetch(read), Ok);
         let work = || work(&read).map_err(failure);
         stopping::on_own_threads(("measure", threads), move || over.is_cancelled(), work)
-    });
+    }));
     outcome.await.map_err(ApiError::internal)?
 }
 

@@ -479,6 +479,7 @@ async fn run_partitions(
         let recorded = recorded.take();
         let over = mailboxes.over.clone();
         let drive = move || {
+            let _going = crate::priority::begin_on_this_thread();
             stop::watch(move || over.is_cancelled());
             let (shared, post, start) = &*common;
             let turns =

@@ -8,6 +8,8 @@ use ripplecast_net::claim;
 use ripplecast_sim::stop;
 use tokio::runtime::Handle;
 
+use crate::priority::Threads;
+
 /// How often a thread that waits looks at whether it should stop.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -25,7 +27,13 @@ pub(crate) fn on_own_threads<T: Send>(
         let thread = std::thread::Builder::new().name(name.into());
         thread.spawn(claim::inherit_blocking(|| worker.run())).map(drop)
     });
-    let pool = pool.start_handler(move |_| stop::watch(is_asked.clone())).build();
+    let members = Threads::new(claim::current().urgency());
+    let _going = members.begin(claim::current());
+    let start = move |_| {
+        members.join();
+        stop::watch(is_asked.clone());
+    };
+    let pool = pool.start_handler(start).build();
     let pool = pool.map_err(ApiError::unavailable)?;
     stop::catch(|| pool.install(work)).unwrap_or_else(|| Err(given_up()))
 }

@@ -106,13 +106,13 @@ pub(super) async fn in_background<T: Send + 'static>(
     }
     let leaving = Leaving(Arc::default());
     let has_left = leaving.0.clone();
-    let task = tokio::task::spawn_blocking(move || {
+    let task = tokio::task::spawn_blocking(ripplecast_net::claim::inherit_blocking(move || {
         let has_left = move || has_left.load(Relaxed);
         stopping::on_own_threads(("watch", threads), has_left, || {
             rayon::broadcast(|_| crate::start::lower_priority(priority));
             Ok(work())
         })
-    });
+    }));
     task.await.map_err(ApiError::internal).flatten().map_err(unavailable)?
 }
 

@@ -105,7 +105,7 @@ fn join(server: &Arc<Server>, trace: TraceId, is_watched: bool) -> watch::Receiv
         let (known, receiver) = watch::channel(Known::default());
         let saves = Mutex::new(Saves::new(0, Instant::now()));
         let follower = Follower { server: server.clone(), trace, known, saves };
-        server.spawn(claim::scope(Claim::BACKGROUND, follower.run()));
+        server.spawn(claim::scope(Claim::WATCHING, follower.run()));
         Interest { known: receiver, asked: Instant::now(), watched: None }
     });
     interest.asked = Instant::now();

@@ -84,7 +84,12 @@ pub async fn offload<T: Send + 'static>(
 
 /// Runs `work` on a thread that may block.
 pub async fn unblock<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+    // A new thread has the priority of its starter, which outside a task may be far lower than the runtime's.
+    let ended = match tokio::task::try_id() {
+        Some(_) => tokio::task::spawn_blocking(work).await,
+        None => tokio::spawn(async { tokio::task::spawn_blocking(work).await }).await.flatten(),
+    };
+    match ended.map_err(|error| error.try_into_panic()) {
         Ok(result) => result,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         // The runtime is shutting down, and is about to drop this task too.

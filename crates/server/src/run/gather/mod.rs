@@ -189,6 +189,7 @@ impl Gather {
             Ok(sum)
         };
         let work = move || stopping::on_own_threads(threads, move || over.is_cancelled(), work);
+        let work = ripplecast_net::claim::inherit_blocking(work);
         tokio::task::spawn_blocking(work).await.map_err(ApiError::internal)?
     }
 }

@@ -344,7 +344,11 @@ async fn on_own_thread<T: Send + 'static>(
     work: impl FnOnce(oneshot::Sender<Result<T, ApiError>>) + Send + 'static,
 ) -> Result<T, ApiError> {
     let (sender, result) = oneshot::channel();
-    let thread = std::thread::Builder::new().name(name.into()).spawn(|| work(sender));
+    let work = ripplecast_net::claim::inherit_blocking(|| {
+        let _going = crate::priority::begin_on_this_thread();
+        work(sender);
+    });
+    let thread = std::thread::Builder::new().name(name.into()).spawn(work);
     thread.map_err(|error| ApiError::unavailable(format!("cannot start a thread: {error}")))?;
     let bug = |_| Err(ApiError::internal("the sweep hit a bug; the server's log has more"));
     result.await.unwrap_or_else(bug)
