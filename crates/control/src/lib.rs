@@ -38,6 +38,7 @@ pub use founding::{Founded, Plan, Salter};
 pub use identity::{ClusterId, FolderOrigin, Identity};
 pub use jobs::Attempt;
 pub use losses::LostChunks;
+pub use reads::Haste;
 pub use startup::NO_MAJORITY_CURE;
 
 /// For tests: what a server keeps in its folder, beyond what it also sends.

@@ -77,7 +77,7 @@ pub(crate) struct Node {
     /// One permit for each server without a catalogue whose call the leader is working on.
     pub newcomers: Semaphore,
     pub touch: crate::touch::Touch,
-    pub reads: crate::reads::Reads,
+    pub reads: [crate::reads::Reads; 2],
     /// Held while other servers are asked for a version that the leader has named.
     pub reaching: tokio::sync::Mutex<()>,
     /// The local copy has all that was committed before this.

@@ -3,6 +3,7 @@
 //! A server has one read under way for all its callers, and begins only so many a second. In a large
 //! cluster it asks its [relay](crate::follow), which answers from a read of its own that began later.
 //! So the leader hears only from the relays and the voters, and tells those nothing but a version.
+//! Running jobs' uploads never pause, so there they share slower reads of their own, and users' wait for none of those.
 //! No clock decides whether a read is fresh.
 
 use std::sync::Arc;
@@ -31,10 +32,19 @@ const UNRATIONED_MEMBERS: usize = 16;
 /// Without relays, the leader then gets at most four thousand reads a second.
 const PERIOD_PER_MEMBER: Duration = Duration::from_micros(250);
 const RELAYED_PERIOD: Duration = Duration::from_millis(40);
+const ROUTINE_PERIOD: Duration = Duration::from_millis(100);
 /// After this long the leader is asked beside the relay. When all relays are late, few reads go so soon.
 const RELAY_PATIENCE: Duration = Duration::from_millis(200);
 const LONGEST_RELAY_PATIENCE: Duration = Duration::from_secs(1);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Haste {
+    Prompt,
+    /// Nobody waits for it, so many may share it.
+    Routine,
+}
+
+/// Of one [`Haste`].
 pub(crate) struct Reads {
     begun: AtomicU64,
     /// The number of the latest read that a caller waits for.
@@ -54,6 +64,7 @@ impl Default for Reads {
 struct Read {
     cluster: Option<ClusterId>,
     have: u64,
+    haste: Haste,
 }
 
 impl Request for Read {
@@ -78,10 +89,10 @@ fn relays(node: &Node) -> Vec<ServerId> {
 }
 
 pub(crate) fn register(node: &Arc<Node>) {
-    node.handle(|node, Read { cluster, have }| async move {
+    node.handle(|node, Read { cluster, have, haste }| async move {
         // Two servers that each took the other for its relay would wait for each other.
         (node.cluster() == cluster && relays(&node).is_empty()).then_some(())?;
-        Control(node.clone()).read().await.ok()?;
+        Control(node.clone()).read_with(haste).await.ok()?;
         (node.cluster() == cluster).then(|| node.replica.since(have))
     });
 }
@@ -89,7 +100,12 @@ pub(crate) fn register(node: &Arc<Node>) {
 impl Control {
     /// A copy with everything that was committed before this call.
     pub async fn read(&self) -> Result<Arc<Catalogue>, ApiError> {
-        let Reads { begun, wanted, last } = &self.0.reads;
+        self.read_with(Haste::Prompt).await
+    }
+
+    pub async fn read_with(&self, haste: Haste) -> Result<Arc<Catalogue>, ApiError> {
+        let haste = if are_relayed(&self.catalogue()) { haste } else { Haste::Prompt };
+        let Reads { begun, wanted, last } = &self.0.reads[haste as usize];
         let next = begun.load(SeqCst) + 1;
         wanted.send_if_modified(|wanted| std::mem::replace(wanted, next.max(*wanted)) < next);
         let ended = until(last.subscribe(), |(number, it)| (*number >= next).then(|| it.clone()));
@@ -99,13 +115,13 @@ impl Control {
 }
 
 /// A task of its own, so that a read outlasts a caller that gives up.
-pub(crate) async fn read_when_wanted(node: Arc<Node>) {
-    let Reads { begun, wanted, last } = &node.reads;
+pub(crate) async fn read_when_wanted(node: Arc<Node>, haste: Haste) {
+    let Reads { begun, wanted, last } = &node.reads[haste as usize];
     let mut ration = Ration::new(BURST);
-    let mut reader = Reader { node: &node, turn: 0, backups: Budget::new(BURST) };
+    let mut reader = Reader { node: &node, haste, turn: 0, backups: Budget::new(BURST) };
     for number in 1.. {
         until(wanted.subscribe(), |&wanted| (wanted >= number).then_some(())).await;
-        let pause = ration.take(Instant::now().into_std(), period(&node.replica.get()));
+        let pause = ration.take(Instant::now().into_std(), period(&node.replica.get(), haste));
         if !pause.is_zero() {
             sleep(pause).await;
         }
@@ -114,8 +130,9 @@ pub(crate) async fn read_when_wanted(node: Arc<Node>) {
     }
 }
 
-fn period(catalogue: &Catalogue) -> Duration {
+fn period(catalogue: &Catalogue, haste: Haste) -> Duration {
     match are_relayed(catalogue) {
+        true if haste == Haste::Routine => ROUTINE_PERIOD,
         true => RELAYED_PERIOD,
         false => {
             PERIOD_PER_MEMBER * catalogue.members.len().saturating_sub(UNRATIONED_MEMBERS) as u32
@@ -125,6 +142,7 @@ fn period(catalogue: &Catalogue) -> Duration {
 
 struct Reader<'a> {
     node: &'a Arc<Node>,
+    haste: Haste,
     /// Which of its relays it asks. It moves on when one has not been the first to answer.
     turn: usize,
     backups: Budget,
@@ -136,8 +154,11 @@ impl Reader<'_> {
         let direct = async { node.ask_leader(None).await.map(drop) };
         let Some(&relay) = relays.get(self.turn % relays.len().max(1)) else { return direct.await };
         self.backups.handle_request();
-        let mut relayed = std::pin::pin!(read_through(node, relay));
+        let mut relayed = std::pin::pin!(read_through(node, relay, self.haste));
         let late = async {
+            if self.haste == Haste::Routine {
+                sleep(ROUTINE_PERIOD).await;
+            }
             sleep(RELAY_PATIENCE).await;
             if !self.backups.poll_backup() {
                 sleep(LONGEST_RELAY_PATIENCE - RELAY_PATIENCE).await;
@@ -160,9 +181,9 @@ impl Reader<'_> {
     }
 }
 
-async fn read_through(node: &Arc<Node>, relay: ServerId) -> Option<()> {
+async fn read_through(node: &Arc<Node>, relay: ServerId, haste: Haste) -> Option<()> {
     let (request, asked) =
-        (Read { cluster: node.cluster(), have: node.replica.version() }, Instant::now());
+        (Read { cluster: node.cluster(), have: node.replica.version(), haste }, Instant::now());
     let delta = node.net.call(relay, &request, LEADER_TIMEOUT).await.ok()??;
     let is_current =
         node.cluster() == request.cluster && node.catch_up(relay, request.have, delta).await;

@@ -72,7 +72,11 @@ impl Drop for Turn<'_> {
 
 impl Control {
     pub(crate) fn keep_in_touch(&self) {
-        self.0.net.spawn_vital(Lane::Control, crate::reads::read_when_wanted(self.0.clone()));
+        for haste in [crate::Haste::Prompt, crate::Haste::Routine] {
+            self.0
+                .net
+                .spawn_vital(Lane::Control, crate::reads::read_when_wanted(self.0.clone(), haste));
+        }
         self.0.net.spawn_vital(Lane::Control, self.clone().listen_when_wanted());
     }
 

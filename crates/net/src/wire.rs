@@ -3,7 +3,7 @@
 //! No length that is read from a peer is trusted beyond the reader's stated limit.
 
 use std::cell::RefCell;
-use std::io;
+use std::io::{self, IoSlice};
 
 use bytes::{Buf, BufMut, Bytes};
 use serde::de::{DeserializeOwned, Error};
@@ -15,6 +15,8 @@ use crate::{Buffer, NetError};
 /// The most that one request, reply or frame may hold, payloads included.
 pub const MAX_FRAME_BYTES: usize = 256 << 20;
 const HEADER_BYTES: usize = 25;
+/// A writer looks at all the parts that it is given, however few it takes.
+const PARTS_AT_ONCE: usize = 256;
 
 /// Bytes inside a message that are neither copied into it nor out of it.
 ///
@@ -137,10 +139,16 @@ impl Packet {
         rest.put_u8(self.kind as u8);
         rest.put_u64_le(self.method);
         rest.put_u64_le(self.call);
-        to.write_all(&header).await?;
-        to.write_all(&self.message.body).await?;
-        for payload in &self.message.payloads {
-            to.write_all(payload).await?;
+        // Together, since each write to a socket sends a packet of its own.
+        let payloads = self.message.payloads.iter().map(|payload| &payload[..]);
+        let parts = [&header[..], &self.message.body].into_iter().chain(payloads);
+        let mut parts = Vec::from_iter(parts.filter(|part| !part.is_empty()).map(IoSlice::new));
+        let mut rest = &mut parts[..];
+        while !rest.is_empty() {
+            match to.write_vectored(&rest[..rest.len().min(PARTS_AT_ONCE)]).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written => IoSlice::advance_slices(&mut rest, written),
+            }
         }
         Ok(())
     }

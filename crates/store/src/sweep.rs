@@ -3,12 +3,14 @@
 //! A deleted owner's data stays while any server has it pinned, so a running query can finish.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use ripplecast_net::{Lane, Request};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use crate::pack::Log;
 use crate::spread::Spread;
 use crate::{Owner, Store, StoreError};
 
@@ -20,6 +22,9 @@ const MIN_SCRUB_PAUSE: Duration = Duration::from_secs(10);
 const MAX_SCRUB_PAUSE: Duration = Duration::from_secs(3600);
 /// The scrub rests this many times as long as it works.
 const SCRUB_REST: u32 = 30;
+const LONGEST_REST: Duration = Duration::from_secs(5);
+/// A full pack then takes about as long.
+const LONGEST_REST_IN_PACK: Duration = Duration::from_millis(80);
 /// Each sweep asks whether so many more owners are deleted, in case it was not told.
 const OWNERS_PER_SWEEP: usize = 512;
 
@@ -210,6 +215,33 @@ impl Store {
         }
     }
 
+    /// `begun` is when the last rest ended. Most packs are one piece, which takes one turn of a thread.
+    async fn scrub_pack(
+        &self,
+        log: Arc<Log>,
+        pack: u32,
+        rest: u32,
+        begun: &mut Instant,
+    ) -> std::io::Result<()> {
+        let mut under_way = None;
+        loop {
+            let log = log.clone();
+            let piece = move || {
+                let mut scrub = under_way.unwrap_or_else(|| log.begin_scrub(pack));
+                match log.scrub_piece(&mut scrub) {
+                    true => Ok(Some(scrub)),
+                    false => log.end_scrub(scrub).map(|()| None),
+                }
+            };
+            under_way = self.offload(piece).await?;
+            if under_way.is_none() {
+                return Ok(());
+            }
+            sleep((begun.elapsed() * rest).min(LONGEST_REST_IN_PACK)).await;
+            *begun = Instant::now();
+        }
+    }
+
     async fn scrub_resting(&self, rest: u32) {
         let store = self.clone();
         if let Err(error) = self.offload(move || store.0.packs.discover()).await {
@@ -224,11 +256,10 @@ impl Store {
             };
             let Some(log) = log else { continue };
             for pack in log.packs() {
-                let log = log.clone();
-                if let Err(error) = self.offload(move || log.scrub(pack)).await {
+                if let Err(error) = self.scrub_pack(log.clone(), pack, rest, &mut begun).await {
                     tracing::warn!(%owner, pack, %error, "a pack could not be scrubbed");
                 }
-                sleep((begun.elapsed() * rest).min(Duration::from_secs(5))).await;
+                sleep((begun.elapsed() * rest).min(LONGEST_REST)).await;
                 begun = Instant::now();
             }
             // One that could be compacted is left to the sweep.

@@ -49,10 +49,14 @@ impl Catalogue {
         })
     }
 
-    /// Whether a trace came to a crew as its job ran, and is built for no other reason than that the job has ended.
+    /// Whether a trace comes as its job runs, to a cluster that is large enough to give it a crew.
+    pub fn has_crew(&self, trace: TraceId) -> bool {
+        Block::of(Owner::Trace(trace.0), self.additions.v7.blocks_after) != Block::default()
+    }
+
+    /// Whether such a trace is built for no other reason than that its job has ended.
     pub(super) fn is_centres_job(&self, trace: &Trace) -> bool {
-        let block = Block::of(Owner::Trace(trace.id.0), self.additions.v7.blocks_after);
-        block != Block::default() && trace.snapshot.is_none() && trace.generation() == 0
+        self.has_crew(trace.id) && trace.snapshot.is_none() && trace.generation() == 0
     }
 
     pub fn is_large_enough_for_copysets(&self) -> bool {

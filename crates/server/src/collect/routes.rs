@@ -196,7 +196,7 @@ async fn upload_chunks(
     let mut confirmed = None;
     if by.token.is_some() {
         confirmed
-            .insert(server.control.read().await?)
+            .insert(super::save::read(&server, &trace).await?)
             .check_token(&by, server.control.time().earliest)?;
     }
     let Batch { chunks, declarations } = Batch::decode(bytes.freeze())?;

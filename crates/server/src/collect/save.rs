@@ -11,10 +11,16 @@
 use std::sync::Arc;
 
 use ripplecast_api::{ApiError, TraceState};
-use ripplecast_control::{Catalogue, Trace};
+use ripplecast_control::{Catalogue, Haste, Trace};
 use ripplecast_store::{Admission, Owner, StoreError, Upload};
 
 use crate::Server;
+
+/// The leader's catalogue, for an upload to this trace.
+pub(super) async fn read(server: &Server, trace: &Trace) -> Result<Arc<Catalogue>, ApiError> {
+    let is_routine = server.control.catalogue().has_crew(trace.id);
+    server.control.read_with(if is_routine { Haste::Routine } else { Haste::Prompt }).await
+}
 
 /// `confirmed` is the leader's catalogue, if that has been read since the whole upload arrived.
 pub(super) async fn save(
@@ -26,7 +32,7 @@ pub(super) async fn save(
 ) -> Result<(), ApiError> {
     let store = &server.store;
     let catalogue = match confirmed {
-        None if trace.state == TraceState::Uploading => Some(server.control.read().await?),
+        None if trace.state == TraceState::Uploading => Some(read(server, trace).await?),
         confirmed => confirmed,
     };
     let trace = match &catalogue {
@@ -49,7 +55,7 @@ pub(super) async fn save(
         }
         keepers => keepers,
     };
-    let catalogue = server.control.read().await?;
+    let catalogue = read(server, trace).await?;
     let trace = catalogue.trace(trace.id)?;
     if trace.state != TraceState::Uploading {
         return Ok(store.upload_again(&server.open_trace(trace).await?, upload, admission).await?);

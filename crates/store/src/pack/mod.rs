@@ -11,6 +11,7 @@ mod log;
 mod marks;
 mod recovery;
 mod roll;
+mod scrub;
 mod tally;
 mod upkeep;
 

@@ -1,4 +1,4 @@
-//! Scrubbing, compacting and removing one owner's packs. Every call here blocks.
+//! Compacting and removing one owner's packs. Every call here blocks.
 //!
 //! A pack is removed only once each record in it is durable in another pack, or on all its holders.
 
@@ -6,7 +6,6 @@ use std::io;
 
 use ripplecast_net::Payload;
 
-use super::format::scan;
 use super::index::{Index, Place};
 use super::log::Log;
 use crate::cache::reserve_bytes;
@@ -19,33 +18,6 @@ const DEAD_SHARE_WHEN_SHORT: u64 = 50;
 impl Log {
     pub fn packs(&self) -> Vec<u32> {
         self.index.read().packs.keys().copied().collect()
-    }
-
-    /// Reads a pack as a restart would, and checks every record's hash.
-    pub fn scrub(&self, pack: u32) -> io::Result<()> {
-        let recovered = self.recover(pack);
-        let usage = || self.index.read().packs.get(&pack).copied().unwrap_or_default();
-        // In this order, since a commit is counted on the roll last.
-        let counted = self.folder.roll.records(self.owner, pack).unwrap_or_default();
-        let before = usage();
-        let file = self.folder.disk.open(&self.name(pack)).inspect(|file| file.uncache());
-        let listed = file.and_then(|file| scan(&*file, before.size_bytes)).unwrap_or_default();
-        let has_shrunk = counted > Some(listed.records.len()) && !self.is_hidden(pack);
-        self.shrunk.lock().extend(has_shrunk.then_some(pack));
-        let (mut good_records, mut open) = (0, None);
-        for (entry, offset) in listed.records {
-            let is_here = |place: Place| place.pack == pack && u64::from(place.offset) == offset;
-            if self.index.read().get(entry.id).is_some_and(is_here) {
-                let read = self.read_one(entry.id, &mut open);
-                good_records += u64::from(read.is_ok() && self.index.read().has(entry.id));
-            }
-        }
-        // Records that only the index still knows would be gone after a restart.
-        if has_shrunk || good_records < before.live_records.min(usage().live_records) {
-            tracing::warn!(file = self.name(pack), "a pack is damaged, and is being rewritten");
-            self.evacuate(pack)?;
-        }
-        recovered
     }
 
     /// The packs that can go once their records have been moved, and of whose bytes more than
@@ -107,7 +79,7 @@ impl Log {
         Ok(bytes == 0 || space.free_bytes > bytes + reserve_bytes(space) / 8)
     }
 
-    fn evacuate(&self, pack: u32) -> io::Result<()> {
+    pub(super) fn evacuate(&self, pack: u32) -> io::Result<()> {
         self.tail.lock().open.take_if(|(open, _)| *open == pack);
         self.tail.lock().spare.take_if(|(open, _)| *open == pack);
         let live = self.index.read().in_pack(pack);

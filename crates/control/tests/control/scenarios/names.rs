@@ -20,6 +20,8 @@ fn start_namesake(world: &Arc<World>, of: usize, disk: SimDisk) -> usize {
 async fn assert_ends_as_a_copy(world: &World, index: usize) {
     let ended = timeout(ms(30_000), world.get(index).unwrap().ended()).await;
     assert!(matches!(&ended, Ok(Ended::Failed(it)) if it.cause.contains("a copy")), "{ended:?}");
+    // The world is told of that end too, before or after this task, and notes it as a violation.
+    tokio::task::yield_now().await;
     world.kill(index, SimDisk::restart);
     world.forget_history();
 }
