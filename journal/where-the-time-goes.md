@@ -95,3 +95,28 @@ In both, some tiles had to be built again right after the build, for up to 18 s.
 
 **The question.** Did late copies slow the first answer? Only the two binaries on the same machines can say. And which of the other patterns' cells are furthest from their limits, and in which phase?
 Their rounds and tails depend on 300 slabs on uneven cores.
+
+Commit `2bc9e974`, all on one cluster. From the seal, `ocean` took 45.1 s and 7.2 for its `why` with 0.6.0, and 46.4 and 7.3 with this commit, in one try each. **So late copies neither gained nor lost.**
+The slices' 106 GB cost each server 13 s of CPU, which is 37 ns a byte.
+
+Seconds for the run and for its `why`. `ocean` has the second of two tries, 100 s after its build. The others have one try, 40 s after theirs, while copies and the summary were still being made.
+
+| | From the seal | Random jitter, one node | Everywhere | Slower calls | Slower compute | Another network | Periodic, one node | Everywhere |
+|---|---|---|---|---|---|---|---|---|
+| `ocean` | 46 + 7 | 0.55 + 0.37 | 2.33 + 0.35 | 0.96 + 0.50 | | 1.49 + 0.35 | | 2.20 + 0.25 |
+| `solver` | 64 + 16 | 0.90 + 0.87 | 2.79 + 0.82 | 0.97 + 1.06 | 0.86 + 1.02 | 2.19 + 0.69 | 2.28 + 0.84 | 4.57 + 0.72 |
+| `split` | 59 + 19 | 5.01 + 1.14 | 9.35 + 3.14 | 6.25 + 2.03 | 4.48 + 2.20 | 9.14 + 1.95 | 49% in 15 | 39% in 15 |
+| `coupled` | 97 + 26 | 4.01 + 0.96 | 4.90 + 0.55 | 4.37 + 0.89 | 4.22 + 0.94 | 10.2 + 0.62 | 0% in 15 | 0% in 15 |
+| `hotspot` | 133 + 13 | 4.38 + 0.21 | 5.56 + 0.35 | 5.09 + 0.48 | 1.95 + 0.65 | 4.50 + 0.35 | 44% in 15 | 32% in 15 |
+
+On `ocean`, a placement took 25 s, and an overlap was 46% done after 40. Of 20 engineers' questions, 99% were answered within 10 s: slower halos queue for the cluster's CPU.
+
+| Random jitter | CPU s a core; on the busiest | Half | 90% | Last | Computing | Sending and stolen | Idle between passes | Why the last were last |
+|---|---|---|---|---|---|---|---|---|
+| `solver`, one node | 0.15; 0.28 | 0.62 | 0.67 | 0.79 | 7% | 20% | 46% | No tail |
+| `solver`, everywhere | 1.40; 2.07 | 2.30 | 2.52 | 2.76 | 48% | 16% | 25% | A third more CPU time |
+| `split`, everywhere | 3.27; 6.95 | 8.21 | 8.60 | 9.30 | 29% | 18% | 48% | Machines 21% slower, with 57% more CPU time |
+| `coupled`, one node | 1.51; 2.56 | 2.95 | 3.20 | 3.86 | 34% | 16% | 36% | 40% more CPU time |
+| `hotspot`, one node | 1.82; 3.46 | 3.29 | 3.57 | 4.30 | 41% | 15% | 35% | A fifth more CPU time |
+
+So barriers are a third to a half of each, but the two passes' CPU time alone is near the target of 2 s. And work that is meant for lulls went on for up to 1.25 s into a user's run.

@@ -134,9 +134,21 @@ class Client:
             pass
         return frame(reply, "advice", "kind gain_ns change assumes scenario range run")
 
-    def diff(self, old: str, new: str) -> pd.DataFrame:
-        """Why the steps of one trace are slower than another's: a row for each cause and region."""
-        reply = self.get("/v1/diff", old=old, new=new)
+    def diff(
+        self, old: str | Mapping[str, str], new: str, *, max_slowdown_percent: float | None = None
+    ) -> pd.DataFrame:
+        """Why the steps of one trace are slower than another's: a row for each cause and region.
+
+        `old` may be one label, as in `{"branch": "main"}`, for all recordings that have it.
+        With a limit, `attrs["verdict"]` is "slower", "ok" or "inconclusive".
+        """
+        if isinstance(old, str):
+            against = {"old": old}
+        elif len(old) == 1:
+            against = {"baseline": "=".join(*old.items())}
+        else:
+            raise ValueError("a baseline is the recordings with one label")
+        reply = self.get("/v1/diff", **against, new=new, max_slowdown_percent=max_slowdown_percent)
         return frame(reply, "findings", "cause step_ns gain_ns text region ranks nodes hosts")
 
     def nodes(self, since: str | None = None) -> pd.DataFrame:

@@ -37,7 +37,7 @@ def frame(reply: Json, field: str, columns: str) -> pd.DataFrame:
     table.attrs = {
         name: value
         for name, value in reply.items()
-        if name in ("notes", "exclude", "total", "old", "new", "rest")
+        if name in ("notes", "exclude", "total", "old", "new", "rest", "baseline")
         or not isinstance(value, (list, dict))
     }
     return table

@@ -243,6 +243,9 @@ pub struct RunInfo {
     pub error: Option<ApiError>,
     #[serde(flatten)]
     pub summary: Option<RunSummary>,
+    /// At the run's mean step. Null unless the trace has a step length.
+    #[serde(default)]
+    pub simulated_years_per_day: Option<f64>,
     /// The difference from the trace's as-recorded run.
     pub against_recording: Option<Comparison>,
     /// With several seeds or a sweep: for each sweep value, its figures over the seeds.

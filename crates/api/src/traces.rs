@@ -120,6 +120,9 @@ pub struct RestepRequest {
     /// The text of Slurm's `topology.conf`. Left out, that of the stored trace.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub topology: Option<String>,
+    /// The model time of one of the new steps, such as `1200s`. Left out, the new trace has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub step_length: Option<String>,
 }
 
 /// The name of the trace, or the id of the run, that is now gone.

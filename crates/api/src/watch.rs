@@ -79,6 +79,9 @@ pub struct JobStatus {
     #[serde(default)]
     pub has_hung: bool,
     pub trend: Option<Trend>,
+    /// At the pace of the judged steps. Null unless the job has a step length.
+    #[serde(default)]
+    pub simulated_years_per_day: Option<f64>,
     /// How long the judged steps took, and how much of that was lost.
     pub judged_ns: Nanos,
     pub lost_ns: Nanos,

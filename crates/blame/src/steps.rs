@@ -35,7 +35,13 @@ impl Summary {
     }
 
     fn listed(self: &Arc<Self>, steps: Vec<StepTime>) -> Steps {
-        Steps { steps, group: self.group_index as u32, groups: self.groups(), unmarked: None }
+        Steps {
+            steps,
+            group: self.group_index as u32,
+            groups: self.groups(),
+            simulated_years_per_day: None,
+            unmarked: None,
+        }
     }
 }
 

@@ -154,6 +154,16 @@ pub fn run_with_groups(text: &mut Text, run: &RunInfo, others: &[(GroupSteps, Co
     if let Some(against) = &run.against_recording {
         ranges(text, against, &summary.variants);
     }
+    if let Some(years) = run.simulated_years_per_day {
+        let speed_up = run.against_recording.as_ref().map(|against| against.mean_step);
+        let recorded = speed_up.filter(|step| step.change_ns != Nanos::ZERO && step.base_ns.0 > 0);
+        let recorded = recorded.map_or_else(String::new, |step| {
+            let years = years * step.other_ns.0 as f64 / step.base_ns.0 as f64;
+            format!(", against {} as recorded", units::figure(years))
+        });
+        let which = if summary.variants.len() > 1 { "The first timeline makes" } else { "That is" };
+        text.line(format!("{which} {}{recorded}.", units::years_a_day(years)));
+    }
     if summary.variants.len() > 1 {
         text.line(format!(
             "Questions to {} are answered from the first of these timelines.",

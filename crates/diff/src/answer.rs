@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use ripplecast_trace::{Nanos, NodeId, RankId, Step};
-use ripplecast_wire::{Diff, DiffCause, DiffFinding, DiffSide, FindingKind};
+use ripplecast_trace::{Nanos, NodeId, RankId, Step, StepLength};
+use ripplecast_wire::{Diff, DiffCause, DiffFinding, DiffSide, FindingKind, GateVerdict};
 
 use crate::change::Change;
 use crate::common_steps::Reading;
@@ -27,6 +27,7 @@ pub struct Source {
     pub run: Option<String>,
     /// If the trace was trimmed, what it lacks.
     pub partial: Option<String>,
+    pub step_length: Option<StepLength>,
 }
 
 pub(crate) fn nanos(ns: f64) -> Nanos {
@@ -42,6 +43,10 @@ fn describe(run: &TraceSummary, source: &Source) -> DiffSide {
         group: run.group,
         steps: run.steps_ns.len() as u32,
         mean_step_ns: nanos(run.mean_step_ns()),
+        simulated_years_per_day: (source
+            .step_length
+            .filter(|_| run.steps != Steps::None && run.group == 0))
+        .and_then(|length| length.years_per_day(nanos(run.mean_step_ns()))),
         median_step_ns: nanos(median(run.steps_ns.iter().map(|&ns| ns as f64))),
         outside_steps_ns: Nanos(run.total_ns - run.steps_ns.iter().sum::<i64>()),
         total_ns: Nanos(run.total_ns),
@@ -76,6 +81,16 @@ impl Plan {
         each.into_iter().all_equal_value().ok()
     }
 
+    /// Two recordings do not show the scatter between runs, so only a change that has a cause closes the gate.
+    fn verdict(&self, most_percent: f64, findings: &[DiffFinding]) -> Option<GateVerdict> {
+        let has_cause = findings.iter().any(|finding| finding.step_ns > Nanos::ZERO);
+        Some(match self.is_over(most_percent)? {
+            true if has_cause => GateVerdict::Slower,
+            true => GateVerdict::Inconclusive,
+            false => GateVerdict::Ok,
+        })
+    }
+
     /// Takes what each scenario of the [replays](Self::replays) gained. A limit that only one of the two
     /// readings passes gets no verdict.
     pub fn answer(
@@ -105,21 +120,29 @@ impl Plan {
         let extra_ns = nanos((new_ns - old_ns) * self.runs[NEW].step_count());
         let change_percent = (old_ns > 0.).then(|| 100. * (new_ns / old_ns - 1.));
         let [old, new] = SIDES.map(|side| describe(&self.runs[side], &sources[side]));
+        let verdict = max_slowdown_percent.and_then(|most| self.verdict(most, &findings));
         let mut diff = Diff {
             answer: String::new(),
+            simulated_years_per_day: new.simulated_years_per_day,
             mean_step_change_ns: new.mean_step_ns - old.mean_step_ns,
             old,
             new,
             change_percent,
             extra_ns,
             unexplained_ns: extra_ns - findings.iter().map(|finding| finding.gain_ns).sum(),
+            over_limit: verdict.map(|verdict| verdict == GateVerdict::Slower),
+            verdict,
+            baseline: None,
             findings,
             rest: self.lengths.rest.as_ref().map(|rest| rest.told(&self.runs[rest.side], sources)),
-            over_limit: max_slowdown_percent.and_then(|most| self.is_over(most)),
             notes: Vec::new(),
         };
         diff.answer = words::answer(self, &diff);
         diff.notes = words::notes(self, &diff, sources);
+        if diff.verdict == Some(GateVerdict::Inconclusive) {
+            diff.answer += " The change is over the limit, but the gate stays open, since no finding \
+                            bears that out. A baseline of several recordings can tell.";
+        }
         let listed = priced.iter().filter(|it| self.is_listed(it, &priced));
         diff.notes.extend(on_some_ranks);
         diff.notes.extend(words::on_uncovered(self, &priced));

@@ -12,13 +12,13 @@ use crate::factors::{Factors, Pair};
 use crate::flights::Flights;
 use crate::links::{Affected, Links, slower_run};
 use crate::scatter::Scatter;
-use crate::stats::{common, spread};
+use crate::stats::{common, relative_error, spread};
 use crate::summary::{Kind, RankTime, TraceSummary};
 use crate::thresholds::{LISTED_PART_SHARE, NAMED_PARTS, RANK_ERRORS};
 use crate::uncovered::Uncovered;
 use crate::waiting::AddedWaits;
 use crate::{
-    NEW, OLD, Plan, SIDES, UnlikeSteps, calls, common_steps, like_steps, overlap, own_work,
+    NEW, OLD, Plan, SIDES, Sample, UnlikeSteps, calls, common_steps, like_steps, overlap, own_work,
     renames, words,
 };
 
@@ -55,6 +55,16 @@ impl Comparison {
     pub fn bytes(runs: &[TraceSummary; 2]) -> u64 {
         let times = runs.iter().flat_map(|run| &run.series).map(|series| series.ranks.len());
         (times.sum::<usize>() * (size_of::<Pair>() + size_of::<RankTime>())) as u64
+    }
+
+    /// What a baseline needs of the two runs, of which OLD is `trace`.
+    pub fn sample(&self, trace: String) -> Sample {
+        let [old, new] = self
+            .runs
+            .each_ref()
+            .map(|run| relative_error(&Vec::from_iter(run.steps_ns.iter().map(|&ns| ns as f64))));
+        let mean_steps_ns = self.runs.each_ref().map(TraceSummary::mean_step_ns);
+        Sample { trace, mean_steps_ns, error: libm::hypot(old, new) }
     }
 
     fn affected(&self, side: usize) -> Option<Affected<'_>> {

@@ -12,6 +12,7 @@
 //! `nodes` sorts traces into [`Jobs`], and adds up one [`JobHosts`] for each.
 
 mod answer;
+mod baseline;
 mod calls;
 mod chance;
 mod change;
@@ -44,6 +45,7 @@ mod waiting;
 mod words;
 
 pub use answer::Source;
+pub use baseline::{Sample, Slowdown};
 pub use compare::Comparison;
 pub use fingerprint::{CallTimes, Fingerprint, StepEnds};
 pub use hosts::JobHosts;

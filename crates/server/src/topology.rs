@@ -8,15 +8,21 @@ use crate::Server;
 
 const FIRST_PROTOCOL: u8 = 7;
 
-/// Refuses it before the request makes anything.
-pub(crate) async fn check(server: &Server, text: Option<&String>) -> Result<(), ApiError> {
-    let Some(text) = text.cloned() else { return Ok(()) };
+/// Refuses what only a cluster without servers of 0.6.0 can do.
+pub(crate) async fn check_protocol(server: &Server, deed: &str) -> Result<(), ApiError> {
     if server.control.catalogue().protocol < FIRST_PROTOCOL
         && server.control.read().await?.protocol < FIRST_PROTOCOL
     {
-        let refusal = ApiError::conflict("a server of 0.6.0 cannot keep a topology");
-        return Err(refusal.cure("upgrade all servers, or leave out --topology"));
+        let refusal = ApiError::conflict(format!("a server of 0.6.0 cannot {deed}"));
+        return Err(refusal.cure("upgrade all servers first"));
     }
+    Ok(())
+}
+
+/// Refuses it before the request makes anything.
+pub(crate) async fn check(server: &Server, text: Option<&String>) -> Result<(), ApiError> {
+    let Some(text) = text.cloned() else { return Ok(()) };
+    check_protocol(server, "keep a topology").await?;
     server.compute(move || Topology::read(&text).map(drop)).await.map_err(ApiError::invalid)
 }
 

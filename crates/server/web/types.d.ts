@@ -35,7 +35,7 @@ type Allowed = Record<`${Figure}_ns`, [number, number]>;
 type Spread = Record<Figure, Scatter> & { value: string | null; seeds: number };
 
 interface Run {
-  permanent_id: string;
+  permanent_id: string; simulated_years_per_day: number | null;
   run: string; trace: string; partial: string | null; owner: string; scenario: Scenario;
   state: 'queued' | 'running' | 'published' | 'failed' | 'cancelled'; attempt: number;
   queue_position: number | null; progress: Progress | null; error: ApiFailure | null;
@@ -83,12 +83,12 @@ interface Advice { progress: { done: number; total: number } | null; answer: str
 
 interface DiffSide {
   trace: string; run: string | null; ranks: number; nodes: number; group: number; steps: number;
-  mean_step_ns: number; median_step_ns: number; outside_steps_ns: number; total_ns: number;
+  mean_step_ns: number; median_step_ns: number; outside_steps_ns: number; total_ns: number; simulated_years_per_day: number | null;
 }
 interface DiffFinding extends Placed {
   cause: string; text: string; gain_ns: number; step_ns: number; replayed: boolean; scenario: string[] | null; old_scenario: string[] | null;
 }
-interface Diff { answer: string; old: DiffSide; new: DiffSide; mean_step_change_ns: number; findings: DiffFinding[]; unexplained_ns: number; notes: string[] }
+interface Diff { answer: string; baseline: { label: string; recordings: { trace: string; change_percent: number }[] } | null; old: DiffSide; new: DiffSide; mean_step_change_ns: number; findings: DiffFinding[]; unexplained_ns: number; notes: string[] }
 
 interface HostHarm {
   host: string; jobs_seen: number; jobs_hurt: number; lost_ns: number; excluded: boolean; reason: string | null;
@@ -100,7 +100,7 @@ interface StepSpan { first_step: number; last_step: number; mean_step_ns: number
 interface JobStatus {
   trace: string; state: 'running' | 'stuck' | 'silent' | 'ended'; answer: string; step: number | null; counts_rounds: boolean; snapshot: string | null; run: string | null;
   age_ns: number; trend: { judged: StepSpan; before: StepSpan | null; history: StepSpan[] } | null; judged_ns: number; lost_ns: number;
-  findings: Finding[]; exclude: string[]; stuck: Hang | null; notes: string[];
+  simulated_years_per_day: number | null; findings: Finding[]; exclude: string[]; stuck: Hang | null; notes: string[];
 }
 
 interface Origin {

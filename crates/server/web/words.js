@@ -94,3 +94,6 @@ export function flags(scenario) {
 
 /** @param {string} trace @param {string[]} words The arguments of a scenario. */
 export const runCommand = (trace, words) => ['ripplecast', 'run', trace, ...words].map(quoted).join(' ');
+
+/** Simulated years a day, with three significant digits. @param {number | null} years */
+export const throughput = (years) => years !== null && years.toLocaleString('en-US', { maximumSignificantDigits: 3 });

@@ -13,10 +13,12 @@ use super::FindingKind;
 #[into_params(parameter_in = Query)]
 pub struct DiffQuery {
     /// The name of the trace to compare with.
-    pub old: String,
+    pub old: Option<String>,
+    /// Instead of `old`, a label as `KEY=VALUE`: all other recordings that have it are compared with.
+    pub baseline: Option<String>,
     /// The name of the trace whose extra time is explained.
     pub new: String,
-    /// How much slower the mean step may be. It sets `over_limit`.
+    /// How much slower the mean step may be. It sets `verdict` and `over_limit`.
     pub max_slowdown_percent: Option<f64>,
 }
 
@@ -66,6 +68,9 @@ pub struct DiffSide {
     /// Over the steps that both runs have, each kind of which weighs as in the longer run.
     pub mean_step_ns: Nanos,
     pub median_step_ns: Nanos,
+    /// At that mean step. Null unless the trace has a step length.
+    #[serde(default)]
+    pub simulated_years_per_day: Option<f64>,
     /// Start-up and shut-down, which no finding is about.
     pub outside_steps_ns: Nanos,
     pub total_ns: Nanos,
@@ -125,12 +130,47 @@ pub struct DiffRest {
     pub region_path: Option<String>,
 }
 
+/// What a gate makes of a slowdown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum GateVerdict {
+    /// By more than the limit, and more than chance explains.
+    Slower,
+    Ok,
+    /// It may be over the limit, or chance.
+    Inconclusive,
+}
+
+/// NEW against all recordings that have a label.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Baseline {
+    pub label: String,
+    /// One for each job.
+    pub recordings: Vec<BaselineRun>,
+    /// Of NEW's mean step, against the geometric mean of theirs.
+    pub change_percent: f64,
+    /// Their standard deviation. This and the interval are null with only one recording.
+    pub scatter_percent: Option<f64>,
+    /// The 95% interval of that change.
+    pub interval_percent: Option<[f64; 2]>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BaselineRun {
+    pub trace: String,
+    /// Of NEW's mean step against this one's.
+    pub change_percent: f64,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Diff {
     /// The verdict in a sentence or two.
     pub answer: String,
     pub old: DiffSide,
     pub new: DiffSide,
+    /// NEW's.
+    #[serde(default)]
+    pub simulated_years_per_day: Option<f64>,
     /// NEW's mean step less OLD's.
     pub mean_step_change_ns: Nanos,
     /// Of OLD's mean step. Null if that is 0.
@@ -143,8 +183,14 @@ pub struct Diff {
     /// Null if the runs have equally many steps.
     #[serde(default)]
     pub rest: Option<DiffRest>,
-    /// Whether the change is over `max_slowdown_percent`. Null without one.
+    /// Null without a `max_slowdown_percent`.
+    #[serde(default)]
+    pub verdict: Option<GateVerdict>,
+    /// Whether the verdict is `slower`.
     pub over_limit: Option<bool>,
+    /// If one was asked for. `old` is then its most typical recording.
+    #[serde(default)]
+    pub baseline: Option<Baseline>,
     /// Sentences on how the two runs differ otherwise, and on what was left out.
     pub notes: Vec<String>,
 }

@@ -20,8 +20,8 @@ pub use diagnosis::{
     Bound, Diagnosis, DiagnosisQuery, Finding, FindingKind, LeastEvidence, MoreWork, Spell,
 };
 pub use diff::{
-    Diff, DiffCause, DiffFinding, DiffQuery, DiffRest, DiffSide, FlightBounds, FlightClass,
-    Network, Route, RouteClass, RouteKind,
+    Baseline, BaselineRun, Diff, DiffCause, DiffFinding, DiffQuery, DiffRest, DiffSide,
+    FlightBounds, FlightClass, GateVerdict, Network, Route, RouteClass, RouteKind,
 };
 pub use doubt::{Doubt, DoubtKind};
 pub use evidence::{Evidence, Outside, Reference, TimeSpent};

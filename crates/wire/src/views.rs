@@ -43,13 +43,16 @@ pub struct GroupSteps {
     pub unusual: u32,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Steps {
     pub steps: Vec<StepTime>,
     /// The step group that they belong to.
     pub group: u32,
     /// All step groups. Ranks that have no steps are in none.
     pub groups: Vec<GroupSteps>,
+    /// At the mean of these steps. Null unless they are of group 0, and the trace has a step length.
+    #[serde(default)]
+    pub simulated_years_per_day: Option<f64>,
     /// Only for a run of an earlier release whose detail is not at hand: why no step is marked.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unmarked: Option<String>,

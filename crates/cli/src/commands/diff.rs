@@ -1,11 +1,12 @@
 //! `diff`: why one recording is slower than another.
 
 use clap::Args;
+use ripplecast_api::Label;
 use ripplecast_api::queries::{self, DiffQuery};
 use ripplecast_trace::Nanos;
 
 use crate::output::progress::while_busy;
-use crate::output::units::{counted, signed_percent, signed_time};
+use crate::output::units::{counted, figure, signed_percent, signed_time, years_a_day};
 use crate::output::{Output, Table, Text};
 use crate::session::Session;
 
@@ -16,13 +17,19 @@ use crate::session::Session;
 #[derive(Debug, Args)]
 #[command(after_help = "Examples:
   ripplecast diff last-week today
-  ripplecast diff main my-branch --max-slowdown 3%")]
+  ripplecast diff main my-branch --max-slowdown 3%
+  ripplecast diff --baseline branch=main my-branch --max-slowdown 3%")]
+#[command(allow_missing_positional = true)]
 pub struct Diff {
     /// The trace to compare with
-    old: String,
+    #[arg(required_unless_present = "baseline", conflicts_with = "baseline")]
+    old: Option<String>,
     /// The trace whose extra time is explained
     new: String,
-    /// Exit with 3 if the mean step is slower by more than this
+    /// Compare with all other recordings that have this label, and allow for their scatter
+    #[arg(long, value_name = "KEY=VALUE")]
+    baseline: Option<Label>,
+    /// Exit with 3 if the mean step is slower by more than this, and not just by chance
     #[arg(long, value_name = "SHARE",
         value_parser = |text: &str| ripplecast_sim::percent(text, 0.0..=100_000.))]
     max_slowdown: Option<f64>,
@@ -48,7 +55,8 @@ impl Diff {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
         // Rounding undoes the error of dividing by 100.
         let max_slowdown_percent = self.max_slowdown.map(|share| (share * 1e8).round() / 1e6);
-        let query = DiffQuery { old: self.old, new: self.new, max_slowdown_percent };
+        let baseline = self.baseline.map(|label| label.to_string());
+        let query = DiffQuery { old: self.old, baseline, new: self.new, max_slowdown_percent };
         let session = Session::open()?;
         let diff: queries::Diff =
             while_busy("diff: working it out", || session.client.get("/v1/diff", &query))?;
@@ -75,6 +83,9 @@ fn describe(text: &mut Text, diff: &queries::Diff) {
     table.row(&[&"", &signed_time(rest_ns), &share(rest_ns), &"unexplained"]);
     if !findings.is_empty() {
         text.table(&table);
+    }
+    if let (Some(before), Some(now)) = (old.simulated_years_per_day, new.simulated_years_per_day) {
+        text.paragraph(&format!("That is {}, against {}.", years_a_day(now), figure(before)));
     }
     diff.notes.iter().for_each(|note| text.paragraph(note));
     let [old, new] = [old, new].map(|side| {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use clap::Args;
 use ripplecast_api::{ApiError, Label, Provenance, Timestamp};
-use ripplecast_trace::Topology;
+use ripplecast_trace::{StepLength, Topology};
 
 use super::scenario::read_text;
 
@@ -15,6 +15,21 @@ pub struct LabelFlags {
     labels: Vec<Label>,
     #[command(flatten)]
     topology: TopologyFlag,
+    #[command(flatten)]
+    step_length: StepLengthFlag,
+}
+
+#[derive(Clone, Debug, Args)]
+pub struct StepLengthFlag {
+    /// The model time of one step, such as 1200s, for a throughput in simulated years a day
+    #[arg(long, value_name = "TIME")]
+    step_length: Option<StepLength>,
+}
+
+impl StepLengthFlag {
+    pub fn text(&self) -> Option<String> {
+        self.step_length.map(|length| length.to_string())
+    }
 }
 
 #[derive(Clone, Debug, Args)]
@@ -37,8 +52,11 @@ impl TopologyFlag {
 
 impl LabelFlags {
     pub fn provenance(&self, recorded_at: Option<Timestamp>) -> Result<Provenance, ApiError> {
-        let labels = self.labels.iter().map(|it| (it.key.clone(), it.value.clone())).collect();
-        if let Some(label) = self.labels.iter().find(|label| !label.is_among(&labels)) {
+        let length =
+            self.step_length.text().map(|value| Label { key: StepLength::LABEL.into(), value });
+        let given = Vec::from_iter(self.labels.iter().cloned().chain(length));
+        let labels = given.iter().map(|it| (it.key.clone(), it.value.clone())).collect();
+        if let Some(label) = given.iter().find(|label| !label.is_among(&labels)) {
             let cause = format!("the label {} is given two values", label.key);
             return Err(ApiError::invalid(cause).cure("give each key once"));
         }

@@ -53,16 +53,18 @@ pub struct Restep {
     first_step: Option<u32>,
     #[command(flatten)]
     topology: super::labels::TopologyFlag,
+    #[command(flatten)]
+    step_length: super::labels::StepLengthFlag,
 }
 
 impl Restep {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
-        let Self { trace, name, steps, first_step, topology } = self;
-        let topology = topology.read()?;
+        let Self { trace, name, steps, first_step, topology, step_length } = self;
+        let (topology, step_length) = (topology.read()?, step_length.text());
         check_trace_name(&name)?;
         let (session, steps) = (Session::open()?, steps.choice().unwrap_or(StepChoice::Pattern));
         let (client, request) =
-            (&session.client, RestepRequest { name, steps, first_step, topology });
+            (&session.client, RestepRequest { name, steps, first_step, topology, step_length });
         let is_new = client.trace(&request.name).is_err_and(|it| it.kind == ErrorKind::NotFound);
         let made: TraceInfo =
             client.post(&format!("/v1/traces/{}/restep", segment(&trace)), &request)?;

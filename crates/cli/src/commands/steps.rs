@@ -4,7 +4,7 @@ use clap::Args;
 use ripplecast_api::StepTimes;
 use ripplecast_api::queries::{Interval, Reply, Steps as Answer, StepsQuery};
 
-use crate::output::units::{count, counted, time};
+use crate::output::units::{count, counted, time, years_a_day};
 use crate::output::{Output, Table, Text};
 use crate::session::Session;
 
@@ -57,6 +57,9 @@ impl Steps {
                 time(times.median_ns),
                 time(times.p99_ns)
             ));
+            if let Some(years) = reply.body.simulated_years_per_day {
+                text.line(format!("That is {}.", years_a_day(years)));
+            }
             if reply.body.groups.len() > 1 {
                 list_groups(text, &reply.body);
             }

@@ -166,6 +166,9 @@ fn headway(status: &JobStatus) -> impl PartialEq + use<> {
 
 fn describe(text: &mut Text, status: &JobStatus) {
     text.line(&status.answer);
+    if let Some(years) = status.simulated_years_per_day {
+        text.line(format!("Those steps make {}.", crate::output::units::years_a_day(years)));
+    }
     if let Some(stuck) = &status.stuck {
         text.gap();
         text.hang(&stuck.waits);

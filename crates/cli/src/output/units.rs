@@ -26,6 +26,16 @@ pub fn share(part: Nanos, whole: Nanos) -> String {
     }
 }
 
+/// With three significant digits, or as a whole number from 100 on.
+pub fn figure(value: f64) -> String {
+    let decimals = (2. - value.log10().floor()).clamp(0., 12.) as usize;
+    format!("{value:.decimals$}")
+}
+
+pub fn years_a_day(years: f64) -> String {
+    format!("{} simulated years a day", figure(years))
+}
+
 pub fn bytes(bytes: u64) -> String {
     indicatif::HumanBytes(bytes).to_string()
 }

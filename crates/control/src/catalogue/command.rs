@@ -306,6 +306,12 @@ pub enum Command {
         trace: TraceId,
         text: String,
     },
+    /// A `DeriveTrace` that also sets or clears the step length. From protocol 7 on.
+    DeriveTimedTrace {
+        by: Caller,
+        derivation: Derivation,
+        step_length: Option<String>,
+    },
 }
 
 impl Command {
@@ -356,6 +362,7 @@ impl Command {
             | Self::SetTopology { by, .. }
             | Self::ChooseSteps { by, .. }
             | Self::DeriveTrace { by, .. }
+            | Self::DeriveTimedTrace { by, .. }
             | Self::BeginSnapshot { by, .. }
             | Self::IssueToken { by, .. }
             | Self::SetRetention { by, .. }

@@ -77,7 +77,8 @@ impl Catalogue {
                 });
                 (!only_joins).then_some(name)
             }
-            Command::DeriveTrace { derivation, .. } => {
+            Command::DeriveTrace { derivation, .. }
+            | Command::DeriveTimedTrace { derivation, .. } => {
                 self.trace_named(&derivation.name).is_none().then_some(&derivation.name)
             }
             Command::BeginSnapshot { order, .. } => {
@@ -152,7 +153,8 @@ impl Catalogue {
                     self.trace_named(name).filter(|it| *forgets_steps && it.steps.is_some());
                 [Some(Event::TraceDeleted(name)), chosen.map(|it| Event::StepsChosen(it.id))]
             }
-            Command::DeriveTrace { derivation, .. } => {
+            Command::DeriveTrace { derivation, .. }
+            | Command::DeriveTimedTrace { derivation, .. } => {
                 [Some(Event::TraceDeleted(&derivation.name)), deleted(&derivation.from)]
             }
             Command::ChooseSteps { trace, steps, .. } => {
@@ -240,7 +242,8 @@ impl Catalogue {
             Command::OpenTrace { opening, .. } | Command::OpenRunningTrace { opening, .. } => {
                 made(&opening.name)?
             }
-            Command::DeriveTrace { derivation, .. } => made(&derivation.name)?,
+            Command::DeriveTrace { derivation, .. }
+            | Command::DeriveTimedTrace { derivation, .. } => made(&derivation.name)?,
             Command::DiscardTrace { trace, .. } if self.goes_unnoted(*trace) => return None,
             Command::DeleteTrace { trace, .. } | Command::DiscardTrace { trace, .. } => {
                 Event::TraceDeleted(&self.traces.get(trace)?.name)

@@ -4,7 +4,7 @@
 //! derived trace reads the chunks of the one that was uploaded, which outlive that trace for its sake.
 
 use ripplecast_common::{ApiError, TraceId, TraceState};
-use ripplecast_trace::{StepChoice, TraceHeader};
+use ripplecast_trace::{StepChoice, StepLength, TraceHeader};
 use serde::{Deserialize, Serialize};
 
 use super::copysets::Placement;
@@ -21,6 +21,11 @@ pub struct Derivation {
 }
 
 impl Trace {
+    /// A label of that name that is no length of time gives none.
+    pub fn step_length(&self) -> Option<StepLength> {
+        self.provenance.labels.get(StepLength::LABEL)?.parse().ok()
+    }
+
     /// Takes over what holds of every trace that is made from the events of `source`.
     pub(super) fn inherit_from(&mut self, source: &Self) {
         self.groups = source.groups.clone();
@@ -60,6 +65,27 @@ impl Catalogue {
         }
         self.trace_mut(id).steps = Some(steps);
         Ok(())
+    }
+
+    /// The new trace's steps are others, so it has this step length or none, whatever its source has.
+    pub(super) fn derive_timed_trace(
+        &mut self,
+        by: Caller,
+        derivation: Derivation,
+        step_length: Option<String>,
+        unix_ms: u64,
+    ) -> Result<TraceId, ApiError> {
+        let mut provenance = self.trace(derivation.from)?.provenance.clone();
+        provenance.labels.remove(StepLength::LABEL);
+        provenance.labels.extend(step_length.map(|text| (StepLength::LABEL.to_owned(), text)));
+        provenance.check()?;
+        let known = self.trace_named(&derivation.name);
+        if known.is_some_and(|known| known.provenance.labels != provenance.labels) {
+            return Err(super::apply::name_is_taken(&derivation.name));
+        }
+        let id = self.derive_trace(by, derivation, unix_ms)?;
+        self.trace_mut(id).provenance.labels = provenance.labels;
+        Ok(id)
     }
 
     pub(super) fn derive_trace(

@@ -61,6 +61,7 @@ fn grows(command: &Command) -> bool {
         | Command::OpenRunningTrace { .. }
         | Command::CreateTrace { .. }
         | Command::DeriveTrace { .. }
+        | Command::DeriveTimedTrace { .. }
         | Command::Submit { .. } => true,
         _ => false,
     }

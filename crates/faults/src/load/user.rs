@@ -198,7 +198,13 @@ impl User {
     /// Gives the new trace's name.
     pub fn restep(&mut self, source: &str, workload: &Workload) -> String {
         let (name, steps) = (Self::new_name(), workload.step_choice());
-        let request = RestepRequest { name: name.clone(), steps, first_step: None, topology: None };
+        let request = RestepRequest {
+            name: name.clone(),
+            steps,
+            first_step: None,
+            topology: None,
+            step_length: None,
+        };
         self.call(Call::Restep { name: name.clone() }, |client| {
             client.post::<TraceInfo>(&format!("/v1/traces/{source}/restep"), &request)?;
             Ok(Reply::Done)

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Query, State};
-use ripplecast_api::queries::{Diff, DiffQuery, Network};
-use ripplecast_api::{ApiError, RunId};
+use ripplecast_api::queries::{Diff, DiffQuery, GateVerdict, Network};
+use ripplecast_api::{ApiError, Label, RunId};
 use ripplecast_diff::{Comparison, Replays, Source, TraceSummary};
 use ripplecast_trace::StepChoice;
 use tokio::try_join;
@@ -23,15 +23,19 @@ use crate::{Server, build, upgrade};
 const BYTES_PER_CELL: u64 = 128;
 
 /// One of the two traces.
-struct Side {
+pub(super) struct Side {
     /// None if its events have expired.
     run: Option<RunId>,
     source: Source,
-    summary: TraceSummary,
+    pub summary: TraceSummary,
 }
 
 /// The trace's name, given that or the id of its recording.
-async fn trace_name(server: &Server, by: &Caller, name: &str) -> Result<String, ApiError> {
+pub(super) async fn trace_name(
+    server: &Server,
+    by: &Caller,
+    name: &str,
+) -> Result<String, ApiError> {
     let Ok(run) = name.parse() else { return Ok(name.to_owned()) };
     let catalogue = server.control.read().await?;
     let id = catalogue.run_id(run)?;
@@ -44,7 +48,11 @@ async fn trace_name(server: &Server, by: &Caller, name: &str) -> Result<String, 
 }
 
 /// A generous estimate of the memory that a side takes. It reads no summary.
-async fn side_bytes(server: &Arc<Server>, by: &Caller, name: &str) -> Result<u64, ApiError> {
+pub(super) async fn side_bytes(
+    server: &Arc<Server>,
+    by: &Caller,
+    name: &str,
+) -> Result<u64, ApiError> {
     let name = trace_name(server, by, name).await?;
     let catalogue = upgrade::catalogue_for(server, by, &name).await?;
     let trace = catalogue.find_trace(by, &name)?;
@@ -57,7 +65,7 @@ async fn side_bytes(server: &Arc<Server>, by: &Caller, name: &str) -> Result<u64
     Ok((lines * opened.summary.plan.regions.len() as u64).min(2 * size.events) * BYTES_PER_CELL)
 }
 
-async fn side(server: &Arc<Server>, by: &Caller, name: &str) -> Result<Side, ApiError> {
+pub(super) async fn side(server: &Arc<Server>, by: &Caller, name: &str) -> Result<Side, ApiError> {
     let name = trace_name(server, by, name).await?;
     let catalogue = upgrade::catalogue_for(server, by, &name).await?;
     let trace = catalogue.find_trace(by, &name)?;
@@ -74,7 +82,8 @@ async fn side(server: &Arc<Server>, by: &Caller, name: &str) -> Result<Side, Api
     if trace.steps.as_ref().is_some_and(|choice| *choice != StepChoice::Pattern) {
         summary.trust_steps();
     }
-    let source = Source { trace: name, run: run.map(|run| run.to_string()), partial };
+    let step_length = trace.step_length();
+    let source = Source { trace: name, run: run.map(|run| run.to_string()), partial, step_length };
     Ok(Side { run, source, summary })
 }
 
@@ -86,12 +95,40 @@ async fn side(server: &Arc<Server>, by: &Caller, name: &str) -> Result<Side, Api
 pub(crate) async fn diff(
     State(server): State<Arc<Server>>,
     Auth(caller): Auth,
-    Query(DiffQuery { old, new, max_slowdown_percent }): Query<DiffQuery>,
+    Query(DiffQuery { old, baseline, new, max_slowdown_percent }): Query<DiffQuery>,
 ) -> Answer<Diff> {
     caller.may_read()?;
     if max_slowdown_percent.is_some_and(|percent| !(0.0..f64::INFINITY).contains(&percent)) {
         return Err(ApiError::invalid("max_slowdown_percent must be 0 or more, such as 3").into());
     }
+    let label: Label = match (old, baseline) {
+        (Some(old), None) => {
+            return Ok(Json(compare(server, caller, [old, new], max_slowdown_percent).await?));
+        }
+        (None, Some(label)) => label.parse()?,
+        _ => return Err(ApiError::invalid("give either `old` or `baseline`").into()),
+    };
+    let (slowdown, note) = super::baseline::measure(&server, &caller, &label, &new).await?;
+    let verdict = max_slowdown_percent.and_then(|most| slowdown.verdict(most));
+    let names = [slowdown.typical().to_owned(), new];
+    let most_percent = max_slowdown_percent.filter(|_| verdict.is_none());
+    let mut diff = compare(server, caller, names, most_percent).await?;
+    let label = label.to_string();
+    let lead = slowdown.words(&label, &diff.new.trace, max_slowdown_percent);
+    diff.answer = format!("{lead} {}", diff.answer);
+    diff.verdict = verdict.or(diff.verdict);
+    diff.over_limit = diff.verdict.map(|verdict| verdict == GateVerdict::Slower);
+    diff.baseline = Some(slowdown.told(&label));
+    diff.notes.splice(..0, note);
+    Ok(Json(diff))
+}
+
+async fn compare(
+    server: Arc<Server>,
+    caller: Caller,
+    [old, new]: [String; 2],
+    max_slowdown_percent: Option<f64>,
+) -> Result<Diff, ApiError> {
     let bytes = try_join!(side_bytes(&server, &caller, &old), side_bytes(&server, &caller, &new))?;
     let bytes = memory::guess_bytes(&server, bytes.0 + bytes.1);
     let _holding = memory::hold(&server, Holder::Client, "this diff", bytes).await?;
@@ -120,11 +157,11 @@ pub(crate) async fn diff(
     if max_slowdown_percent.is_some() && diff.over_limit.is_none() {
         let said =
             format!("only one reading is over the limit. {}", diff.answer.trim_end_matches('.'));
-        return Err(ApiError::invalid(said)
-            .cure("compare runs with as many steps, or leave the limit out")
-            .into());
+        return Err(
+            ApiError::invalid(said).cure("compare runs with as many steps, or leave the limit out")
+        );
     }
-    Ok(Json(diff))
+    Ok(diff)
 }
 
 async fn network(server: &Arc<Server>, run: Option<RunId>) -> Result<Network, ApiError> {
@@ -157,7 +194,7 @@ async fn a_diff_waits_for_its_memory() {
     for bytes in [own_bytes, server.config.memory_bytes / 8, server.config.memory_bytes / 5 * 3] {
         all.push(memory::hold(&server, Holder::Client, "", bytes).await.unwrap());
     }
-    let query = DiffQuery { old: "t".into(), new: "t".into(), ..DiffQuery::default() };
+    let query = DiffQuery { old: Some("t".into()), new: "t".into(), ..DiffQuery::default() };
     let call = tokio::spawn(diff(State(server.clone()), Auth(Caller::admin()), Query(query)));
     while !memory::is_awaited_by_client(&server) {
         assert!(!call.is_finished());

@@ -3,6 +3,7 @@
 //! The server that is asked puts them together. All work on a run is an ordinary [question](questions) to
 //! it, so it goes to that run's holders, and outlives any of them.
 
+mod baseline;
 mod diff;
 mod fingerprint;
 mod nodes;

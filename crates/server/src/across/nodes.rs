@@ -31,7 +31,7 @@ const NAMED: usize = 3;
 type Summarised = (Arc<Trace>, JobSummary);
 
 /// For each upload its own trace, or else its latest snapshot, and the `restep` copies of that.
-fn latest_traces(catalogue: &Catalogue, by: &Caller) -> Vec<Arc<Trace>> {
+pub(super) fn latest_traces(catalogue: &Catalogue, by: &Caller) -> Vec<Arc<Trace>> {
     let counts = |trace: &&Arc<Trace>| {
         !trace.is_temporary() && (trace.summary.is_some() || catalogue.answers(trace))
     };
@@ -72,7 +72,10 @@ async fn step_ends(
     ends.await.map_err(unreadable(trace))
 }
 
-async fn sort_into_jobs(server: &Arc<Server>, traces: Arc<[Summarised]>) -> Result<Jobs, ApiError> {
+pub(super) async fn sort_into_jobs(
+    server: &Arc<Server>,
+    traces: Arc<[Summarised]>,
+) -> Result<Jobs, ApiError> {
     let all = traces.clone();
     let joined = server.compute(move || {
         let decode = |(trace, kept): &Summarised| {
@@ -169,7 +172,7 @@ fn tally(traces: &[Summarised], jobs: &Jobs, since: Timestamp) -> Result<Nodes, 
 }
 
 /// A trace of an earlier release is first built again.
-async fn summarise(
+pub(super) async fn summarise(
     server: &Arc<Server>,
     by: &Caller,
     trace: &Trace,

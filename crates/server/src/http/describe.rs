@@ -148,6 +148,8 @@ pub(super) async fn runs(
             queue_position: waiting.map(|waiting| waiting.position),
             progress,
             error: run.error.clone(),
+            simulated_years_per_day: (trace.step_length().zip(summary.as_ref()))
+                .and_then(|(length, summary)| length.years_per_day(summary.step_times.mean_ns)),
             summary,
             against_recording,
             spread,

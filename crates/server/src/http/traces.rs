@@ -9,6 +9,7 @@ use ripplecast_api::{
     Wait,
 };
 use ripplecast_control::{Command, Deletable, Derivation, JobId};
+use ripplecast_trace::StepLength;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -68,7 +69,7 @@ async fn restep(
     State(server): State<Arc<Server>>,
     Auth(by): Auth,
     Path(source): Path<String>,
-    Json(RestepRequest { name, steps, first_step, topology }): Json<RestepRequest>,
+    Json(RestepRequest { name, steps, first_step, topology, step_length }): Json<RestepRequest>,
 ) -> Answer<TraceInfo> {
     by.may_read()?;
     ripplecast_api::check_trace_name(&name)?;
@@ -79,8 +80,15 @@ async fn restep(
     let topology = topology.or_else(|| catalogue.topology_of(source).as_deref().map(str::to_owned));
     let needs = build_needs(&server, &seal_of(source)?);
     let derivation = Derivation { from: source.id, name, steps, first_step, needs };
-    let id =
-        server.control.propose(Command::DeriveTrace { by: by.clone(), derivation }).await?.trace();
+    let step_length = step_length.map(|text| text.parse::<StepLength>()).transpose();
+    let step_length = step_length.map_err(ApiError::invalid)?.map(|length| length.to_string());
+    let command = if step_length.is_some() || source.step_length().is_some() {
+        crate::topology::check_protocol(&server, "change a step length").await?;
+        Command::DeriveTimedTrace { by: by.clone(), derivation, step_length }
+    } else {
+        Command::DeriveTrace { by: by.clone(), derivation }
+    };
+    let id = server.control.propose(command).await?.trace();
     crate::topology::set(&server, &by, id, topology).await?;
     let catalogue = server.control.catalogue();
     Ok(Json(describe::trace(&server, &catalogue, catalogue.trace(id)?).await))

@@ -109,8 +109,8 @@ impl Question for StepsQuery {
     async fn answer(self, opened: Opened) -> Result<Steps, ApiError> {
         let ranks = opened.summary.ranks(self.ranks).map_err(opened.failure())?;
         let opened = opened.of_group(self.group, ranks.clone())?;
-        let summary = &opened.summary;
-        if !summary.is_within(&ranks) {
+        let (summary, length) = (&opened.summary, opened.trace.step_length());
+        let mut answer = if !summary.is_within(&ranks) {
             let phases = summary.phases(self.steps).map_err(opened.failure())?;
             let work = Work::Detail { events: summary.events_in(summary.windows_of(&phases)) };
             opened.ask(&self, work, move |_, run| run?.steps_of(self.steps, ranks)).await
@@ -118,7 +118,13 @@ impl Question for StepsQuery {
             opened.ask(&self, Work::Path { events: 0 }, move |_, run| run?.steps(self.steps)).await
         } else {
             summary.unmarked_steps(self.steps).map_err(opened.failure())
-        }
+        }?;
+        let length = length.filter(|_| answer.group == 0);
+        answer.simulated_years_per_day = length.and_then(|length| {
+            let durations = answer.steps.iter().map(|step| step.duration_ns);
+            length.years_per_day(ripplecast_api::StepTimes::of(durations).mean_ns)
+        });
+        Ok(answer)
     }
 }
 

@@ -123,6 +123,9 @@ impl Known {
         if let Some((hang, analysis)) = verdict.hang.as_ref().zip(self.analysis.as_ref()) {
             hang::put_first(hang, &analysis.plan, &mut status.findings);
         }
+        let steps = status.trend.as_ref().filter(|_| !status.counts_rounds);
+        status.simulated_years_per_day = (job.step_length().zip(steps))
+            .and_then(|(length, trend)| length.years_per_day(trend.judged.mean_step_ns));
         // A job's script may go on after the launch, and start another.
         let is_launch = job.header.is_recording();
         let subject = if is_launch { "The recorded MPI launch" } else { "The job" };

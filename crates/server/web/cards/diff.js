@@ -2,7 +2,7 @@
 
 import { stepChart } from '../charts/steps.js';
 import { card, command, faint, h, meter, notes, table } from '../dom.js';
-import { count, runCommand, signedTime, time, unbroken } from '../words.js';
+import { count, runCommand, signedPercent, signedTime, throughput, time, unbroken } from '../words.js';
 import { findingItem, hostsOf } from './diagnosis.js';
 
 /** Whole runs are compared as one step each. @param {Diff} diff */
@@ -23,8 +23,10 @@ function item(diff, finding) {
 
 /** @param {Diff} diff @param {(side: DiffSide) => Child} name */
 export function diffCards(diff, name = (side) => side.trace) {
+  const isTimed = [diff.old, diff.new].some((side) => side.simulated_years_per_day !== null);
   const rows = [diff.old, diff.new].map((side) => [
     name(side), ...[side.ranks, side.nodes, side.steps].map(count), ...[side.mean_step_ns, side.median_step_ns, side.outside_steps_ns, side.total_ns].map(time),
+    ...(isTimed ? [throughput(side.simulated_years_per_day)] : []),
   ]);
   return [
     card('What changed', null,
@@ -32,7 +34,10 @@ export function diffCards(diff, name = (side) => side.trace) {
       diff.findings.length > 0 && h('ol', { class: 'findings', 'aria-label': 'Findings' }, diff.findings.map((finding) => item(diff, finding))),
       h('p', {}, `Unexplained: ${signedTime(diff.unexplained_ns / Math.max(1, diff.new.steps))}${unit(diff)}, of ${signedTime(diff.mean_step_change_ns)}.`),
       notes(diff.notes)),
-    card('The two runs', null, table(['Trace', '>Ranks', '>Nodes', '>Steps', '>Mean step', '>Median step', '>Outside the steps', '>Whole run'], rows)),
+    card('The two runs', null, table(['Trace', '>Ranks', '>Nodes', '>Steps', '>Mean step', '>Median step', '>Outside the steps', '>Whole run',
+      ...(isTimed ? ['>Simulated years a day'] : [])], rows)),
+    diff.baseline && card(`Recordings with ${diff.baseline.label}`, null, table(['Trace', `>Change of the step in ${diff.new.trace}`],
+      diff.baseline.recordings.map(({ trace, change_percent }) => [trace, signedPercent(change_percent)]))),
   ];
 }
 

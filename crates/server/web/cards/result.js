@@ -1,7 +1,7 @@
 // What a what-if found, against the recording and over its seeds.
 
 import { faint, h, notes, table } from '../dom.js';
-import { counted, signedPercent, signedTime, time, unbroken } from '../words.js';
+import { counted, signedPercent, signedTime, throughput, time, unbroken } from '../words.js';
 
 /** How a run's note begins that says its figures are group 0's. A card that names each group needs none. */
 const SEVERAL_GROUPS = 'The job has several step groups.';
@@ -36,6 +36,7 @@ export function resultCard(run, [shown, ...others], links) {
   const lacking = [shown, ...others].filter((group) => group && run.spread.length > 0 && !spreadOf(group).length);
   const sentences = [
     headline(against, spread, shown), spread.length < 2 && rangeSentence(variants.flatMap((own) => own.range ?? []), against),
+    !shown?.group && !spread.length && run.simulated_years_per_day !== null && `That is ${throughput(run.simulated_years_per_day)} simulated years a day.`,
     ...others.map((group) => headline(group.against, spreadOf(group), group)),
   ];
   return h('section', { class: 'card', 'aria-label': 'Result' },

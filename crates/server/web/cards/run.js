@@ -1,7 +1,7 @@
 // What names a run, and its figures in brief.
 
 import { command, faint, h, notes, terms } from '../dom.js';
-import { count, counted, flags, time } from '../words.js';
+import { count, counted, flags, throughput, time } from '../words.js';
 
 /** @param {Scenario} scenario */
 export const scenarioText = (scenario) => (flags(scenario) ? command(flags(scenario)) : faint('as recorded'));
@@ -19,6 +19,7 @@ export const partialNotice = (partial) => partial && h('p', { class: 'notice' },
 export const figuresCard = (run) => h('section', { class: 'card' }, terms('figures', [
   ['Median step', time(run.step_times?.median_ns)], ['Mean step', time(run.step_times?.mean_ns)],
   ['99th percentile', time(run.step_times?.p99_ns)], ['Whole run', time(run.total_ns)], ['Events', count(run.events)],
+  ['Simulated years a day', throughput(run.simulated_years_per_day)],
 ]), notes(run.notes));
 
 /** Questions are answered from the first of a run's timelines. @param {Run} run @param {string} lead */

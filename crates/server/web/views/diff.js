@@ -7,15 +7,15 @@ import { faint, fill, form, h, link } from '../dom.js';
 import { later } from '../loading.js';
 import { reportButton } from './actions.js';
 
-/** @param {Visit} visit @param {string} old @param {string} now */
-async function answer(visit, old, now) {
+/** @param {Visit} visit @param {{ old: string } | { baseline: string }} against @param {string} now */
+async function answer(visit, against, now) {
   /** @type {Diff} */
-  const diff = await get(visit, 'diff', { old, new: now });
+  const diff = await get(visit, 'diff', { ...against, new: now });
   const charts = later(visit, 'Reading the steps', async () => {
     const both = await Promise.all([diff.old, diff.new].map(({ run, group }) => run && get(visit, `runs/${run}/step-chart`, { group })));
     return diffCharts(visit, diff, both, ({ run, group }, step) => run && go(runAddress(run, 'why', { step, group: group || null })));
   });
-  return [diffCards(diff, ({ trace, run }) => (run ? link(runAddress(run), trace) : trace)), charts];
+  return { against: diff.old.trace, cards: [diffCards(diff, ({ trace, run }) => (run ? link(runAddress(run), trace) : trace)), charts] };
 }
 
 /** @param {Visit} visit */
@@ -27,8 +27,9 @@ export async function diffView(visit) {
   const compare = () => go(hereWith({ old: fields[0].value.trim(), new: fields[1].value.trim() }));
   const report = h('div', { class: 'row end' });
   const compared = async (/** @type {string} */ one, /** @type {string} */ other) => {
-    const cards = await answer(visit, one, other);
-    fill(report, reportButton(visit, other, `${other}-against-${one}`, { against: one }));
+    const isLabel = one.includes('=') && !traces.some(({ trace }) => trace === one);
+    const { against, cards } = await answer(visit, isLabel ? { baseline: one } : { old: one }, other);
+    fill(report, reportButton(visit, other, `${other}-against-${against}`, { against }));
     return cards;
   };
   return [
@@ -37,6 +38,6 @@ export async function diffView(visit) {
       h('datalist', { id: 'trace-names' }, traces.map(({ trace }) => h('option', { value: trace })))),
     old && now
       ? later(visit, 'Pricing each change by a replay', () => compared(old, now), 'stack')
-      : faint('Name two traces of one program, to see what made its steps slower or faster.'),
+      : faint('Name two traces of one program, to see what made its steps slower or faster. Old may also be a label, such as branch=main, for all recordings that have it.'),
   ];
 }

@@ -6,7 +6,7 @@ import { excludeList, findingList, hangDetails } from '../cards/diagnosis.js';
 import { stepChart } from '../charts/steps.js';
 import { card, h, link, notes, terms } from '../dom.js';
 import { live } from '../loading.js';
-import { count, share, span, time, unbroken } from '../words.js';
+import { count, share, span, throughput, time, unbroken } from '../words.js';
 import { actionButton } from './actions.js';
 import { badge } from './runs.js';
 import { getOfJob } from './traces.js';
@@ -21,12 +21,12 @@ function historyChart(visit, history) {
 }
 
 /** @param {JobStatus} status */
-function figures({ state, step, counts_rounds, age_ns, trend, lost_ns, judged_ns }) {
+function figures({ state, step, counts_rounds, age_ns, trend, lost_ns, judged_ns, simulated_years_per_day: years }) {
   const mean = (/** @type {StepSpan | null} */ steps) =>
     /** @type {[string, Child]} */ (steps ? [`Mean of ${span('step', steps.first_step, steps.last_step)}`, time(steps.mean_step_ns)] : ['', null]);
   return trend && h('section', { class: 'card' }, terms('figures', [
     [counts_rounds ? 'Last round of a loop' : 'Last complete step', count(step ?? undefined)], mean(trend.before), mean(trend.judged), ['Lost in those', share(lost_ns, judged_ns)],
-    ['Behind the job by', state !== 'ended' && time(age_ns)],
+    ['Simulated years a day', throughput(years)], ['Behind the job by', state !== 'ended' && time(age_ns)],
   ]));
 }
 

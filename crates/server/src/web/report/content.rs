@@ -48,7 +48,7 @@ impl Reporter {
     }
 
     pub async fn of_diff(&self, old: &str, new: &str, detail: Detail) -> Result<Value, Failure> {
-        let query = DiffQuery { old: old.into(), new: new.into(), ..DiffQuery::default() };
+        let query = DiffQuery { old: Some(old.into()), new: new.into(), ..DiffQuery::default() };
         let Json(diff) =
             across::diff(State(self.server.clone()), Auth(self.caller.clone()), Query(query))
                 .await?;

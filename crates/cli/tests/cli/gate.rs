@@ -1,0 +1,83 @@
+//! `diff --baseline`, and throughput in simulated years a day.
+
+use serde_json::{Value, json};
+
+use crate::support::{Site, int};
+
+const JOB: &str = "generate ocean --ranks 16 --steps 30";
+
+/// Imports the job with all its compute slower by so many per cent.
+fn record(site: &Site, name: &str, percent: i32, flags: &str) {
+    let run = site.json(&format!("run source --slow-compute by={percent}%"));
+    site.text(&format!("export {} --output {name}.csv", run["run"].as_str().unwrap()));
+    site.text(&format!("import {name}.csv --name {name} {flags}"));
+}
+
+fn gate(site: &Site, name: &str) -> (Option<i32>, Value) {
+    let command = format!("--json diff --baseline branch=main {name} --max-slowdown 3%");
+    let output = site.command(&command).output().unwrap();
+    (output.status.code(), serde_json::from_slice(&output.stdout).unwrap())
+}
+
+#[test]
+fn a_baseline_knows_the_scatter_of_its_jobs_and_counts_each_once() {
+    let site = Site::cluster(3);
+    site.text(&format!("{JOB} --name source"));
+    assert!(site.error("diff --baseline branch=main source").contains("--label branch=main"));
+    record(&site, "main0", 0, "--label branch=main");
+    record(&site, "slower", 40, "--label branch=main2");
+    let (code, alone) = gate(&site, "slower");
+    assert_eq!((code, &alone["baseline"]["interval_percent"]), (Some(3), &Value::Null));
+
+    for (number, percent) in (1..).zip([6, -5, 3, -2]) {
+        record(&site, &format!("main{number}"), percent, "--label branch=main");
+    }
+    site.text("import main1.csv --name again --label branch=main");
+    site.text("restep main2 --name stepped --step-count 30");
+    site.text("generate ocean --ranks 4 --steps 30 --name small --label branch=main");
+    record(&site, "same", 5, "--label branch=main");
+    record(&site, "quicker", -30, "");
+    // Against one recording, the same change closes the gate.
+    let pair = site.command("diff main0 same --max-slowdown 3%").output().unwrap();
+    assert_eq!(pair.status.code(), Some(3));
+    let (code, same) = gate(&site, "same");
+    assert_eq!((code, &same["verdict"]), (Some(0), &json!("inconclusive")));
+    assert_eq!(same["baseline"]["recordings"].as_array().unwrap().len(), 5, "{same}");
+    assert!(same["notes"][0].as_str().unwrap().ends_with("small."), "{same}");
+    assert_eq!(gate(&site, "quicker").1["verdict"], "ok");
+    let (code, slower) = gate(&site, "slower");
+    assert_eq!((code, &slower["verdict"]), (Some(3), &json!("slower")));
+    assert_eq!(slower["findings"][0]["cause"], "compute");
+    assert!(
+        site.command("diff --baseline branch=main main0 same").output().unwrap().status.code()
+            == Some(2)
+    );
+}
+
+#[test]
+fn a_step_length_gives_simulated_years_a_day_until_the_steps_change() {
+    let site = Site::cluster(3);
+    site.text(&format!("{JOB} --name sea --step-length 20min"));
+    let assert_years = |reply: &Value, seconds: f64, mean_step_ns: &Value| {
+        let expected = seconds * 1e9 / int(mean_step_ns) as f64 / 365.;
+        let years = reply["simulated_years_per_day"].as_f64().unwrap();
+        assert!((years / expected - 1.).abs() < 1e-3, "{years} for {expected}");
+    };
+    let run = site.json("run sea --slow-compute by=50%");
+    let mean_step = &run["against_recording"]["mean_step"];
+    assert_years(&run, 1200., &mean_step["other_ns"]);
+    for command in ["steps sea", "diff sea sea", "watch sea --once"] {
+        assert_years(&site.json(command), 1200., &mean_step["base_ns"]);
+        assert!(site.text(command).contains("simulated years a day"), "{command}");
+    }
+    site.text("restep sea --name other --step-count 30");
+    assert_eq!(site.json("steps other")["simulated_years_per_day"], Value::Null);
+    for _ in 0..2 {
+        site.text("restep sea --name timed --step-count 30 --step-length 1h");
+    }
+    let timed = site.json("run timed");
+    assert_years(&timed, 3600., &timed["step_times"]["mean_ns"]);
+    site.error("restep sea --name timed --step-count 30 --step-length 2h");
+    let unitless = site.command(&format!("{JOB} --name bad --step-length 1200")).output().unwrap();
+    assert!(String::from_utf8_lossy(&unitless.stderr).contains("such as 1200s"));
+}

@@ -1,0 +1,170 @@
+//! Judges a recording against several earlier ones, whose scatter shows what chance does between runs.
+
+use distrs::StudentsT;
+use ripplecast_trace::words::counted;
+use ripplecast_wire::{Baseline, BaselineRun, GateVerdict};
+
+use crate::{NEW, OLD};
+
+/// The interval leaves this share out at each end.
+const TAIL: f64 = 0.025;
+/// A run that is like the baseline's is called slower at most so often, however low the limit is.
+const FALSE_ALARMS: f64 = 0.008;
+
+/// One earlier recording's mean step and NEW's, over the steps that the two have in common.
+#[derive(Clone, Debug)]
+pub struct Sample {
+    pub trace: String,
+    pub mean_steps_ns: [f64; 2],
+    /// The standard error of their ratio, from the scatter of steps within the two.
+    pub error: f64,
+}
+
+impl Sample {
+    /// Runs differ by factors, so all statistics are of logarithms.
+    fn slowdown(&self) -> f64 {
+        libm::log(self.mean_steps_ns[NEW].max(1.) / self.mean_steps_ns[OLD].max(1.))
+    }
+}
+
+fn percent(logarithm: f64) -> f64 {
+    100. * libm::expm1(logarithm)
+}
+
+/// NEW's slowdown against the mean of a baseline, as Student's prediction interval for one more run.
+#[derive(Debug)]
+pub struct Slowdown {
+    samples: Vec<Sample>,
+    mean: f64,
+    deviation: f64,
+}
+
+impl Slowdown {
+    /// The samples must not be empty.
+    pub fn new(samples: Vec<Sample>) -> Self {
+        let count = samples.len() as f64;
+        let mean = samples.iter().map(Sample::slowdown).sum::<f64>() / count;
+        let squares = samples.iter().map(|sample| (sample.slowdown() - mean).powi(2));
+        let deviation = (squares.sum::<f64>() / (count - 1.).max(1.)).sqrt();
+        Self { samples, mean, deviation }
+    }
+
+    /// The recording that is nearest to the mean. The causes are sought against it.
+    pub fn typical(&self) -> &str {
+        let distance = |sample: &Sample| (sample.slowdown() - self.mean).abs();
+        let nearest = self.samples.iter().min_by(|a, b| distance(a).total_cmp(&distance(b)));
+        &nearest.expect("a baseline has a recording").trace
+    }
+
+    /// How far chance moves the slowdown up in all but this share of runs. One recording shows no scatter.
+    fn margin(&self, tail: f64) -> Option<f64> {
+        let count = self.samples.len() as f64;
+        // A few runs can agree by luck, but no better than their own steps allow.
+        let least = crate::stats::median(self.samples.iter().map(|sample| sample.error));
+        let error = (self.deviation * (1. + 1. / count).sqrt()).max(least);
+        (count > 1.).then(|| StudentsT::ppf(1. - tail, count - 1.) * error)
+    }
+
+    fn interval_percent(&self) -> Option<[f64; 2]> {
+        self.margin(TAIL).map(|margin| [self.mean - margin, self.mean + margin].map(percent))
+    }
+
+    /// None with only one recording.
+    pub fn verdict(&self, most_percent: f64) -> Option<GateVerdict> {
+        let [low, high] = self.interval_percent()?;
+        Some(if low > most_percent && self.mean > self.margin(FALSE_ALARMS)? {
+            GateVerdict::Slower
+        } else if high <= most_percent {
+            GateVerdict::Ok
+        } else {
+            GateVerdict::Inconclusive
+        })
+    }
+
+    pub fn told(&self, label: &str) -> Baseline {
+        let run = |sample: &Sample| BaselineRun {
+            trace: sample.trace.clone(),
+            change_percent: percent(sample.slowdown()),
+        };
+        Baseline {
+            label: label.to_owned(),
+            recordings: self.samples.iter().map(run).collect(),
+            change_percent: percent(self.mean),
+            scatter_percent: (self.samples.len() > 1).then(|| percent(self.deviation)),
+            interval_percent: self.interval_percent(),
+        }
+    }
+
+    /// The sentences that lead the answer.
+    pub fn words(&self, label: &str, new: &str, most_percent: Option<f64>) -> String {
+        let Some([low, high]) = self.interval_percent() else {
+            return format!(
+                "Only one recording has {label}, so the scatter between runs is unknown."
+            );
+        };
+        let verdict = most_percent.zip(most_percent.and_then(|most| self.verdict(most)));
+        let verdict = verdict.map_or_else(String::new, |(most, verdict)| match verdict {
+            GateVerdict::Slower => format!(" That is slower, by more than the limit of {most}%."),
+            GateVerdict::Ok => format!(" That is within the limit of {most}%."),
+            GateVerdict::Inconclusive => {
+                format!(
+                    " That is inconclusive: the scatter leaves open whether it is over {most}%."
+                )
+            }
+        });
+        format!(
+            "Against the {} with {label}, which scatter by {:.1}%, a step of {new} changed by {:+.1}%, \
+             with a 95% interval of {low:+.1}% to {high:+.1}%.{verdict} The most typical of them is {}.",
+            counted(self.samples.len() as u64, "recording"),
+            percent(self.deviation),
+            percent(self.mean),
+            self.typical()
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The share of 20,000 runs that fail the gate, each against a baseline of its own.
+    fn failures(count: usize, scatter: f64, slowdown: f64, most_percent: f64) -> f64 {
+        let mut random = fastrand::Rng::with_seed(count as u64);
+        let mut step_ns =
+            || 1e7 * (scatter * ((0..12).map(|_| random.f64()).sum::<f64>() - 6.)).exp();
+        let failed = (0..20_000).filter(|_| {
+            let new_ns = step_ns() * (1. + slowdown);
+            let sample =
+                |_| Sample { trace: "".into(), mean_steps_ns: [step_ns(), new_ns], error: 0. };
+            let verdict = Slowdown::new((0..count).map(sample).collect()).verdict(most_percent);
+            verdict == Some(GateVerdict::Slower)
+        });
+        failed.count() as f64 / 20_000.
+    }
+
+    #[test]
+    fn under_one_in_a_hundred_like_runs_fails_whatever_the_limit() {
+        for (count, most_percent) in [(2, 0.), (5, 0.), (5, 3.), (30, 0.)] {
+            let share = failures(count, 0.1, 0., most_percent);
+            assert!(share < 0.01, "{share} of {count}");
+        }
+    }
+
+    #[test]
+    fn a_slowdown_well_above_the_scatter_always_fails() {
+        assert_eq!(failures(5, 0.02, 0.3, 3.), 1.);
+        assert_eq!(failures(20, 0.02, 0.2, 3.), 1.);
+    }
+
+    #[test]
+    fn runs_that_agree_by_luck_prove_no_more_than_their_steps() {
+        let verdict = |error| {
+            let sample = Sample { trace: "".into(), mean_steps_ns: [100., 105.], error };
+            Slowdown::new(vec![sample; 4]).verdict(3.)
+        };
+        assert_eq!(
+            [0., 0.02].map(verdict),
+            [Some(GateVerdict::Slower), Some(GateVerdict::Inconclusive)]
+        );
+    }
+}
