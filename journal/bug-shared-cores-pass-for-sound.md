@@ -6,4 +6,6 @@
 
 **Fixed** by a narrower sentence. The command and the page call it the efficiency of MPI alone, and name shared cores. The JSON has `"scope": "mpi_alone"`.
 
+`diagnose` has since come to [find shared cores](inside-a-rank.md) in recordings.
+
 **Test.** `sums::efficiencies_tell_imbalance_from_serialisation_from_transfer`.

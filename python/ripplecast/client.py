@@ -151,6 +151,11 @@ class Client:
         reply = self.get("/v1/diff", **against, new=new, max_slowdown_percent=max_slowdown_percent)
         return frame(reply, "findings", "cause step_ns gain_ns text region ranks nodes hosts")
 
+    def diff_start_up(self, old: str, new: str) -> pd.DataFrame:
+        """The two traces' times before their first steps, by region. Empty if either lacks them."""
+        start_up = self.get("/v1/diff", old=old, new=new).get("start_up") or {"regions": []}
+        return frame(start_up, "regions", "region old_ns new_ns")
+
     def nodes(self, since: str | None = None) -> pd.DataFrame:
         """Hosts by the harm that they did to jobs, worst first. `since` is such as "30d"."""
         reply = self.get("/v1/nodes", since=since)

@@ -51,10 +51,34 @@ class Run:
                 raise Error("not_found", f"another cluster answers now, and lacks this {self.id}")
             self._cluster = cluster
 
-    def findings(self, steps: Steps = None) -> pd.DataFrame:
-        """What made the run slow, largest gain first. `attrs["answer"]` is the verdict."""
-        reply = self.ask("diagnose", steps=spelt(steps))
+    def findings(self, steps: Steps = None, *, start_up: bool = False) -> pd.DataFrame:
+        """What made the run slow, largest gain first. `attrs["answer"]` is the verdict.
+
+        With `start_up`, what the time from the processes' start to the first step went to.
+        """
+        reply = self.ask("diagnose", steps=spelt(steps), start_up=start_up or None)
         return frame(reply, "findings", "kind gain_ns text region ranks nodes hosts scenario")
+
+    def profile(
+        self, steps: Steps = None, *, start_up: bool = False, group: int | None = None
+    ) -> pd.DataFrame:
+        """A recording's functions and plain file I/O, longest on the critical path first."""
+        reply = self.ask("profile", steps=spelt(steps), start_up=start_up or None, group=group)
+        return frame(reply, "functions", "function activity critical_ns total_ns file line")
+
+    def threads(self) -> pd.DataFrame:
+        """Each thread's cores, its time on one and its waits for one. Thread 0 is the main one.
+
+        It has the 64 ranks of a recording whose threads waited longest.
+        """
+        reply = self.ask("profile")
+        rows = [
+            {"rank": rank["rank"], "host": rank["host"], "thread": number, **thread}
+            for rank in reply["threads"]
+            for number, thread in enumerate(rank["threads"])
+        ]
+        columns = "rank host thread cores cpu_ns queued_ns"
+        return frame({**reply, "threads": rows}, "threads", columns)
 
     def steps(self, steps: Steps = None, *, group: int | None = None) -> pd.DataFrame:
         """How long each step took."""

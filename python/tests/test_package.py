@@ -191,3 +191,29 @@ class Cluster(Answers, unittest.TestCase):
             reply = directly(f"127.0.0.1:{server.server_port}").get("/")
             server.shutdown()
         self.assertEqual(reply, {"whole": True})
+
+
+class Recordings(unittest.TestCase):
+    """The cluster has the traces `bound`, `late` and `timed`."""
+
+    def setUp(self):
+        self.client = ripplecast.connect()
+
+    def test_a_profile_has_the_rows_of_the_command_line(self):
+        profile = self.client.run("timed").profile(range(41, 61))
+        functions = command("profile timed --steps 41..60")["functions"]
+        for column in ("function", "critical_ns", "total_ns"):
+            self.assertEqual(list(profile[column]), [it[column] for it in functions])
+        self.assertIn("late_steps", list(profile.function))
+
+    def test_shared_cores_are_found_and_their_threads_listed(self):
+        run = self.client.run("bound")
+        first, threads = run.findings().iloc[0], run.threads()
+        self.assertEqual(first.cause, "shared-core")
+        self.assertEqual(threads.cores.isin([it["cores"] for it in first.binding]).sum(), 6)
+
+    def test_start_up_is_diagnosed_and_compared(self):
+        findings = self.client.run("late").findings(start_up=True)
+        self.assertIn("read_grid", list(findings.region))
+        regions = self.client.diff_start_up("bound", "late")
+        self.assertEqual(regions.new_ns.sum(), findings.attrs["total_ns"])

@@ -59,7 +59,7 @@ pub fn widen_to_allocation(rank: u32) {
 }
 
 /// How long each core of the host has been idle, in hundredths of a second.
-fn idle_ticks() -> BTreeMap<usize, u64> {
+pub fn idle_ticks() -> BTreeMap<usize, u64> {
     let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
     let core = |line: &str| {
         let mut fields = line.strip_prefix("cpu")?.split(' ');
@@ -154,7 +154,7 @@ fn move_threads(cores: &[usize]) {
 
 /// The cores of a thread, or with 0 of this one.
 #[cfg(target_os = "linux")]
-fn affinity(thread: u32) -> Vec<usize> {
+pub fn affinity(thread: u32) -> Vec<usize> {
     use rustix::thread::{CpuSet, Pid, sched_getaffinity};
     let set = sched_getaffinity(Pid::from_raw(thread as i32)).unwrap_or_default();
     (0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect()
@@ -170,7 +170,7 @@ fn set_affinity(thread: u32, cores: &[usize]) {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn affinity(_: u32) -> Vec<usize> {
+pub fn affinity(_: u32) -> Vec<usize> {
     Vec::new()
 }
 

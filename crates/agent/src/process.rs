@@ -12,11 +12,13 @@ use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use ripplecast_api::check_trace_name;
+use ripplecast_trace::inside::ProcessStart;
 use ripplecast_trace::setup::BORROWED_TIME;
 use ripplecast_trace::{Measure, Nanos, RankId, RankReport};
 
 use crate::clock::Clock;
 use crate::cores::{self, Cores};
+use crate::inside::{self, Observer};
 use crate::rank::{Error, Hello, Rank, records};
 use crate::repeats::Repeats;
 use crate::sampler::Sampler;
@@ -65,6 +67,16 @@ pub(crate) fn cpu_time() -> Nanos {
     read_clock(libc::CLOCK_PROCESS_CPUTIME_ID)
 }
 
+pub(crate) fn thread_cpu_time() -> Nanos {
+    read_clock(libc::CLOCK_THREAD_CPUTIME_ID)
+}
+
+/// The clock of processes' starts, which runs on while the host is suspended.
+pub(crate) fn time_since_boot() -> Nanos {
+    const BOOT_TIME: libc::clockid_t = 7;
+    read_clock(BOOT_TIME)
+}
+
 fn read_clock(clock: libc::clockid_t) -> Nanos {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: it writes one timespec.
@@ -86,6 +98,7 @@ pub fn run() -> ! {
     ring.agent.store(std::process::id().into(), Relaxed);
     std::panic::set_hook(Box::new(|panic| warn(&format!("an agent {panic}"))));
     crate::loaded::RANK_PROCESS.store(ring.process.load(Relaxed), Relaxed);
+    let start = inside::process_start(ring);
     cores::widen_to_allocation(ring.process.load(Relaxed));
     let proxy = launch::hydra_proxy(ring.process.load(Relaxed));
     let arrival = Arrival::at(&match spool_root() {
@@ -97,7 +110,9 @@ pub fn run() -> ! {
     ring.stage.store(stage::ARRIVED, Release);
     let saved = || ring.stage.store(stage::SAVED, Release);
     let source = Source::new(ring, socket).map_err(Error::from);
-    if let Err(error) = source.and_then(|mut source| serve(&mut source, &arrival?, proxy, saved)) {
+    if let Err(error) =
+        source.and_then(|mut source| serve(&mut source, &arrival?, proxy, start, saved))
+    {
         warn(&format!("a rank is not recorded: {error}"));
     }
     std::process::exit(0)
@@ -147,6 +162,7 @@ fn serve(
     source: &mut Source,
     arrival: &Arrival,
     proxy: Option<Vec<String>>,
+    start: Option<ProcessStart>,
     on_saved: impl FnOnce(),
 ) -> Result<(), Error> {
     let host = std::fs::read_to_string("/proc/sys/kernel/hostname")?.trim().to_owned();
@@ -195,6 +211,7 @@ fn serve(
         rank.timeline.writer().count(name, 1);
     }
     let sync_soon = seat.file.sync_behind()?;
+    let mut observer = Observer::start((&hello, source.ring), start, rank.timeline.writer());
     let mut cores = Cores::new();
     let [began, mut uploaded] = [Instant::now(); 2];
     let mut next_save = next_save_after(now(), YOUNG.1, &clock);
@@ -236,7 +253,9 @@ fn serve(
         if rank.ended || !source.open {
             break woken;
         }
+        observer.look(rank.timeline.writer());
         if source.is_drained() && woken >= next_save {
+            observer.report(rank.timeline.writer(), false);
             clock.report(rank.timeline.writer(), false);
             rank.count_calls();
             let (report, at) = (rank.report(slots, woken, false), woken + clock.offset());
@@ -268,6 +287,7 @@ fn serve(
         }
     };
     clock.report(rank.timeline.writer(), true);
+    observer.report(rank.timeline.writer(), true);
     // A rank that has given its agent up goes on, and nobody knows where.
     if source.ring.abandoned.load(Relaxed) == 0 {
         let report = rank.report(slots, ended, true);

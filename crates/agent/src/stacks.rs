@@ -120,15 +120,18 @@ fn resolve(lines: &mut Lines, raw: Vec<RawFrame>) -> Vec<CallSite> {
     path.truncate(
         path.iter().position(|site| site.function == "main").map_or(MOST_FRAMES, |at| at + 1),
     );
-    for name in path.iter_mut().flat_map(|site| site.file.iter_mut().chain([&mut site.function])) {
-        name.truncate(name.floor_char_boundary(MOST_NAME_BYTES));
-    }
+    path.iter_mut().for_each(clip_names);
     path
 }
 
+pub fn clip_names(site: &mut CallSite) {
+    for name in site.file.iter_mut().chain([&mut site.function]) {
+        name.truncate(name.floor_char_boundary(MOST_NAME_BYTES));
+    }
+}
+
 fn keep_resolving(asked: &Receiver<Vec<RawFrame>>, answer: &Sender<Vec<CallSite>>) {
-    let mut lines = Lines::default();
-    let _ = asked.iter().try_for_each(|raw| answer.send(resolve(&mut lines, raw)));
+    let _ = asked.iter().try_for_each(|raw| answer.send(resolve(&mut Lines::shared(), raw)));
 }
 
 /// Stack 0 is the unknown one.

@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
 
 use addr2line::Context;
 use addr2line::gimli::{self, Dwarf, EndianSlice, LittleEndian, Section};
@@ -37,11 +38,14 @@ impl Symbols {
             .as_ref()
     }
 
+    /// The linker's name for the function that a call returns to at `address`.
+    pub fn symbol(&mut self, path: &str, address: u64) -> Option<&'static str> {
+        function_at(self.elf(path)?, address.wrapping_sub(1))?.name().ok()
+    }
+
     /// The function that a call returns to at `address`, or else the file and that address.
     pub fn function(&mut self, path: &str, address: u64) -> String {
-        let named = self
-            .elf(path)
-            .and_then(|elf| Some(plain(function_at(elf, address.wrapping_sub(1))?.name().ok()?)));
+        let named = self.symbol(path, address).map(plain);
         let file_name =
             Path::new(loaded::path_of(path)).file_name().unwrap_or_default().to_string_lossy();
         named.unwrap_or_else(|| format!("{file_name}+{address:#x}"))
@@ -113,6 +117,8 @@ impl DebugInfo {
         if !self.parsed.iter().any(|it| it.0 == *unit) {
             let mut dwarf = self.dwarf();
             dwarf.debug_info = dwarf.debug_info.reader().range(unit.bytes.clone()).into();
+            // That index goes by places in the whole section, so it would give the first unit's addresses.
+            dwarf.debug_aranges = EndianSlice::new(&[], LittleEndian).into();
             self.parsed.truncate(PARSED_UNITS - 1);
             self.parsed.push_front((unit.clone(), Context::from_dwarf(dwarf).ok()?));
         }
@@ -142,18 +148,36 @@ pub struct Lines {
 }
 
 impl Lines {
+    /// The agent's threads have one between them, so that no file is read twice.
+    pub fn shared() -> MutexGuard<'static, Self> {
+        static SHARED: LazyLock<Mutex<Lines>> = LazyLock::new(Mutex::default);
+        SHARED.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn info(&mut self, path: &str) -> Option<&mut DebugInfo> {
+        let Self { symbols, files } = self;
+        files.entry(path.to_owned()).or_insert_with(|| DebugInfo::of(symbols.elf(path)?)).as_mut()
+    }
+
+    pub fn has_any(&mut self, path: &str) -> bool {
+        self.info(path).is_some_and(|info| !info.units.is_empty())
+    }
+
+    /// By the symbols alone.
+    pub fn function(&mut self, path: &str, address: u64) -> CallSite {
+        let (function, file) = (self.symbols.function(path, address), loaded::path_of(path));
+        CallSite { function, file: Some(file.into()), line: None }
+    }
+
     /// The call that returns to `address`, and then the calls that were inlined around it.
     pub fn frames(&mut self, path: &str, address: u64) -> Vec<CallSite> {
-        let Self { symbols, files } = self;
-        let info =
-            files.entry(path.to_owned()).or_insert_with(|| DebugInfo::of(symbols.elf(path)?));
-        let frames = info.as_mut().and_then(|info| info.frames(address.wrapping_sub(1)));
+        let frames = self.info(path).and_then(|info| info.frames(address.wrapping_sub(1)));
         let mut frames =
             frames.unwrap_or(vec![CallSite { function: String::new(), file: None, line: None }]);
         for site in &mut frames {
             site.file.get_or_insert_with(|| loaded::path_of(path).into());
             if site.function.is_empty() {
-                site.function = symbols.function(path, address);
+                site.function = self.symbols.function(path, address);
             }
         }
         frames

@@ -200,6 +200,11 @@ impl TailCalls {
         self.files.entry(path.to_owned()).or_insert_with(|| Code::of(path)).as_ref()
     }
 
+    /// The function of another file that the call which returns to `address` in `path` leads to.
+    pub fn callee(&mut self, path: &str, address: u64) -> Option<&'static str> {
+        if let Target::Named(name) = self.code(path)?.called(address)? { Some(name) } else { None }
+    }
+
     /// Who made the MPI call that returns to `address` in `path`. `call` is its name, if that is known.
     pub fn maker(&mut self, path: &str, address: u64, call: Option<&str>) -> Maker {
         let key = (path.to_owned(), address, call.and_then(mpi_word));

@@ -73,6 +73,15 @@ pub fn read<'a>(file: Option<&File>, buffer: &'a mut [u8]) -> &'a str {
     after_name(&buffer[..length])
 }
 
+/// From an `io` file: the bytes that calls have read and written, and the numbers of those calls.
+pub fn io_counts(io: &File) -> [u64; 4] {
+    let mut buffer = [0; 512];
+    let mut lines = read(Some(io), &mut buffer).lines();
+    std::array::from_fn(|_| {
+        lines.next().and_then(|it| it.rsplit(' ').next()?.parse().ok()).unwrap_or(0)
+    })
+}
+
 impl Watch {
     pub fn new(process: u32, main_thread: u32) -> Self {
         let threads = PathBuf::from(format!("/proc/{process}/task"));

@@ -134,6 +134,7 @@ impl Plan {
             verdict,
             baseline: None,
             findings,
+            start_up: None,
             rest: self.lengths.rest.as_ref().map(|rest| rest.told(&self.runs[rest.side], sources)),
             notes: Vec::new(),
         };

@@ -1,9 +1,13 @@
-//! Changes a launcher's arguments and environment before its `main` runs, as [`crate::preload`] says.
+//! Notes the time before `main` runs, and changes a launcher's arguments and environment as [`crate::preload`] says.
 
 use std::ffi::{CStr, CString, OsStr, OsString, c_char, c_int};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::preload::{keep_both, launcher};
+
+/// When the process had loaded its libraries.
+pub static LOADED_NS: AtomicU64 = AtomicU64::new(0);
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -16,6 +20,7 @@ unsafe extern "C" fn at_load(
     arguments: *mut *const c_char,
     variables: *mut *const c_char,
 ) {
+    LOADED_NS.store(crate::sys::now_ns(), Relaxed);
     // SAFETY: both arrays end in a null pointer, and the process has one thread.
     unsafe {
         let Some((syntax, start)) = launcher(&read(arguments, 2)) else { return };

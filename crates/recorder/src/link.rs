@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::{Duration, Instant};
 
 use crate::wire::{self, HANDOVER_WORDS, LEAST_RING_BYTES, Ring, USUAL_PIECES, VERSION, stage};
-use crate::{handover, spawn, sys};
+use crate::{before_main, handover, spawn, sys};
 
 /// How long the job's start and its end may be held up, together.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -70,7 +70,7 @@ impl Link {
         const SHARED: i32 = 1;
         const FIXED_POPULATED: i32 = 0x10 | 0x8000;
         const FILE_SIZE: i32 = 1;
-        let mut limits = [u64::MAX; 2];
+        let (init_ns, mut limits) = (sys::now_ns(), [u64::MAX; 2]);
         // SAFETY: the array has the layout of an rlimit.
         unsafe { sys::getrlimit(FILE_SIZE, &mut limits) };
         // Passing that limit is a signal, which would end the job.
@@ -99,6 +99,8 @@ impl Link {
         let program = std::env::var_os("RIPPLECAST_AGENT").unwrap_or_else(|| "ripplecast".into());
         ring.version.store(VERSION as u32, Relaxed);
         ring.process.store(std::process::id(), Relaxed);
+        ring.loaded_ns.store(before_main::LOADED_NS.load(Relaxed), Relaxed);
+        ring.init_ns.store(init_ns, Relaxed);
         let failed = |cause: &dyn std::fmt::Display| {
             io::Error::other(format!("{} (RIPPLECAST_AGENT): {cause}", program.display()))
         };

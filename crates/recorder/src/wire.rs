@@ -31,7 +31,10 @@ pub struct Ring {
     pub process: AtomicU32,
     /// Until when a rank that has ended waits for its agent, or 0 before it has.
     pub stays_until_ns: AtomicU64,
-    _rest_of_line: [u64; 11],
+    /// When the process had loaded its libraries, and when it called `MPI_Init`.
+    pub loaded_ns: AtomicU64,
+    pub init_ns: AtomicU64,
+    _rest_of_line: [u64; 9],
     /// Words ever read. The agent alone stores it.
     pub read: AtomicU64,
     /// The last handover that the agent has finished with. The rank sleeps on it as a futex.

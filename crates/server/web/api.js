@@ -99,7 +99,7 @@ export const post = ({ signal }, path, body = {}) => call(path, signal, body);
 
 /**
  * @typedef {{ 'step-chart': StepChart, stalls: Stalls, why: Why, 'heat-map': HeatMap,
- *   timelines: Timelines, 'top-waits': Waits, names: Names, diagnose: Diagnosis, compare: Comparison }} Answers
+ *   timelines: Timelines, 'top-waits': Waits, profile: Profile, names: Names, diagnose: Diagnosis, compare: Comparison }} Answers
  */
 
 /**

@@ -19,7 +19,7 @@ const VIEWS = [
   [/^\/traces\/([^/]+)$/, traceView],
   [/^\/traces\/([^/]+)\/watch$/, watchView],
   [/^\/runs$/, runsView],
-  [/^\/runs\/([^/]+)(?:\/(why|waits|what-if))?$/, runView],
+  [/^\/runs\/([^/]+)(?:\/(why|waits|profile|what-if))?$/, runView],
   [/^\/diff$/, diffView],
   [/^\/nodes$/, nodesView],
   [/^\/cluster$/, clusterView],

@@ -69,8 +69,9 @@ interface Placed { nodes: number[]; hosts: string[]; node_count?: number }
 interface Finding extends Placed {
   kind: string; text: string; group: number; first_step: number | null; last_step: number | null;
   gain_ns: number; alone_ns: number; judged_cost_ns: number | null; farm_gain_ns: number | null; gain_range_ns: [number, number] | null;
-  scenario: string[] | null;
+  scenario: string[] | null; binding?: SharedCores[];
 }
+interface SharedCores { host: string; cores: string; ranks: number[]; threads: number; cpu_ns: number; queued_ns: number }
 interface Hang { text: string; is_deadlock: boolean; places: { text: string }[]; chain: { text: string }[]; links: number }
 interface Diagnosis { answer: string; judged_ns: number; findings: Finding[]; exclude: string[]; notes: string[]; hang: Hang | null }
 
@@ -88,7 +89,8 @@ interface DiffSide {
 interface DiffFinding extends Placed {
   cause: string; text: string; gain_ns: number; step_ns: number; replayed: boolean; scenario: string[] | null; old_scenario: string[] | null;
 }
-interface Diff { answer: string; baseline: { label: string; recordings: { trace: string; change_percent: number }[] } | null; old: DiffSide; new: DiffSide; mean_step_change_ns: number; findings: DiffFinding[]; unexplained_ns: number; notes: string[] }
+interface StartUpDiff { old_ns: number; new_ns: number; text: string | null; regions: { region: string; old_ns: number; new_ns: number }[] }
+interface Diff { answer: string; start_up?: StartUpDiff | null; baseline: { label: string; recordings: { trace: string; change_percent: number }[] } | null; old: DiffSide; new: DiffSide; mean_step_change_ns: number; findings: DiffFinding[]; unexplained_ns: number; notes: string[] }
 
 interface HostHarm {
   host: string; jobs_seen: number; jobs_hurt: number; lost_ns: number; excluded: boolean; reason: string | null;
@@ -142,6 +144,15 @@ interface Waits {
     ranks: { rank: number; node: number; time_ns: number }[];
     regions: { region: string; time_ns: number }[];
   } | null;
+}
+
+interface ProfiledFunction {
+  function: string; file: string | null; activity: string; critical_ns: number; total_ns: number; lines: { line: number; critical_ns: number }[];
+}
+interface RankThreads { rank: number; host: string; threads: { cores: string; cpu_ns: number; queued_ns: number }[] }
+interface Profile {
+  answer: string; path_ns: number; mpi_ns: number; file_io_ns: number; total_ns: number; samples: number;
+  functions: ProfiledFunction[]; threads: RankThreads[]; notes: string[];
 }
 
 interface NamedNode { node: number; host: string; first_rank: number; last_rank: number }

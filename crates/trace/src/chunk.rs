@@ -5,6 +5,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::inside::Inside;
 use crate::open::OpenChunk;
 use crate::{
     CallPath, DecodeError, Event, MAX_CHUNK_EVENTS, MAX_TIME, Measure, Nanos, RankId, RankReport,
@@ -110,6 +111,8 @@ pub struct Notes {
     pub paths: Vec<(u32, CallPath)>,
     #[serde(skip)]
     pub measures: Vec<(u32, Measure)>,
+    #[serde(skip)]
+    pub inside: Option<Box<Inside>>,
 }
 
 impl Notes {

@@ -15,6 +15,7 @@ pub mod file_waits;
 mod function;
 pub mod host;
 mod ids;
+pub mod inside;
 mod measures;
 mod mpi;
 mod open;

@@ -21,6 +21,10 @@ pub const TRACER_TIME: &str = "microseconds for which ranks waited for the recor
 pub const BORROWED_TIME: &str =
     "microseconds for which the recorder's agents ran on their ranks' cores";
 pub const RECORDED_CALLS: &str = "calls that the recorder took";
+/// `diagnose` looks for threads that share a core only if a trace has the first of these.
+pub const SHORT_OF_CORES: &str = "ranks whose threads often waited for a core";
+pub const UNCOUNTED_THREADS: &str = "ranks whose threads the kernel did not count";
+pub const UNSAMPLED: &str = "ranks whose host allowed no samples of their code";
 /// Their hosts are not known.
 pub const NO_NODE: &str = "ranks with no node, put on node 0";
 /// The user's word that all ranks read one clock, so that none is estimated.

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashSet;
 
+use crate::inside::Inside;
 use crate::open::OpenChunk;
 use crate::{
     CallPath, Chunk, ChunkHash, ChunkSink, ClockSample, Event, MAX_TIME, Measure, Nanos, Notes,
@@ -113,6 +114,14 @@ impl RankWriter {
     /// Goes with the next chunk, in place of any earlier one.
     pub fn report(&mut self, report: RankReport) {
         self.notes.report = Some(Box::new(report));
+    }
+
+    /// Goes with the next chunk.
+    pub fn note_inside(&mut self, inside: Inside) {
+        if inside != Inside::default() {
+            self.note_bytes += inside.bytes();
+            self.notes.inside.get_or_insert_default().append(inside);
+        }
     }
 
     /// How many chunks have ended.

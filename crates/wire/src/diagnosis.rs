@@ -6,7 +6,7 @@ use ripplecast_trace::{CallSite, Nanos, NodeId, RankId, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Doubt, Evidence, Hang, Interval, OffCpuCause};
+use super::{Doubt, Evidence, Hang, Interval, OffCpuCause, SharedCores};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -15,6 +15,8 @@ pub struct DiagnosisQuery {
     /// Judges only these steps, against the whole run's references. Left out, the whole run.
     #[param(value_type = Option<String>, example = "8..12")]
     pub steps: Option<Interval>,
+    /// Lists instead what the time from the processes' start to the first step went to.
+    pub start_up: Option<bool>,
 }
 
 /// The shape of a loss. It says nothing about its cause.
@@ -43,6 +45,10 @@ pub enum FindingKind {
     Slowdown,
     /// Time in file calls.
     Io,
+    /// The job's busy threads outnumber the cores on which they may run.
+    Binding,
+    /// A part of the time before the first step. Only a diagnosis of start-up has these.
+    StartUp,
 }
 
 impl FindingKind {
@@ -73,6 +79,9 @@ pub struct Finding {
     pub sampled_call_path: Vec<CallSite>,
     /// Null unless the trace shows that the ranks were not running.
     pub cause: Option<OffCpuCause>,
+    /// For shared cores, up to 64 sets of those.
+    #[serde(default)]
+    pub binding: Vec<SharedCores>,
     /// The step group that its steps belong to.
     pub group: u32,
     pub first_step: Option<Step>,
@@ -108,7 +117,7 @@ pub struct Finding {
     /// Null unless another finding hides it. Then it is that one's index in `findings`.
     pub behind: Option<u32>,
     /// The arguments that make `ripplecast run TRACE` mend it, and those that it is behind.
-    /// Null for a hang, which lies after the run's last step and has no gain.
+    /// Null for a hang, which lies after the run's last step and has no gain, and for what came before its first event.
     #[serde(with = "null_if_empty")]
     #[schema(value_type = Option<Vec<String>>)]
     pub scenario: Vec<String>,
@@ -151,6 +160,7 @@ impl Finding {
             call_path: Vec::new(),
             sampled_call_path: Vec::new(),
             cause: None,
+            binding: Vec::new(),
             group: 0,
             first_step: None,
             last_step: None,
@@ -168,6 +178,16 @@ impl Finding {
             behind: None,
             scenario: Vec::new(),
         }
+    }
+
+    /// Puts it at a place in a list, whose findings go on naming those that they are behind.
+    pub fn insert_into(self, findings: &mut Vec<Self>, place: usize) {
+        for Self { behind, text, .. } in findings.iter_mut() {
+            let Some(at) = behind.as_mut().filter(|at| **at as usize >= place) else { continue };
+            *at += 1;
+            *text = text.replace(&format!("finding {at} "), &format!("finding {} ", *at + 1));
+        }
+        findings.insert(place, self);
     }
 
     /// The one figure to show for it, beside the time that was judged.

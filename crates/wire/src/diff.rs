@@ -6,7 +6,7 @@ use ripplecast_trace::{Nanos, NodeId, RankId, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::FindingKind;
+use super::{FindingKind, StartUpDiff};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -183,6 +183,9 @@ pub struct Diff {
     /// Null if the runs have equally many steps.
     #[serde(default)]
     pub rest: Option<DiffRest>,
+    /// Null unless both have steps, and their events.
+    #[serde(default)]
+    pub start_up: Option<StartUpDiff>,
     /// Null without a `max_slowdown_percent`.
     #[serde(default)]
     pub verdict: Option<GateVerdict>,

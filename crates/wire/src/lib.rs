@@ -10,6 +10,7 @@ mod evidence;
 mod hang;
 mod interval;
 mod nodes;
+mod profile;
 mod removal;
 mod views;
 mod waits;
@@ -28,6 +29,10 @@ pub use evidence::{Evidence, Outside, Reference, TimeSpent};
 pub use hang::{Hang, HangLink, RankPlace, RankState};
 pub use interval::{Interval, Intervals};
 pub use nodes::{HostHarm, HurtJob, Nodes, NodesQuery};
+pub use profile::{
+    Activity, Profile, ProfileQuery, ProfiledFunction, ProfiledLine, RankThreads, SharedCores,
+    StartUpChange, StartUpDiff, ThreadTime,
+};
 pub use removal::Removal;
 pub use ripplecast_trace::CallSite;
 pub use views::{

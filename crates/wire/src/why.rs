@@ -110,6 +110,9 @@ pub enum OffCpuCause {
     Running,
     /// The time ended as its listening thread received a message. It may have worked, or waited for that.
     Listening,
+    /// It took turns on a core with the job's own threads or ranks.
+    #[serde(rename = "shared-core")]
+    SharedCore,
 }
 
 impl From<OffCpu> for OffCpuCause {

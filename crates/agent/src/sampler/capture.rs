@@ -1,25 +1,13 @@
 //! Reads another thread's registers and stack, with no effect on it.
-#![allow(unsafe_code, reason = "a buffer that the kernel fills")]
 
 use std::fs::File;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{
-    AtomicU64,
-    Ordering::{Acquire, Relaxed, Release},
-};
 use std::time::Duration;
 
-use memmap2::{MmapOptions, MmapRaw};
-
-use crate::perf;
+use crate::perf::{self, Records};
 
 const STACK_BYTES: usize = 16 << 10;
-/// A page of bookkeeping, and then the ring of records.
-const PAGE_WORDS: usize = 512;
-const RING_WORDS: usize = 16 * PAGE_WORDS;
-const HEAD: usize = 128;
-const TAIL: usize = 129;
+const RING_PAGES: usize = 16;
 const SAMPLE_AFTER: Duration = Duration::from_micros(100);
 const LOOKS: u32 = 8;
 
@@ -29,12 +17,23 @@ pub struct State<'a> {
     pub rsp: u64,
     /// The kernel does not tell that of a blocked thread.
     pub rbp: Option<u64>,
+    /// The number of the one in which it is blocked, or -1 if it is blocked outside any.
+    pub system_call: Option<i64>,
     /// From `rsp` up. Older frames change slowly enough to be read later.
     stack: Vec<u64>,
     memory: Option<&'a File>,
 }
 
-impl State<'_> {
+impl<'a> State<'a> {
+    /// Takes a timer's record from its registers on.
+    pub fn of_sample(words: &[u64], memory: Option<&'a File>) -> Option<Self> {
+        let &[perf::ABI_64, rbp, rsp, rip, _, ref stack @ .., filled_bytes] = words else {
+            return None;
+        };
+        let stack = stack.get(..filled_bytes as usize / 8)?.to_vec();
+        Some(Self { rip, rsp, rbp: Some(rbp), system_call: None, stack, memory })
+    }
+
     pub fn word_at(&self, address: u64) -> Option<u64> {
         let copied =
             address.checked_sub(self.rsp).and_then(|above| self.stack.get(above as usize / 8));
@@ -45,74 +44,80 @@ impl State<'_> {
     }
 }
 
-pub struct Target {
+/// Finds a thread while it is blocked.
+pub struct Blocked {
     system_call: Option<File>,
     memory: Option<File>,
-    timer: Option<(File, MmapRaw)>,
+}
+
+impl Blocked {
+    pub fn open(process: u32, thread: u32) -> Self {
+        let open = |name| File::open(format!("/proc/{process}/task/{thread}/{name}")).ok();
+        let memory = open("mem");
+        Self { system_call: memory.as_ref().and_then(|_| open("syscall")), memory }
+    }
+
+    pub fn is_allowed(&self) -> bool {
+        self.system_call.is_some()
+    }
+
+    /// Its system call, `rip` and `rsp`, unless it runs.
+    pub fn place(&self) -> Option<(i64, u64, u64)> {
+        let mut text = [0; 256];
+        let length = self.system_call.as_ref()?.read_at(&mut text, 0).ok()?;
+        let mut words = str::from_utf8(&text[..length]).ok()?.split_whitespace();
+        let call = words.next()?.parse().ok()?;
+        let mut last = || u64::from_str_radix(words.next_back()?.strip_prefix("0x")?, 16).ok();
+        Some((call, last()?, last()?))
+    }
+
+    pub fn capture(&self) -> Option<State<'_>> {
+        let ((call, rip, rsp), mut bytes) = (self.place()?, vec![0; STACK_BYTES]);
+        let length = self.memory.as_ref()?.read_at(&mut bytes, rsp).ok()?;
+        let stack = bytes[..length].as_chunks().0.iter().copied().map(u64::from_le_bytes).collect();
+        let (system_call, memory) = (Some(call), self.memory.as_ref());
+        (self.place()? == (call, rip, rsp)).then_some(State {
+            rip,
+            rsp,
+            rbp: None,
+            system_call,
+            stack,
+            memory,
+        })
+    }
+}
+
+/// Finds a thread whether it runs or not.
+pub struct Target {
+    blocked: Blocked,
+    timer: Option<Records>,
 }
 
 impl Target {
     pub fn open(process: u32, thread: u32) -> Self {
-        let open = |name| File::open(format!("/proc/{process}/task/{thread}/{name}")).ok();
-        let timer = perf::open_stack_timer(thread, SAMPLE_AFTER, STACK_BYTES).and_then(|timer| {
-            let ring =
-                MmapOptions::new().len(8 * (PAGE_WORDS + RING_WORDS)).map_raw(timer.as_raw_fd());
-            Some((timer, ring.ok()?))
-        });
-        let memory = open("mem");
-        Self { system_call: memory.as_ref().and_then(|_| open("syscall")), memory, timer }
+        let timer = perf::open_stack_timer(thread, SAMPLE_AFTER, STACK_BYTES);
+        let timer = timer.and_then(|timer| Records::of(timer, RING_PAGES));
+        Self { blocked: Blocked::open(process, thread), timer }
     }
 
     pub fn capture(&self) -> Option<State<'_>> {
-        self.blocked().or_else(|| self.running())
-    }
-
-    fn blocked(&self) -> Option<State<'_>> {
-        let place = || {
-            let mut text = [0; 256];
-            let length = self.system_call.as_ref()?.read_at(&mut text, 0).ok()?;
-            let mut words = str::from_utf8(&text[..length]).ok()?.split_whitespace().rev();
-            let mut next = || u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok();
-            next().zip(next())
-        };
-        let ((rip, rsp), mut bytes) = (place()?, vec![0; STACK_BYTES]);
-        let length = self.memory.as_ref()?.read_at(&mut bytes, rsp).ok()?;
-        let stack = bytes[..length].as_chunks().0.iter().copied().map(u64::from_le_bytes).collect();
-        (place()? == (rip, rsp)).then_some(State {
-            rip,
-            rsp,
-            rbp: None,
-            stack,
-            memory: self.memory.as_ref(),
-        })
+        self.blocked.capture().or_else(|| self.running())
     }
 
     fn running(&self) -> Option<State<'_>> {
-        let (timer, ring) = self.timer.as_ref()?;
-        // SAFETY: the mapping is so long, aligned to a page, and lives as long as `self`.
-        let words: &[AtomicU64] =
-            unsafe { std::slice::from_raw_parts(ring.as_ptr().cast(), ring.len() / 8) };
-        let start = words[HEAD].load(Acquire);
-        words[TAIL].store(start, Release);
-        perf::fire_once(timer);
-        let has_fired = (1..=LOOKS).any(|look| {
+        let (timer, mut state) = (self.timer.as_ref()?, None);
+        timer.take(|_, _| ());
+        timer.fire_once();
+        let _ = (1..=LOOKS).any(|look| {
             std::thread::sleep(2 * look * SAMPLE_AFTER);
-            words[HEAD].load(Acquire) != start
+            timer.has_any()
         });
-        perf::disable(timer);
-        let mut record =
-            (start as usize / 8..).map(|at| words[PAGE_WORDS + at % RING_WORDS].load(Relaxed));
-        let [header, abi, rbp, rsp, rip, bytes] =
-            std::array::from_fn(|_| record.next().unwrap_or(0));
-        if !has_fired
-            || header as u32 != perf::SAMPLE
-            || abi != perf::ABI_64
-            || bytes != STACK_BYTES as u64
-        {
-            return None;
-        }
-        let mut stack = Vec::from_iter(record.by_ref().take(STACK_BYTES / 8));
-        stack.truncate(record.next()? as usize / 8);
-        Some(State { rip, rsp, rbp: Some(rbp), stack, memory: self.memory.as_ref() })
+        timer.disable();
+        timer.take(|kind, words| {
+            if kind == perf::SAMPLE && state.is_none() {
+                state = State::of_sample(words, self.blocked.memory.as_ref());
+            }
+        });
+        state
     }
 }

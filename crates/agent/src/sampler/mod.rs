@@ -14,8 +14,8 @@ use std::sync::mpsc::{Receiver, SyncSender, channel, sync_channel};
 use ripplecast_trace::Nanos;
 
 use self::capture::Target;
-pub use self::unwind::Frame;
-use self::unwind::Unwinder;
+pub use self::capture::{Blocked, State};
+pub use self::unwind::{Frame, Unwinder};
 use crate::process::now;
 
 /// Samples are this far apart, or a share of the time that the block has lasted.
@@ -109,6 +109,7 @@ fn the_usual_stack_goes_only_as_deep_as_most_samples_agree() {
         Vec::from_iter(addresses.iter().map(|&address| Frame {
             file: "a".into(),
             function: address / 10,
+            entry: 0,
             address,
         }))
     };

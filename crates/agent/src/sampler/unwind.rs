@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
@@ -29,7 +29,8 @@ pub struct Frame {
     pub file: Arc<str>,
     /// Where its function starts in the process.
     pub function: u64,
-    /// Just after its current instruction's start, in the terms of the file's symbols.
+    /// The same in the terms of the file's symbols, and just after its current instruction's start in those.
+    pub entry: u64,
     pub address: u64,
 }
 
@@ -51,6 +52,12 @@ struct Registers {
     rip: u64,
     rsp: u64,
     rbp: Option<u64>,
+}
+
+impl Registers {
+    fn of(state: &State) -> Self {
+        Self { rip: state.rip.wrapping_add(1), rsp: state.rsp, rbp: state.rbp }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -128,6 +135,7 @@ impl Module {
         let register = |number: Register| match number {
             X86_64::RSP => Some(own.rsp),
             X86_64::RBP => own.rbp,
+            X86_64::RA => Some(own.rip.wrapping_sub(1)),
             _ => None,
         };
         // Functions that align their stack for vectors describe it in expressions.
@@ -175,7 +183,7 @@ impl Module {
         };
         let function = entry.initial_address().wrapping_add(self.bias);
         Some((
-            Frame { file: self.path.clone(), function, address },
+            Frame { file: self.path.clone(), function, entry: entry.initial_address(), address },
             caller().unwrap_or(Caller::Unknown),
         ))
     }
@@ -220,18 +228,38 @@ impl Unwinder {
         Some(target == Some(function))
     }
 
-    /// Innermost first, each with its registers, and whether the last is the outermost.
-    fn walk(&mut self, first: Registers, state: &State) -> (Vec<(Frame, Registers)>, bool) {
-        let (mut frames, mut next) = (Vec::new(), Caller::Found(first));
+    /// Gives `take` the frames from the innermost on. Returns whether it came to the outermost.
+    fn visit(
+        &mut self,
+        first: Registers,
+        state: &State,
+        mut take: impl FnMut(Frame, Registers) -> ControlFlow<()>,
+    ) -> bool {
+        let (mut next, mut depths) = (Caller::Found(first), 0..MOST_FRAMES);
         while let Caller::Found(own) = next
-            && frames.len() < MOST_FRAMES
+            && depths.next().is_some()
             && let Some((frame, caller)) =
                 self.module(own.rip).and_then(|module| module.step(own, state))
+            && take(frame, own).is_continue()
         {
-            frames.push((frame, own));
             next = caller;
         }
-        (frames, matches!(next, Caller::None))
+        matches!(next, Caller::None)
+    }
+
+    /// Innermost first, each with its registers, and whether the last is the outermost.
+    fn walk(&mut self, first: Registers, state: &State) -> (Vec<(Frame, Registers)>, bool) {
+        let mut frames = Vec::new();
+        let is_whole = self.visit(first, state, |frame, own| {
+            frames.push((frame, own));
+            ControlFlow::Continue(())
+        });
+        (frames, is_whole)
+    }
+
+    /// Unwinds only as far as `take` wants, and searches for no frame.
+    pub fn go_outwards(&mut self, state: &State, mut take: impl FnMut(Frame) -> ControlFlow<()>) {
+        self.visit(Registers::of(state), state, |frame, _| take(frame));
     }
 
     /// The frames from that of `function` outwards, for which `known` lacks the frame pointer. Unused
@@ -261,8 +289,7 @@ impl Unwinder {
 
     /// Outermost first, as far as they can be found.
     pub fn unwind(&mut self, state: &State) -> Vec<Frame> {
-        let first = Registers { rip: state.rip.wrapping_add(1), rsp: state.rsp, rbp: state.rbp };
-        let (mut frames, is_whole) = self.walk(first, state);
+        let (mut frames, is_whole) = self.walk(Registers::of(state), state);
         if let Some((last, known)) = frames.last().filter(|it| !is_whole && it.1.rbp.is_none())
             && let Some(outer) = self.search(last.function, *known, state)
         {

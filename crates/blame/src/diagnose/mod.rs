@@ -59,10 +59,8 @@ const MOST_PRICED: usize = 16;
 const FAULT_WEIGHT: i64 = 4;
 
 impl Case<'_> {
-    /// Those of the run's own scenario, with a mend.
     fn arguments(&self, mend: &Scenario) -> Vec<String> {
-        let own = self.run.replayer.scenario();
-        Scenario { seed: own.seed.filter(|_| !own.jitter.is_empty()), ..own.then(mend) }.words()
+        self.run.arguments(mend)
     }
 
     /// Largest gain first, with the place of the loss that the answer leads with.
@@ -225,6 +223,12 @@ impl Case<'_> {
 }
 
 impl Run {
+    /// Those of the run's own scenario, with a mend.
+    pub(crate) fn arguments(&self, mend: &Scenario) -> Vec<String> {
+        let own = self.replayer.scenario();
+        Scenario { seed: own.seed.filter(|_| !own.jitter.is_empty()), ..own.then(mend) }.words()
+    }
+
     /// The findings, without their prices, that most ranks take longer than a few others.
     pub(crate) fn majorities(
         &self,

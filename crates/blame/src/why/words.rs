@@ -51,7 +51,7 @@ fn whole_nodes(plan: &GraphPlan, named: impl Iterator<Item = RankId>) -> Option<
 
 pub(crate) fn not_running(cause: Option<OffCpuCause>) -> &'static str {
     match cause {
-        Some(OffCpuCause::Preempted) => "preempted",
+        Some(OffCpuCause::Preempted | OffCpuCause::SharedCore) => "preempted",
         Some(OffCpuCause::Stopped) => "stopped",
         Some(OffCpuCause::Sleeping) => "asleep",
         Some(OffCpuCause::PageFaults) => "taking page faults",

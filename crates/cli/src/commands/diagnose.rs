@@ -16,11 +16,12 @@ const MOST_FLAG_BYTES: usize = 240;
 /// List what made a run slow, and what mending each would gain
 ///
 /// It finds stalls, recurring stalls, slow ranks and nodes, slowdowns of the whole job, bottlenecks, uneven
-/// load, and the time that communication, file calls and the tracer take. Each gain comes from simulating the job without it.
+/// load, threads that share a core, and the time that communication, file calls and the tracer take. Each gain comes from simulating the job without it.
 #[derive(Debug, Args)]
 #[command(after_help = "Examples:
   ripplecast diagnose ocean
   ripplecast diagnose ocean --steps 8100..
+  ripplecast diagnose ocean --start-up
   sbatch --exclude=\"$(ripplecast diagnose ocean --json | jq -r '.exclude | join(\",\")')\" job.sh")]
 pub struct Diagnose {
     /// A run's id, or a trace's name for its as-recorded run
@@ -28,11 +29,15 @@ pub struct Diagnose {
     /// Judge only these steps, against the whole run's references: 8100..8120
     #[arg(long, value_name = "A..B")]
     steps: Option<Interval>,
+    /// List what the time from the processes' start to the first step went to
+    #[arg(long, conflicts_with = "steps")]
+    start_up: bool,
 }
 
 impl Diagnose {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
-        output.show(&ask(&Session::open()?, &self.run, self.steps)?, |text, reply| {
+        let query = DiagnosisQuery { steps: self.steps, start_up: self.start_up.then_some(true) };
+        output.show(&ask(&Session::open()?, &self.run, &query)?, |text, reply| {
             let Diagnosis { findings, notes, .. } = &reply.body;
             list(text, &reply.body, findings.len());
             list_spells(text, findings);
@@ -51,14 +56,14 @@ impl Diagnose {
     }
 }
 
-fn ask(session: &Session, run: &str, steps: Option<Interval>) -> anyhow::Result<Reply<Diagnosis>> {
-    session.ask(run, "diagnose", &DiagnosisQuery { steps })
+fn ask(session: &Session, run: &str, query: &DiagnosisQuery) -> anyhow::Result<Reply<Diagnosis>> {
+    session.ask(run, "diagnose", query)
 }
 
 /// The top lines on a trace that has just come in. It is stored whether or not they can be had.
 pub fn top_lines(session: &Session, run: &str) -> Text {
     let mut text = Text::default();
-    match ask(session, run, None) {
+    match ask(session, run, &DiagnosisQuery::default()) {
         Ok(reply) => list(&mut text, &reply.body, TOP_FINDINGS),
         Err(error) => text.line(format!("It could not be diagnosed: {error}")),
     }

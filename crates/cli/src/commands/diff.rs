@@ -6,7 +6,7 @@ use ripplecast_api::queries::{self, DiffQuery};
 use ripplecast_trace::Nanos;
 
 use crate::output::progress::while_busy;
-use crate::output::units::{counted, figure, signed_percent, signed_time, years_a_day};
+use crate::output::units::{counted, figure, signed_percent, signed_time, time, years_a_day};
 use crate::output::{Output, Table, Text};
 use crate::session::Session;
 
@@ -87,10 +87,26 @@ fn describe(text: &mut Text, diff: &queries::Diff) {
     if let (Some(before), Some(now)) = (old.simulated_years_per_day, new.simulated_years_per_day) {
         text.paragraph(&format!("That is {}, against {}.", years_a_day(now), figure(before)));
     }
+    diff.start_up.iter().for_each(|start_up| describe_start_up(text, start_up));
     diff.notes.iter().for_each(|note| text.paragraph(note));
     let [old, new] = [old, new].map(|side| {
         let run = side.run.as_deref().unwrap_or("the summary");
         format!("{run} of {} ({})", side.trace, counted(side.steps, "step"))
     });
     text.paragraph(&format!("From {old} and {new}."));
+}
+
+fn describe_start_up(text: &mut Text, start_up: &queries::StartUpDiff) {
+    const MOST_REGIONS: usize = 5;
+    let Some(sentence) = &start_up.text else { return };
+    text.gap();
+    text.line(sentence);
+    let mut table = Table::new(&[">old", ">new", ">change", "in start-up"]);
+    for queries::StartUpChange { region, old_ns, new_ns } in
+        start_up.regions.iter().take(MOST_REGIONS)
+    {
+        let region = if region.is_empty() { "outside every region" } else { region };
+        table.row(&[&time(*old_ns), &time(*new_ns), &signed_time(*new_ns - *old_ns), &region]);
+    }
+    text.table(&table);
 }

@@ -15,6 +15,7 @@ pub mod founding;
 mod labels;
 mod nodes;
 mod pace;
+mod profile;
 mod rebuild;
 pub mod record;
 mod report;
@@ -84,6 +85,7 @@ pub enum Command {
     Stalls(why::Stalls),
     Why(why::Why),
     Waits(waits::Waits),
+    Profile(profile::Profile),
     Diff(diff::Diff),
     Nodes(nodes::Nodes),
     Compare(compare::Compare),
@@ -134,6 +136,7 @@ impl Command {
             Self::Stalls(command) => command.execute(output),
             Self::Why(command) => command.execute(output),
             Self::Waits(command) => command.execute(output),
+            Self::Profile(command) => command.execute(output),
             Self::Diff(command) => command.execute(output),
             Self::Nodes(command) => command.execute(output),
             Self::Compare(command) => command.execute(output),

@@ -48,3 +48,11 @@ fn the_package_from_a_git_url_works_on_a_cluster() {
         pip install --target packages "git+file://$PWD/source""#;
     test_installed(install, "Cluster", || Site::cluster(3));
 }
+
+#[test]
+fn the_package_looks_inside_ranks() {
+    let site = Site::cluster(3);
+    if crate::record::inside::record_examples(&site) {
+        test_installed(r#"pip install --target packages "$ROOT""#, "Recordings", || site);
+    }
+}

@@ -90,6 +90,14 @@ fn the_pages_and_reports_lead_with_the_diagnosis() {
 }
 
 #[test]
+fn the_pages_look_inside_ranks() {
+    let site = Site::cluster(3);
+    if crate::record::inside::record_examples(&site) {
+        browse("inside.mjs", || site);
+    }
+}
+
+#[test]
 fn the_pages_look_across_jobs() {
     browse("jobs.mjs", || Site::cluster(3));
 }

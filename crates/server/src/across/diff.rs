@@ -153,7 +153,9 @@ async fn compare(
     drop(memory);
     let [faster, slower] = plan.replays().map(|replays| gains_ns(&server, runs, replays));
     let gains_ns = try_join!(faster, slower)?.into();
-    let diff = server.compute(move || plan.answer(&gains_ns, &sources, max_slowdown_percent)).await;
+    let mut diff =
+        server.compute(move || plan.answer(&gains_ns, &sources, max_slowdown_percent)).await;
+    diff.start_up = super::start_up::diff(&server, runs, diff.old.total_ns).await?;
     if max_slowdown_percent.is_some() && diff.over_limit.is_none() {
         let said =
             format!("only one reading is over the limit. {}", diff.answer.trim_end_matches('.'));

@@ -8,6 +8,7 @@ mod diff;
 mod fingerprint;
 mod nodes;
 mod questions;
+mod start_up;
 pub(crate) mod summary;
 
 use std::sync::Arc;
@@ -24,6 +25,7 @@ pub(crate) fn register(server: &Arc<Server>) {
     query::accept::<fingerprint::TakeFingerprint>(server);
     query::accept::<questions::ReadNetwork>(server);
     query::accept::<questions::Price>(server);
+    query::accept::<start_up::ReadStartUp>(server);
 }
 
 pub(crate) fn routes() -> Routes {

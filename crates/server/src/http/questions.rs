@@ -9,8 +9,9 @@ use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE, REFR
 use axum::http::{HeaderMap, HeaderValue, Version};
 use axum::response::{IntoResponse, Response};
 use ripplecast_api::queries::{
-    Diagnosis, DiagnosisQuery, ExportFormat, ExportQuery, HeatMap, HeatMapQuery, Reply, Stalls,
-    StallsQuery, Steps, StepsQuery, Timelines, TimelinesQuery, Waits, WaitsQuery, Why, WhyQuery,
+    Diagnosis, DiagnosisQuery, ExportFormat, ExportQuery, HeatMap, HeatMapQuery, Profile,
+    ProfileQuery, Reply, Stalls, StallsQuery, Steps, StepsQuery, Timelines, TimelinesQuery, Waits,
+    WaitsQuery, Why, WhyQuery,
 };
 use ripplecast_api::{
     ApiError, Change, CompareQuery, Compared, Comparison, END_HEADER, RunId, StepChange, StepTimes,
@@ -111,6 +112,8 @@ questions! {
     waits, "/v1/runs/{run}/waits": WaitsQuery -> Waits;
     /// As `waits`, but lists only the ranks, nodes and regions that waited most or caused most waiting.
     top_waits, "/v1/runs/{run}/top-waits": WaitsQuery as TopWaits -> Waits;
+    /// A recording's functions, source lines and file I/O, by their time on the critical path.
+    profile, "/v1/runs/{run}/profile": ProfileQuery -> Profile;
     /// Waiting by node or rank over time.
     heat_map, "/v1/runs/{run}/heat-map": HeatMapQuery -> HeatMap;
     /// What some ranks did over time.

@@ -51,12 +51,7 @@ pub(crate) fn ending(
 }
 
 pub(crate) fn put_first(hang: &Hang, plan: &GraphPlan, findings: &mut Vec<Finding>) {
-    for Finding { behind, text, .. } in findings.iter_mut() {
-        let Some(at) = behind else { continue };
-        *at += 1;
-        *text = text.replace(&format!("finding {at} "), &format!("finding {} ", *at + 1));
-    }
-    findings.insert(0, finding(hang, plan));
+    finding(hang, plan).insert_into(findings, 0);
 }
 
 fn finding(hang: &Hang, plan: &GraphPlan) -> Finding {

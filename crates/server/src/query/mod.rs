@@ -20,6 +20,7 @@ mod chunks;
 mod desk;
 mod export;
 pub(crate) mod hang;
+mod inside;
 mod lengths;
 mod opened;
 mod pipe;

@@ -74,12 +74,18 @@ impl Question for DiagnosisQuery {
 
     async fn answer(self, opened: Opened) -> Result<Diagnosis, ApiError> {
         let work = Work::Sweep { events: opened.summary.plan.events() };
-        let steps = self.steps;
-        opened
-            .ask(&self, work, move |opened, run| {
-                super::hang::lead(opened, run?.diagnose_steps(steps)?)
-            })
-            .await
+        let answer = move |opened: &Opened, run: MaybeRun| match (run?, self.start_up, self.steps) {
+            (_, Some(true), Some(_)) => {
+                Err(BlameError::Invalid("start-up has no steps; ask for one of the two".into()))
+            }
+            (run, Some(true), None) => run.diagnose_start_up(opened),
+            (run, _, steps) => {
+                let mut diagnosis = run.diagnose_steps(steps)?;
+                run.add_shared_cores(opened, (&mut diagnosis, steps))?;
+                super::hang::lead(opened, diagnosis)
+            }
+        };
+        opened.ask(&self, work, answer).await
     }
 }
 

@@ -71,7 +71,8 @@ impl Analysis {
         let steps = Examination::steps_of(&summary, is_whole);
         let first = if stage == Stage::Running { Examination::first_recent(&steps) } else { 0 };
         let judged = Examination::interval(&steps[first..]).filter(|_| !is_whole);
-        let diagnosis = query::ask(server, run, DiagnosisQuery { steps: judged }).await?.body;
+        let diagnosis =
+            query::ask(server, run, DiagnosisQuery { steps: judged, start_up: None }).await?.body;
         let mut reached = None;
         if stage != Stage::Sealed {
             let reports = reports::latest(server, trace).await?;

@@ -1,10 +1,12 @@
 // What made a run slow: the verdict, the findings with their gains, and a hang's chain of waits.
 
-import { command, faint, h, meter, notes } from '../dom.js';
+import { command, faint, h, meter, notes, table } from '../dom.js';
 import { capitalized, counted, listed, quoted, share, time, unbroken } from '../words.js';
 
+/** A longer list of shared cores is folded. */
+const OPEN_BINDINGS = 8;
 /** @type {Record<string, string>} */
-const KINDS = { recurring: 'recurring stall', slow: 'slow ranks', io: 'file calls' };
+const KINDS = { recurring: 'recurring stall', slow: 'slow ranks', io: 'file calls', binding: 'shared cores', start_up: 'start-up' };
 
 /**
  * One line of a list of findings.
@@ -52,11 +54,19 @@ export function findingList(findings, judgedNs, actions) {
   }));
 }
 
+/** @param {Finding[]} findings */
+function bindingTable(findings) {
+  const rows = findings.flatMap(({ binding }) => binding ?? []).map(({ host, cores, ranks, threads, cpu_ns, queued_ns }) =>
+    [host, cores, listed(ranks.map(String)), `${threads}`, time(cpu_ns), time(queued_ns)]);
+  return rows.length > 0 && h('details', { open: rows.length <= OPEN_BINDINGS }, h('summary', {}, 'The cores that were shared'),
+    table(['Host', 'Cores', 'Ranks', '>Busy threads', '>On a core', '>Waiting for one'], rows));
+}
+
 /** @param {string[]} hosts */
 export const excludeList = (hosts) => hosts.length > 0
   && h('div', { class: 'row' }, 'To avoid the slow nodes in Slurm:', command(`--exclude=${quoted(hosts.join(','))}`));
 
 /** @param {Diagnosis} diagnosis @param {(finding: Finding, index: number) => Child} actions */
 export function diagnosisParts({ answer, findings, judged_ns, hang, exclude, notes: sentences }, actions) {
-  return [h('p', { class: 'answer' }, unbroken(answer)), findingList(findings, judged_ns, actions), hangDetails(hang), excludeList(exclude), notes(sentences)];
+  return [h('p', { class: 'answer' }, unbroken(answer)), findingList(findings, judged_ns, actions), hangDetails(hang), bindingTable(findings), excludeList(exclude), notes(sentences)];
 }

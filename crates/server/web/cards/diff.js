@@ -5,6 +5,8 @@ import { card, command, faint, h, meter, notes, table } from '../dom.js';
 import { count, runCommand, signedPercent, signedTime, throughput, time, unbroken } from '../words.js';
 import { findingItem, hostsOf } from './diagnosis.js';
 
+const START_UP_REGIONS = 8;
+
 /** Whole runs are compared as one step each. @param {Diff} diff */
 const unit = (diff) => (Math.max(diff.old.steps, diff.new.steps) > 1 ? ' a step' : ' in the run');
 
@@ -21,6 +23,15 @@ function item(diff, finding) {
   });
 }
 
+/** @param {StartUpDiff} startUp */
+function startUpCard({ old_ns, new_ns, text, regions }) {
+  const rows = regions.slice(0, START_UP_REGIONS).map((it) =>
+    [it.region || faint('outside every region'), time(it.old_ns), time(it.new_ns), signedTime(it.new_ns - it.old_ns)]);
+  return rows.length > 0 && card('Start-up', null,
+    h('p', {}, unbroken(text ?? `Start-up took ${time(new_ns)} against ${time(old_ns)}.`)),
+    table(['On its critical path', '>Old', '>New', '>Change'], rows));
+}
+
 /** @param {Diff} diff @param {(side: DiffSide) => Child} name */
 export function diffCards(diff, name = (side) => side.trace) {
   const isTimed = [diff.old, diff.new].some((side) => side.simulated_years_per_day !== null);
@@ -34,6 +45,7 @@ export function diffCards(diff, name = (side) => side.trace) {
       diff.findings.length > 0 && h('ol', { class: 'findings', 'aria-label': 'Findings' }, diff.findings.map((finding) => item(diff, finding))),
       h('p', {}, `Unexplained: ${signedTime(diff.unexplained_ns / Math.max(1, diff.new.steps))}${unit(diff)}, of ${signedTime(diff.mean_step_change_ns)}.`),
       notes(diff.notes)),
+    diff.start_up && startUpCard(diff.start_up),
     card('The two runs', null, table(['Trace', '>Ranks', '>Nodes', '>Steps', '>Mean step', '>Median step', '>Outside the steps', '>Whole run',
       ...(isTimed ? ['>Simulated years a day'] : [])], rows)),
     diff.baseline && card(`Recordings with ${diff.baseline.label}`, null, table(['Trace', `>Change of the step in ${diff.new.trace}`],

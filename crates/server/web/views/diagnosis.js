@@ -7,20 +7,27 @@ import { card, command, h, link } from '../dom.js';
 import { later } from '../loading.js';
 import { counted, flags, quoted, time, unbroken } from '../words.js';
 import { actionButton, submit } from './actions.js';
+import { isRecording } from './profile.js';
 
-/** The value of the setting `judge` for the whole run. */
+/** The value of the setting `judge` for the whole run, and for the time before the first step. */
 const WHOLE = 'all';
+const START_UP = 'start-up';
 export const STALLS_A_PAGE = 5;
-const FAULTS = ['stall', 'recurring', 'slow', 'slowdown', 'hang'];
+const FAULTS = ['stall', 'recurring', 'slow', 'slowdown', 'hang', 'binding'];
 
 /** @param {RunVisit} visit @param {Finding} finding */
 function actions(visit, { kind, group, first_step: first, last_step: last, scenario }) {
   const own = { ...visit, group: group || null };
   const isDelay = first !== null && ['stall', 'recurring', 'slowdown'].includes(kind);
+  /** @type {Record<string, Child>} */
+  const inside = {
+    binding: link(viewAddress(own, 'profile'), 'See the threads'),
+    start_up: isRecording(visit.trace) && link(viewAddress(own, 'profile', { part: START_UP }), 'See the functions'),
+  };
   return scenario && [
-    isDelay
+    inside[kind] ?? (isDelay
       ? link(viewAddress(own, 'why', { step: first }), 'See how it spread')
-      : link(viewAddress(own, 'waits', { steps: first === null ? null : `${first}..${last}` }), 'See who waited'),
+      : link(viewAddress(own, 'waits', { steps: first === null ? null : `${first}..${last}` }), 'See who waited')),
     actionButton('Predict without it', () => submit(own, { flags: scenario })),
     h('div', { class: 'faint' }, command(scenario.map(quoted).join(' '))),
   ];
@@ -39,8 +46,12 @@ export function diagnosisCard(visit) {
   const { query, run } = visit;
   const [zoomed, judged] = [query.get('steps'), query.get('judge') ?? (flags(run.scenario) ? null : WHOLE)];
   const judge = (/** @type {string} */ steps, /** @type {string} */ text) => judged !== steps && link(hereWith({ judge: steps }), text);
-  const choices = [zoomed && judge(zoomed, `Diagnose only steps ${zoomed}`), judge(WHOLE, judged ? 'Diagnose the whole run' : 'Diagnose this prediction')];
+  const choices = [zoomed && judge(zoomed, `Diagnose only steps ${zoomed}`), judge(WHOLE, judged ? 'Diagnose the whole run' : 'Diagnose this prediction'), judged && judge(START_UP, 'Diagnose start-up')];
   if (!judged) return h('div', { class: 'row' }, choices);
+  if (judged === START_UP) {
+    return card('Diagnosis of start-up', choices, later(visit, 'Following the path to the first step', async () =>
+      diagnosisParts(await ask(visit, 'diagnose', { start_up: true }), (finding) => actions(visit, finding))));
+  }
   const steps = judged === WHOLE ? null : judged;
   return card(steps ? `Diagnosis of steps ${steps}` : 'Diagnosis', choices,
     later(visit, 'Pricing each finding by a replay', async () => {

@@ -7,6 +7,7 @@ import { card, faint, h, link } from '../dom.js';
 import { failureNotice, live, watch } from '../loading.js';
 import { counted, time } from '../words.js';
 import { reportButton } from './actions.js';
+import { isRecording, profileView } from './profile.js';
 import { cancelButton, isPending, runState } from './runs.js';
 import { stepsView } from './steps.js';
 import { waitsView } from './waits.js';
@@ -14,7 +15,7 @@ import { whatIfView } from './what-if.js';
 import { whyView } from './why.js';
 
 /** @type {Record<string, [string, (visit: RunVisit) => Child]>} */
-const TABS = { '': ['Overview', stepsView], why: ['Why', whyView], waits: ['Waits', waitsView], 'what-if': ['What if', whatIfView] };
+const TABS = { '': ['Overview', stepsView], why: ['Why', whyView], waits: ['Waits', waitsView], profile: ['Profile', profileView], 'what-if': ['What if', whatIfView] };
 
 /** @param {Visit} visit @param {string} name As it stands in the address. @param {string} tab */
 export async function runView(visit, name, tab = '') {
@@ -25,7 +26,7 @@ export async function runView(visit, name, tab = '') {
   const own = await inGroup({ ...visit, run, trace, groups: [], group: range(visit.query.get('group'))?.[0] || null });
   if (visit.signal.aborted) return null;
   rewrite(runAddress(run.permanent_id, tab, Object.fromEntries(visit.query)));
-  const tabs = Object.entries(TABS).map(([view, [title]]) =>
+  const tabs = Object.entries(TABS).filter(([view]) => view !== 'profile' || view === tab || isRecording(trace)).map(([view, [title]]) =>
     h('a', { href: viewAddress(own, view, { steps: visit.query.get('steps') }), 'aria-current': view === tab && 'page' }, title));
   const warned = trace.health?.findings.some((finding) => finding.affects_answers);
   return [

@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use zstd::bulk::{Compressor, Decompressor};
 
 use self::times::Code;
+use crate::inside::Inside;
 use crate::{ChunkBody, Nanos, Notes, Op, Part, RegionKey, Shape, Step, with_newer_instructions};
 
 /// The version of a chunk that lists its shapes, and of one that has them in columns.
@@ -24,6 +25,8 @@ const IN_COLUMNS: u8 = 3;
 /// The version of a chunk with a report, call paths or measures. Its outline starts with those, each path after
 /// its distance from the last, and then has one of the two versions above.
 const REPORTING: u8 = 4;
+/// The same, with an [`Inside`] after the report.
+const WITH_INSIDE: u8 = 5;
 /// A chunk with more shapes has them in columns.
 const FEW_SHAPES: usize = 1 << 8;
 const ZSTD_LEVEL: i32 = 1;
@@ -41,7 +44,7 @@ const MAX_FIRST_EVENT: u64 = 1 << 48;
 
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
-    #[error("the chunk has format version {0}, and this release reads {LISTED} to {REPORTING}")]
+    #[error("the chunk has format version {0}, and this release reads {LISTED} to {WITH_INSIDE}")]
     Version(u8),
     #[error("the chunk is damaged: {0}")]
     Damaged(&'static str),
@@ -110,14 +113,17 @@ fn encode_columns(columns: Columns<'_>) -> Result<Bytes, TooLarge> {
     let parts: usize = shapes.iter().map(|shape| shape.parts.len()).sum();
     let has_columns = shapes.len() > FEW_SHAPES && parts <= columns::MAX_PARTS;
     let (mut plain, mut version) = (Vec::new(), if has_columns { IN_COLUMNS } else { LISTED });
-    if notes.report.is_some() || !notes.paths.is_empty() || !notes.measures.is_empty() {
+    let has_lists = !notes.paths.is_empty() || !notes.measures.is_empty();
+    if notes.report.is_some() || notes.inside.is_some() || has_lists {
         let mut last = 0;
         let skips = notes
             .paths
             .iter()
             .map(|(at, path)| (at.wrapping_sub(std::mem::replace(&mut last, *at)), path));
-        append(&(&notes.report, Vec::from_iter(skips), &notes.measures, version), &mut plain);
-        version = REPORTING;
+        append(&notes.report, &mut plain);
+        notes.inside.iter().for_each(|inside| append(inside, &mut plain));
+        append(&(Vec::from_iter(skips), &notes.measures, version), &mut plain);
+        version = if notes.inside.is_some() { WITH_INSIDE } else { REPORTING };
     }
     append(&(notes, first_event, origin), &mut plain);
     if has_columns {
@@ -161,11 +167,19 @@ pub(crate) fn decode(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeErr
 }
 
 pub(crate) fn decode_report(bytes: &[u8]) -> Result<Option<crate::RankReport>, DecodeError> {
-    if bytes.first() != Some(&REPORTING) {
+    if !matches!(bytes.first(), Some(&(REPORTING | WITH_INSIDE))) {
         return Ok(None);
     }
     let report = take(&mut unpack(bytes)?.plain.as_slice());
     report.ok_or(DecodeError::Damaged("its report does not parse"))
+}
+
+pub(crate) fn decode_inside(bytes: &[u8]) -> Result<Inside, DecodeError> {
+    if bytes.first() != Some(&WITH_INSIDE) {
+        return Ok(Inside::default());
+    }
+    let head = take::<(Option<crate::RankReport>, _)>(&mut unpack(bytes)?.plain.as_slice());
+    Ok(head.ok_or(DecodeError::Damaged("its samples or its threads do not parse"))?.1)
 }
 
 /// A chunk's sections, with its outline decompressed.
@@ -179,7 +193,7 @@ struct Unpacked<'a> {
 fn unpack(bytes: &[u8]) -> Result<Unpacked<'_>, DecodeError> {
     use DecodeError::Damaged;
     let (&version, rest) = bytes.split_first().ok_or(Damaged("it is empty"))?;
-    if !(LISTED..=REPORTING).contains(&version) {
+    if !(LISTED..=WITH_INSIDE).contains(&version) {
         return Err(DecodeError::Version(version));
     }
     let (sizes, rest) =
@@ -203,11 +217,16 @@ fn decode_columns(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeError>
     use DecodeError::Damaged;
     let Unpacked { mut version, plain, gaps, lengths } = unpack(bytes)?;
     let (mut sequence, mut report, mut paths) = (plain.as_slice(), None, Vec::<(u32, _)>::new());
-    let mut measures = Vec::new();
-    if version == REPORTING {
-        (report, paths, measures, version) = take(&mut sequence)
-            .filter(|&(_, _, _, layout)| layout == LISTED || layout == IN_COLUMNS)
-            .ok_or(Damaged("its report or its call paths do not parse"))?;
+    let (mut measures, mut inside) = (Vec::new(), None);
+    if version >= REPORTING {
+        const UNREADABLE: DecodeError = Damaged("its report, samples or call paths do not parse");
+        report = take(&mut sequence).ok_or(UNREADABLE)?;
+        if version == WITH_INSIDE {
+            inside = Some(take(&mut sequence).ok_or(UNREADABLE)?);
+        }
+        (paths, measures, version) = take(&mut sequence)
+            .filter(|&(_, _, layout)| layout == LISTED || layout == IN_COLUMNS)
+            .ok_or(UNREADABLE)?;
         let mut last = 0u32;
         for (at, _) in &mut paths {
             last = last.wrapping_add(*at);
@@ -250,7 +269,8 @@ fn decode_columns(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeError>
         times::read(gaps, &body.shape, &gap_codes, (&mut body.start, Nanos))?;
     }
     accumulate(origin, &mut body.start, &mut body.end)?;
-    (body.notes, body.first_event) = (Notes { report, paths, measures, ..notes }, first_event);
+    body.notes = Notes { report, paths, measures, inside, ..notes };
+    body.first_event = first_event;
     Ok(())
 }
 

@@ -9,6 +9,7 @@ mod gaps;
 mod hangs;
 mod harmless;
 mod hung_folders;
+pub mod inside;
 mod installed;
 mod jobs;
 mod kept;

@@ -1,5 +1,6 @@
 //! Writes a rank's events after a gap as a rank of its own, with the names that earlier chunks had.
 
+use ripplecast_trace::inside::{Inside, Samples};
 use ripplecast_trace::{
     CallPath, CallSite, ChunkBody, ChunkSink, Event, Measure, RankId, RankWriter, RegionKey,
 };
@@ -60,10 +61,17 @@ impl<S: RankSource> RankPart<'_, S> {
     ) -> Result<(), ImportError> {
         let (mut names, [mut listed, mut sampled]) =
             (self.source.names().clone(), <[Paths; 2]>::default());
+        let mut earlier = Vec::new();
         for number in 0..self.chunks.start {
             if let Some(body) = self.source.chunk(number)? {
                 names.inherit(&body.notes);
                 learn([&mut listed, &mut sampled], &body);
+                let samples = body.notes.inside.into_iter().flat_map(|inside| inside.samples);
+                earlier.extend(samples.filter(|it| !it.places.is_empty()).map(|names| Samples {
+                    gaps_us: Vec::new(),
+                    place_numbers: Vec::new(),
+                    ..names
+                }));
             }
         }
         let mut writer = RankWriter::new(rank, self.outline.host.as_deref().unwrap_or(NAMELESS));
@@ -72,6 +80,7 @@ impl<S: RankSource> RankPart<'_, S> {
         self.outline.clock.iter().for_each(|&sample| writer.clock_sample(sample));
         names.counters.iter().for_each(|(name, amount)| writer.count(name, *amount));
         writer.count(AFTER_GAP, 1);
+        writer.note_inside(Inside { samples: earlier, ..Inside::default() });
         while let Some(body) = self.next_chunk()? {
             learn([&mut listed, &mut sampled], &body);
             regions.extend(body.notes.regions.iter().map(|path| writer.region(path)));
@@ -97,6 +106,9 @@ impl<S: RankSource> RankPart<'_, S> {
                 writer.push(Event { parts, region, ..event }, sink)?;
             }
             let mut notes = body.notes;
+            notes.inside.take().into_iter().for_each(|inside| {
+                writer.note_inside(Inside { start: None, ..*inside });
+            });
             if events.start.is_some() {
                 let passed = std::mem::take(&mut notes);
                 notes.inherit(&passed);

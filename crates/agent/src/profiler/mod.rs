@@ -1,0 +1,197 @@
+//! Samples the main thread about a hundred times a second, for `profile`.
+//!
+//! The kernel copies the running thread's registers at a timer's interrupt, and says where a blocked one
+//! is. So the rank gets no signal, and runs no code for this. All else is done on a thread of the agent,
+//! since reading the rank's files may block.
+
+mod batches;
+mod classify;
+mod ticks;
+
+use std::fs::File;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::time::Duration;
+
+use ripplecast_trace::Nanos;
+use ripplecast_trace::inside::{Activity, MainThread, Samples};
+
+use self::batches::Batches;
+use self::classify::{Classifier, Found};
+use self::ticks::{Tick, Ticks};
+use crate::process::now;
+use crate::sampler::Blocked;
+use crate::watch;
+use crate::wire::Slot;
+
+/// Of the thread's time on a core. Neither this nor the next is round, so as not to keep step with a loop.
+const PERIOD: Nanos = Nanos(9_973_000);
+const LOOK_EVERY: Duration = Duration::from_micros(19_700);
+/// The kernel's buffer holds the ticks of three times as many looks.
+const LOOKS_A_READING: u32 = 5;
+/// Blocked time that no look has met goes to the next that does, up to this.
+const MOST_UNSEEN: Nanos = Nanos(60_000_000);
+/// How long the end of a rank waits for its last samples.
+const LAST_PATIENCE: Duration = Duration::from_millis(500);
+
+pub struct Profiler {
+    finish: Sender<()>,
+    arriving: Receiver<(Option<Samples>, MainThread)>,
+    /// How many events the rank has had, which sets how many samples are kept.
+    events: Arc<AtomicU64>,
+    /// As of the samples that have been taken.
+    pub main_thread: MainThread,
+}
+
+impl Profiler {
+    /// None if the host does not let a user sample its own threads.
+    pub fn start(process: u32, thread: u32, slot: &'static Slot) -> Option<Self> {
+        let ticks = Ticks::open(process, thread, PERIOD)?;
+        let ((finish, finished), (done, arriving)) = (channel(), channel());
+        let events = Arc::new(AtomicU64::new(0));
+        let worker = Worker {
+            settled: now() - ticks.runnable(),
+            blocked_looks: Vec::new(),
+            last_tick: None,
+            ticks,
+            blocked: Blocked::open(process, thread),
+            stat: File::open(format!("/proc/{process}/task/{thread}/stat")).ok(),
+            slot,
+            classifier: Classifier::new(process),
+            batches: Batches::new(PERIOD, now()),
+            events: events.clone(),
+            sums_ns: Sums::default(),
+        };
+        std::thread::Builder::new().spawn(move || worker.run(&finished, &done)).ok()?;
+        Some(Self { finish, arriving, events, main_thread: MainThread::default() })
+    }
+
+    pub fn note_events(&self, events: u64) {
+        self.events.store(events, Relaxed);
+    }
+
+    /// The samples that are ready. After the last time there are no more.
+    pub fn take(&mut self, is_last: bool) -> Vec<Samples> {
+        let mut all = Vec::from_iter(self.arriving.try_iter());
+        if is_last && self.finish.send(()).is_ok() {
+            all.extend(std::iter::from_fn(|| self.arriving.recv_timeout(LAST_PATIENCE).ok()));
+        }
+        self.main_thread = all.last().map_or(self.main_thread, |last| last.1);
+        all.into_iter().filter_map(|(samples, _)| samples).collect()
+    }
+}
+
+/// As in a [`MainThread`].
+#[derive(Default)]
+struct Sums {
+    working: i64,
+    spinning: i64,
+    in_mpi: i64,
+    joining: i64,
+    blocked: i64,
+}
+
+impl Sums {
+    fn in_ms(&self) -> MainThread {
+        let ms = |ns: i64| (ns / 1_000_000) as u32;
+        MainThread {
+            working_ms: ms(self.working),
+            spinning_ms: ms(self.spinning),
+            in_mpi_ms: ms(self.in_mpi),
+            joining_ms: ms(self.joining),
+            blocked_ms: ms(self.blocked),
+        }
+    }
+}
+
+struct Worker {
+    ticks: Ticks,
+    blocked: Blocked,
+    stat: Option<File>,
+    slot: &'static Slot,
+    classifier: Classifier,
+    batches: Batches,
+    events: Arc<AtomicU64>,
+    sums_ns: Sums,
+    /// Since the last reading. One within MPI has found nothing.
+    blocked_looks: Vec<(Nanos, Option<Found>)>,
+    /// The time less the thread's runnable time, as far as samples stand for its being blocked.
+    settled: Nanos,
+    last_tick: Option<Found>,
+}
+
+impl Worker {
+    fn run(mut self, finished: &Receiver<()>, done: &Sender<(Option<Samples>, MainThread)>) {
+        for looks in 1u32.. {
+            let is_last = finished.recv_timeout(LOOK_EVERY) != Err(RecvTimeoutError::Timeout);
+            let at = now();
+            if let Some(found) = self.look(at) {
+                self.blocked_looks.push((at, found));
+            }
+            if is_last || looks % LOOKS_A_READING == 0 {
+                self.read_ticks();
+                self.settle_looks();
+                let samples = self.batches.close(at, self.events.load(Relaxed), is_last);
+                if done.send((samples, self.sums_ns.in_ms())).is_err() || is_last {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// None unless the thread is blocked.
+    fn look(&mut self, at: Nanos) -> Option<Option<Found>> {
+        let is_computing = self.slot.is_computing(at);
+        if self.blocked.is_allowed() {
+            return match is_computing {
+                true => self.blocked.capture().map(|state| self.classifier.classify(&state)),
+                false => self.blocked.place().map(|_| None),
+            };
+        }
+        let activity = match watch::read(self.stat.as_ref(), &mut [0; 512]).bytes().next()? {
+            b'D' => Activity::FileIo,
+            b'S' => Activity::Sleeping,
+            _ => return None,
+        };
+        Some(is_computing.then(|| Found::nowhere(activity)))
+    }
+
+    /// The kernel's counts say how long the thread was blocked, and the looks only where.
+    fn settle_looks(&mut self) {
+        let (due, looks) = (now() - self.ticks.runnable(), self.blocked_looks.len() as i64);
+        let weight = Nanos((due - self.settled).0 / looks.max(1)).clamp(Nanos::ZERO, MOST_UNSEEN);
+        self.settled = (self.settled + Nanos(weight.0 * looks)).max(due - MOST_UNSEEN);
+        for (at, found) in self.blocked_looks.drain(..).filter_map(|(at, found)| Some((at, found?)))
+        {
+            *match found.activity {
+                Activity::ThreadWait => &mut self.sums_ns.joining,
+                _ => &mut self.sums_ns.blocked,
+            } += weight.0;
+            self.batches.add(at, weight, found);
+        }
+    }
+
+    fn read_ticks(&mut self) {
+        let Self { ticks, classifier, batches, sums_ns, last_tick, .. } = self;
+        ticks.read(|Tick { at, weight, state, hidden, were_for_files }| {
+            let found = classifier.classify(&state);
+            *match found.as_ref().map(|found| found.activity) {
+                None => &mut sums_ns.in_mpi,
+                Some(Activity::ThreadWait) => &mut sums_ns.spinning,
+                Some(_) => &mut sums_ns.working,
+            } += PERIOD.0;
+            // Hidden ticks between two of one function at one activity are taken for the same.
+            let before = std::mem::replace(last_tick, found.clone());
+            let around =
+                before.filter(|before| found.as_ref().is_some_and(|it| it.is_like(before)));
+            let in_kernel = match (around, were_for_files) {
+                (Some(found), _) if were_for_files == (found.activity == Activity::FileIo) => found,
+                (_, true) => Found::nowhere(Activity::FileIo),
+                (_, false) => Found::nowhere(Activity::Kernel),
+            };
+            hidden.into_iter().for_each(|at| batches.add(at, weight, in_kernel.clone()));
+            found.into_iter().for_each(|found| batches.add(at, weight, found));
+        });
+    }
+}

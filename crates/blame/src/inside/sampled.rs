@@ -1,0 +1,180 @@
+//! Splits compute blocks' times among the places at which their samples found the rank.
+//!
+//! The blocks' times are exact, and samples only say how to divide them. A long block goes by its own samples.
+//! The short blocks of a region go together by all of theirs, those on the critical path apart from the others.
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use ripplecast_trace::inside::{Activity, Code, Inside, ThreadTotals};
+use ripplecast_trace::{ChunkBody, DecodeError, Nanos, Op, RankId, RegionKey};
+use rustc_hash::FxHashMap;
+
+use super::Recording;
+use crate::{BlameError, Result};
+
+/// A block is long from so many periods of sampling.
+const LONG_PERIODS: i64 = 2;
+/// Samples stand for at most so many times their periods. Any more time is unsampled.
+const MOST_STRETCH: i64 = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    pub code: Arc<Code>,
+    pub activity: Activity,
+    pub line: u32,
+}
+
+/// The blocks of one region that are on the critical path, or those that are not.
+#[derive(Debug)]
+pub struct Blocks<P = Place> {
+    /// Of all of them, and of those that are short.
+    pub ns: i64,
+    short_ns: i64,
+    pub samples: u64,
+    /// By place: its time in long blocks, and the periods of its samples in short ones.
+    places_ns: BTreeMap<P, [i64; 2]>,
+}
+
+impl<P> Default for Blocks<P> {
+    fn default() -> Self {
+        Self { ns: 0, short_ns: 0, samples: 0, places_ns: BTreeMap::new() }
+    }
+}
+
+fn part_of(ns: i64, part: i64, whole: i64) -> i64 {
+    (i128::from(ns) * i128::from(part) / i128::from(whole.max(1))) as i64
+}
+
+impl Blocks<u32> {
+    fn add(&mut self, length_ns: i64, samples: &[Sample]) {
+        (self.ns, self.samples) = (self.ns + length_ns, self.samples + samples.len() as u64);
+        let is_long = samples.first().is_some_and(|it| length_ns >= LONG_PERIODS * it.period_ns);
+        let periods_ns = samples.iter().map(|it| it.period_ns).sum::<i64>();
+        self.short_ns += if is_long { 0 } else { length_ns };
+        for sample in samples {
+            let [long_ns, short_ns] = self.places_ns.entry(sample.place).or_default();
+            match is_long {
+                true => {
+                    let sampled_ns = length_ns.min(MOST_STRETCH * periods_ns);
+                    *long_ns += part_of(sampled_ns, sample.period_ns, periods_ns);
+                }
+                false => *short_ns += sample.period_ns,
+            }
+        }
+    }
+}
+
+impl Blocks {
+    fn merge<P>(&mut self, other: Blocks<P>, place_of: impl Fn(P) -> Place) {
+        (self.ns, self.short_ns) = (self.ns + other.ns, self.short_ns + other.short_ns);
+        self.samples += other.samples;
+        for (place, [long_ns, short_ns]) in other.places_ns {
+            let sums_ns = self.places_ns.entry(place_of(place)).or_default();
+            *sums_ns = [sums_ns[0] + long_ns, sums_ns[1] + short_ns];
+        }
+    }
+
+    /// Each place's time. They add up to `ns` less what is unsampled.
+    pub fn times_ns(&self) -> impl Iterator<Item = (&Place, i64)> {
+        let periods_ns = self.places_ns.values().map(|sums_ns| sums_ns[1]).sum::<i64>();
+        let sampled_ns = self.short_ns.min(MOST_STRETCH * periods_ns);
+        self.places_ns.iter().map(move |(place, &[long_ns, short_ns])| {
+            (place, long_ns + part_of(sampled_ns, short_ns, periods_ns))
+        })
+    }
+}
+
+/// What some ranks' samples say.
+#[derive(Debug, Default)]
+pub struct Sampled {
+    /// By region, and by whether they are on the critical path.
+    pub blocks: BTreeMap<(RegionKey, bool), Blocks>,
+    pub threads: Vec<(RankId, ThreadTotals)>,
+}
+
+struct Sample {
+    at: Nanos,
+    period_ns: i64,
+    place: u32,
+}
+
+fn damaged(rank: RankId) -> impl Fn(DecodeError) -> BlameError {
+    move |error| BlameError::Invalid(format!("on rank {rank}, {error}"))
+}
+
+impl Sampled {
+    /// Of a rank's `events`. The `critical` ones ascend.
+    pub fn of_rank(
+        recording: &dyn Recording,
+        rank: RankId,
+        (events, mut critical): (Range<u64>, &[RangeInclusive<u64>]),
+    ) -> Result<Self> {
+        let (mut code, mut places) = (FxHashMap::default(), FxHashMap::default());
+        let (mut samples, mut threads) = (Vec::new(), None);
+        recording.each_chunk(rank, &mut |bytes| {
+            let inside = Inside::in_chunk(bytes).map_err(damaged(rank))?;
+            threads = inside.threads.or(threads.take());
+            for batch in inside.samples {
+                let period_ns = 1000 * i64::from(batch.period_us.min(10_000_000));
+                samples.extend(batch.each().map(|(at, place)| Sample { at, period_ns, place }));
+                code.extend(
+                    (batch.first_code..=u32::MAX).zip(batch.code.into_iter().map(Arc::new)),
+                );
+                places.extend((batch.first_place..=u32::MAX).zip(batch.places));
+            }
+            Ok(())
+        })?;
+        samples.sort_by_key(|sample| sample.at);
+        let (mut ahead, mut body) = (&samples[..], ChunkBody::default());
+        let mut sums = FxHashMap::<_, Blocks<u32>>::default();
+        recording.each_chunk(rank, &mut |bytes| {
+            body.decode_from(bytes).map_err(damaged(rank))?;
+            let numbered = (body.first_event..).zip(body.events());
+            for (number, block) in
+                numbered.filter(|it| it.1.op == Op::Compute && events.contains(&it.0))
+            {
+                let before = |time| move |sample: &&Sample| sample.at < time;
+                ahead = &ahead[ahead.iter().take_while(before(block.start)).count()..];
+                let own = &ahead[..ahead.iter().take_while(before(block.end)).count()];
+                critical = &critical[critical.iter().take_while(|it| *it.end() < number).count()..];
+                let is_critical = critical.first().is_some_and(|it| it.contains(&number));
+                sums.entry((block.region, is_critical))
+                    .or_default()
+                    .add((block.end - block.start).0, own);
+            }
+            Ok(())
+        })?;
+        // A spool that was kept within a limit may have dropped the chunk with a name.
+        let place_of = |number: u32| {
+            let place = places.get(&number);
+            Place {
+                code: place.and_then(|it| code.get(&it.code)).cloned().unwrap_or_default(),
+                activity: place.map_or(Activity::Compute, |it| it.activity),
+                line: place.map_or(0, |it| it.line),
+            }
+        };
+        let mut all =
+            Self { threads: Vec::from_iter(threads.map(|it| (rank, it))), ..Self::default() };
+        for (key, mut own) in sums {
+            // Other ranks' samples say nothing of one that has none.
+            own.short_ns *= i64::from(!samples.is_empty());
+            all.blocks.entry(key).or_default().merge(own, place_of);
+        }
+        Ok(all)
+    }
+
+    /// Keeps the threads of only the `most` ranks that waited longest for a core.
+    pub fn merged(mut self, other: Self, most: usize) -> Self {
+        for (key, own) in other.blocks {
+            self.blocks.entry(key).or_default().merge(own, |place| place);
+        }
+        self.threads.extend(other.threads);
+        let queued_ms =
+            |it: &ThreadTotals| it.each.iter().map(|it| i64::from(it.queued_ms)).sum::<i64>();
+        self.threads.sort_by_cached_key(|(rank, totals)| (-queued_ms(totals), *rank));
+        self.threads.truncate(most);
+        self
+    }
+}

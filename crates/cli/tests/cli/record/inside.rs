@@ -1,0 +1,230 @@
+//! What the recorder sees inside ranks: their threads and cores, their code, and their start.
+
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use super::{MPIS, PROGRAMS, RECORDER, compile, launcher};
+use crate::support::{Site, int, succeeded};
+
+/// Records each of some traces' names with its arguments, unless the MPI is missing.
+fn record(site: &Site, (mpi, wrapper): (&str, &str), program: &str, jobs: &[(&str, &str)]) -> bool {
+    let (source, include) = (format!("{PROGRAMS}/{program}.c"), format!("-I{RECORDER}/include"));
+    // Lines must be found in any of a program's files.
+    std::fs::write(site.path("first.c"), "int first(void) { return 1; }").unwrap();
+    let arguments = ["-g", "-fopenmp", "first.c", &source, &include, "-o", program];
+    compile(site, &format!("/usr/bin/mpicc.{mpi}"), &arguments) && {
+        let launcher = launcher(mpi, if program == "timed" { 4 } else { 2 });
+        for (name, words) in jobs {
+            let line = format!("record --name {name} -- {wrapper}{launcher} ./{program} {words}");
+            site.text(line.trim_end());
+        }
+        true
+    }
+}
+
+/// The traces `bound`, `late` and `timed`, for the tests of other clients.
+pub fn record_examples(site: &Site) -> bool {
+    record(site, ("openmpi", ""), "hybrid", &[("bound", "bound"), ("late", "late")])
+        && record(site, ("openmpi", ""), "timed", &[("timed", "")])
+}
+
+fn list(value: &Value) -> &[Value] {
+    value.as_array().unwrap()
+}
+
+#[test]
+fn threads_on_one_core_are_found_with_their_binding_and_priced_by_their_flags() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if !record(&site, (mpi, ""), "hybrid", &[("bound", "bound"), ("free", "free")]) {
+            continue;
+        }
+        let diagnosis = site.json("diagnose bound");
+        let (finding, total_ns) = (&diagnosis["findings"][0], int(&diagnosis["total_ns"]));
+        assert_eq!(
+            [&finding["cause"], &finding["ranks"]],
+            [&json!("shared-core"), &json!([0, 1])],
+            "{diagnosis}"
+        );
+        assert_eq!(diagnosis["exclude"], json!([]));
+        assert_eq!(list(&finding["binding"]).iter().map(|it| int(&it["threads"])).sum::<i64>(), 6);
+        for rank in list(&site.json("profile bound")["threads"]) {
+            let shared = list(&finding["binding"])
+                .iter()
+                .find(|it| list(&it["ranks"]).contains(&rank["rank"]));
+            let busy =
+                list(&rank["threads"]).iter().filter(|it| it["cores"] == shared.unwrap()["cores"]);
+            assert_eq!(busy.count(), 3, "{rank}");
+        }
+        let flags =
+            Vec::from_iter(list(&finding["scenario"]).iter().map(|it| it.as_str().unwrap()));
+        let mended = site.json(&format!("run bound {}", flags.join(" ")));
+        assert_eq!(total_ns - int(&mended["total_ns"]), int(&finding["gain_ns"]));
+        let has_it = |line: &str| {
+            list(&site.json(line)["findings"]).iter().any(|it| it["kind"] == "binding")
+        };
+        assert!(has_it("diagnose bound --steps 10..20"));
+        assert!(!has_it(&format!("diagnose {}", mended["run"].as_str().unwrap())));
+        let has_room = std::thread::available_parallelism().unwrap().get() >= 6;
+        assert!(!has_room || !has_it("diagnose free"));
+    }
+}
+
+/// Hosts hide the kernel's own time from a user, but not from root.
+fn without_privileges() -> &'static str {
+    match rustix::process::geteuid().is_root() && Path::new("/usr/bin/setpriv").exists() {
+        true => "setpriv --bounding-set -all --inh-caps=-all ",
+        false => "",
+    }
+}
+
+#[test]
+fn the_profile_of_the_critical_path_agrees_with_the_programs_own_timers() {
+    for how in MPIS.into_iter().zip(["", without_privileges()]) {
+        let site = Site::embedded();
+        if !record(&site, how, "timed", &[("t", "")]) {
+            continue;
+        }
+        let profile = site.json("profile t");
+        let (functions, path_ns) = (list(&profile["functions"]), int(&profile["path_ns"]));
+        let timers: Value =
+            serde_json::from_slice(&std::fs::read(site.path("timers.json")).unwrap()).unwrap();
+        let named = |name: &'static str| functions.iter().filter(move |it| it["function"] == name);
+        let agrees = |ns: i64, names: &[&str]| {
+            let timed_ns =
+                names.iter().map(|&name| 1e9 * timers[name].as_f64().unwrap()).sum::<f64>();
+            assert!(
+                (ns as f64 - timed_ns).abs() < 0.08 * path_ns as f64,
+                "{names:?} {timers} {profile}"
+            );
+        };
+        for name in ["physics", "dot", "stencil", "late_steps", "nap"] {
+            agrees(named(name).map(|it| int(&it["critical_ns"])).sum(), &[name]);
+            assert!(named(name).count() > 0, "{name} {profile}");
+        }
+        agrees(int(&profile["file_io_ns"]), &["print_field", "write_restart"]);
+        let activity = |name| named(name).next().unwrap()["activity"].as_str().unwrap();
+        assert_eq!(
+            ["physics", "print_field", "nap"].map(activity),
+            ["compute", "file_io", "sleeping"]
+        );
+        let physics = named("physics").next().unwrap();
+        let source = std::fs::read_to_string(physics["file"].as_str().unwrap()).unwrap();
+        assert!(
+            source
+                .lines()
+                .nth(int(&physics["line"]) as usize - 1)
+                .unwrap()
+                .ends_with("/* physics */")
+        );
+        // A flat profile would lead with it.
+        let slack = named("in_the_slack").next().unwrap();
+        assert!(
+            int(&slack["total_ns"]) > int(&physics["total_ns"])
+                && 10 * int(&slack["critical_ns"]) < path_ns
+        );
+        let sum_ns = functions.iter().map(|it| int(&it["critical_ns"])).sum::<i64>();
+        assert_eq!(sum_ns + int(&profile["mpi_ns"]) + int(&profile["unsampled_ns"]), path_ns);
+        assert_eq!(int(&site.json("waits t")["critical_path"]["length_ns"]), path_ns);
+
+        let has_late =
+            |steps| site.text(&format!("profile t --steps {steps}")).contains("late_steps");
+        assert_eq!(["1..40", "41..60"].map(has_late), [false, true]);
+        // With the first rank's work out of the way, the others' is on the path.
+        let faster = site.json("run t --slow-compute rank=0,by=-99%");
+        let faster = site.json(&format!("profile {}", faster["run"].as_str().unwrap()));
+        assert_eq!(faster["functions"][0]["function"], "in_the_slack");
+    }
+}
+
+#[test]
+fn start_up_counts_from_the_processes_start_and_a_diff_has_its_regions() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if !record(&site, (mpi, ""), "hybrid", &[("prompt", "free"), ("late", "late")]) {
+            continue;
+        }
+        let diagnosis = site.json("diagnose late --start-up");
+        let find = |is_it: &dyn Fn(&Value) -> bool| {
+            list(&diagnosis["findings"]).iter().find(|it| is_it(it)).unwrap()
+        };
+        let early = find(&|it| it["text"].as_str().unwrap().contains("before it called MPI_Init"));
+        assert!(early["ranks"] == json!([1]) && int(&early["gain_ns"]) >= 1_500_000_000, "{early}");
+        assert!(int(&diagnosis["total_ns"]) >= 2_200_000_000, "{diagnosis}");
+        let reading = find(&|it| it["region"] == "read_grid");
+        let flags =
+            Vec::from_iter(list(&reading["scenario"]).iter().map(|it| it.as_str().unwrap()));
+        let change =
+            &site.json(&format!("run late {}", flags.join(" ")))["against_recording"]["total"];
+        assert_eq!(
+            (&reading["ranks"], -int(&change["change_ns"])),
+            (&json!([0]), int(&reading["gain_ns"]))
+        );
+        assert_eq!(site.json("profile late --start-up")["functions"][0]["activity"], "sleeping");
+
+        let start_up = &site.json("diff prompt late")["start_up"];
+        let sum =
+            |side: &str| list(&start_up["regions"]).iter().map(|it| int(&it[side])).sum::<i64>();
+        assert_eq!(
+            [sum("old_ns"), sum("new_ns")],
+            [int(&start_up["old_ns"]), int(&diagnosis["total_ns"])]
+        );
+        for (name, least_ns) in [("(before MPI_Init)", 1_500_000_000), ("read_grid", 700_000_000)] {
+            let region = list(&start_up["regions"]).iter().find(|it| it["region"] == name).unwrap();
+            assert!(
+                int(&region["new_ns"]) >= least_ns && 2 * int(&region["old_ns"]) < least_ns,
+                "{region}"
+            );
+        }
+    }
+}
+
+#[test]
+fn traces_without_samples_or_a_start_say_so() {
+    let site = Site::cluster(3);
+    let spool = format!("{}/tests/cli/record/spools/0.6.0", env!("CARGO_MANIFEST_DIR"));
+    succeeded(
+        "cp",
+        Command::new("cp").args(["-r", &spool]).arg(site.path("old")).output().unwrap(),
+    );
+    site.text("import old --name old");
+    site.text("generate ring --name ring --ranks 8 --steps 10");
+    let profile = site.json("profile old");
+    assert_eq!(int(&profile["mpi_ns"]) + int(&profile["unsampled_ns"]), int(&profile["path_ns"]));
+    assert!(
+        list(&profile["functions"]).is_empty()
+            && profile["notes"][0].as_str().unwrap().contains("no samples")
+    );
+    assert!(site.error("profile ring").contains("`ripplecast record`"));
+    for trace in ["old", "ring"] {
+        assert!(
+            site.text(&format!("diagnose {trace} --start-up"))
+                .contains("does not tell when its processes started")
+        );
+    }
+    let both = [("start_up", "true"), ("steps", "2..3")];
+    for question in ["diagnose", "profile"] {
+        let error =
+            site.client().get::<Value>(&format!("/v1/runs/old/{question}"), &both).unwrap_err();
+        assert_eq!(error.kind, ripplecast_api::ErrorKind::Invalid);
+    }
+}
+
+#[test]
+fn a_host_that_allows_no_samples_still_has_its_threads_counted() {
+    let site = Site::embedded();
+    let source = format!("{PROGRAMS}/no_samples.c");
+    if compile(&site, "/usr/bin/cc", &[&source, "-o", "no_samples"])
+        && record(&site, ("mpich", "./no_samples "), "hybrid", &[("t", "bound")])
+    {
+        let profile = site.json("profile t");
+        assert!(
+            profile["notes"][0].as_str().unwrap().starts_with("2 ranks could not be sampled"),
+            "{profile}"
+        );
+        assert_eq!((list(&profile["functions"]).len(), list(&profile["threads"]).len()), (0, 2));
+        assert_eq!(site.json("diagnose t")["findings"][0]["cause"], "shared-core");
+    }
+}

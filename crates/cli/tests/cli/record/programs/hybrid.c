@@ -1,0 +1,37 @@
+/* Three threads a rank share each step's work. With "bound" they have one core, and with "late" rank 1 comes late to MPI. */
+#define _GNU_SOURCE
+#include <mpi.h>
+#include <sched.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+#include "ripplecast.h"
+
+__attribute__((noipa)) static void work(long rounds) {
+    for (volatile long round = 0; round < rounds; round++) {}
+}
+
+int main(int argc, char **argv) {
+    int rank, given, is_late = !strcmp(argv[1], "late");
+    const char *launched = getenv("PMIX_RANK") ? getenv("PMIX_RANK") : getenv("PMI_RANK");
+    if (is_late && atoi(launched) == 1) usleep(1500000);
+    MPI_Init_thread(&argc, &argv, MPI_THREAD_FUNNELED, &given);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    if (!strcmp(argv[1], "bound")) {
+        cpu_set_t one;
+        CPU_ZERO(&one);
+        CPU_SET(sched_getcpu(), &one);
+        sched_setaffinity(0, sizeof one, &one);
+    }
+    ripplecast_enter("read_grid");
+    if (is_late && rank == 0) usleep(700000);
+    ripplecast_leave();
+    MPI_Barrier(MPI_COMM_WORLD);
+    for (int step = 0; step < 30; step++) {
+        ripplecast_next_step();
+#pragma omp parallel num_threads(3)
+        work(8000000);
+        MPI_Barrier(MPI_COMM_WORLD);
+    }
+    return MPI_Finalize();
+}
