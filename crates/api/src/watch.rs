@@ -3,9 +3,19 @@
 use ripplecast_trace::{Nanos, Step};
 use ripplecast_wire::{Finding, Hang};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::RunId;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct WatchQuery {
+    /// The longest to wait, up to 60,000. After it the reply shows the progress so far.
+    pub wait_ms: Option<u64>,
+    /// The `step` of the last reply. A server that has taken the job over since then judges the steps after it.
+    #[param(value_type = Option<u32>)]
+    pub after_step: Option<Step>,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -33,7 +43,7 @@ pub struct Trend {
     pub judged: StepSpan,
     /// The steps before those, if there are any.
     pub before: Option<StepSpan>,
-    /// All steps, in up to 120 spans of about equally many.
+    /// All steps, in up to 120 spans. Those that no look has had begin as one span, which is soon divided.
     pub history: Vec<StepSpan>,
 }
 
@@ -59,7 +69,7 @@ pub struct JobStatus {
     pub state: JobState,
     /// The status in a few sentences.
     pub answer: String,
-    /// The last step that was judged.
+    /// The last step that was judged, or that has been like the judged ones.
     pub step: Option<Step>,
     /// Whether the steps are the rounds of a loop found so far, which may lie within the job's own steps.
     #[serde(default)]
@@ -68,7 +78,8 @@ pub struct JobStatus {
     /// findings, and for those from an excerpt, which is not kept.
     pub snapshot: Option<String>,
     pub run: Option<RunId>,
-    /// The first and last step that such an excerpt leaves out. The judged steps are compared with those before them.
+    /// The first and last step that such an excerpt leaves out. The judged steps are compared with those before them,
+    /// and a long one with a few of its likes among them.
     #[serde(default)]
     pub omitted: Option<[Step; 2]>,
     /// How far the findings lag behind the job. Before the first, how long the trace has been open.
@@ -87,6 +98,10 @@ pub struct JobStatus {
     pub lost_ns: Nanos,
     /// As `diagnose` gives them for the judged steps. The first is a hang if the last reports show one.
     pub findings: Vec<Finding>,
+    /// So many of them, after any hang, are of a wide job's later steps. They come from sums of each rank's
+    /// compute, and have estimated gains and no `scenario`.
+    #[serde(default)]
+    pub early_findings: u32,
     pub exclude: Vec<String>,
     /// Null unless the state is `stuck`.
     pub stuck: Option<Standstill>,

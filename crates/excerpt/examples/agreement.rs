@@ -1,4 +1,4 @@
-//! Compares the faults in the smallest excerpts of the judge's random programs with those in snapshots: `agreement FIRST_SEED SEEDS`.
+//! Compares the faults in the smallest excerpts, and in their sums, of the judge's random programs with those in snapshots: `agreement FIRST_SEED SEEDS`.
 
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/excerpt/support.rs"]
@@ -8,57 +8,70 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 
 use rayon::prelude::*;
-use ripplecast_blame::answer::Diagnosis;
+use ripplecast_blame::answer::Finding;
+use ripplecast_excerpt::Error as Unsuited;
 use ripplecast_judge::Case;
 
 use self::support::{Saved, faults, spliced};
 
 /// The ranks that faults name. None stands for most ranks.
-fn blamed(diagnosis: &Diagnosis) -> BTreeSet<Option<u32>> {
-    let faults = diagnosis.findings.iter().filter(|finding| finding.kind.is_fault());
+fn blamed(findings: &[Finding]) -> BTreeSet<Option<u32>> {
+    let faults = findings.iter().filter(|finding| finding.kind.is_fault());
     let ranks = faults.flat_map(|it| {
         it.ranks.iter().map(|rank| Some(rank.0)).chain(it.ranks.is_empty().then_some(None))
     });
     ranks.collect()
 }
 
+fn outcome(own: &[Finding], other: &[Finding]) -> &'static str {
+    match (blamed(own), blamed(other)) {
+        (ranks, _) if faults(own) == faults(other) && ranks.is_empty() => "no fault in either",
+        _ if faults(own) == faults(other) => "the same faults",
+        (own, other) if own == other => "the same ranks, with another kind or region",
+        (own, other) if own.is_subset(&other) => "fewer ranks",
+        _ => "other ranks",
+    }
+}
+
 fn compare(seed: u64) -> Vec<String> {
     let case = Case::simulated(seed);
     let job =
         Saved::of(&case.disturbed.table.import().expect("the judge's tables are sound"), |_, _| {});
-    let compare = |first: u32| {
-        let found = match job.examine(&spliced(first..first + 12)) {
-            Ok(found) => found,
-            Err(error) => {
-                return format!(
-                    "unsuited: {:.40}",
-                    error.to_string().replace(char::is_numeric, "")
-                );
-            }
-        };
-        let (excerpt, Some(snapshot)) = (&found.diagnosis, &job.diagnose_snapshot(&found)) else {
-            return "the snapshot ends earlier".into();
-        };
-        let outcome = match (blamed(excerpt), blamed(snapshot)) {
-            (own, _) if faults(excerpt) == faults(snapshot) && own.is_empty() => {
-                return "no fault in either".into();
-            }
-            _ if faults(excerpt) == faults(snapshot) => return "the same faults".into(),
-            (own, other) if own == other => "the same ranks, with another kind or region",
-            (own, other) if own.is_subset(&other) => "fewer ranks in the excerpt",
-            _ => "other ranks in the excerpt",
-        };
-        println!(
-            "{seed}, from step {first}: {outcome}. {:?}\n  {:?}",
-            case.fault, case.program.features
-        );
-        for (name, diagnosis) in [("excerpt", excerpt), ("snapshot", snapshot)] {
-            let faults = diagnosis.findings.iter().filter(|finding| finding.kind.is_fault());
-            faults.for_each(|it| println!("  {name}: {:.200}", it.text));
-        }
-        outcome.into()
+    let unsuited = |error: Unsuited| {
+        format!("unsuited: {:.40}", error.to_string().replace(char::is_numeric, ""))
     };
-    (16..case.program.groups[0].steps.saturating_sub(13)).step_by(12).take(6).map(compare).collect()
+    let compare = |first: u32| {
+        let selection = spliced(first..first + 12);
+        let (found, way) = match job.examine(&selection) {
+            Err(Unsuited::Crossing) => (job.examine_as(&job.walked(None), &selection), "walked"),
+            found => (found, "excerpt"),
+        };
+        let found = match found {
+            Ok(found) => found,
+            Err(error) => return vec![unsuited(error)],
+        };
+        let Some(snapshot) = job.diagnose_snapshot(&found) else {
+            return vec!["the snapshot ends earlier".into()];
+        };
+        let show = |way: &str, own: &[Finding]| {
+            let outcome = outcome(own, &snapshot.findings);
+            if outcome == "other ranks" || way != "sums" && outcome == "fewer ranks" {
+                println!("{seed}, from step {first}: {outcome}. {:?}", case.fault);
+                for (name, findings) in [(way, own), ("snapshot", &snapshot.findings)] {
+                    let faults = findings.iter().filter(|finding| finding.kind.is_fault());
+                    faults.for_each(|it| println!("  {name}: {:.200}", it.text));
+                }
+            }
+            format!("{way}: {outcome}")
+        };
+        let sums = match job.examine_sums(&selection) {
+            Ok(early) => show("sums", &early.findings),
+            Err(error) => format!("sums: {}", unsuited(error)),
+        };
+        vec![show(way, &found.diagnosis.findings), sums]
+    };
+    let firsts = (16..case.program.groups[0].steps.saturating_sub(13)).step_by(12).take(6);
+    firsts.flat_map(compare).collect()
 }
 
 fn main() -> Result<(), Box<dyn Error>> {

@@ -33,7 +33,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let selection = pilot.select(spec.ranks, None, Some(Step(unjudged.parse()?)))?;
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).thread_name(|_| "look".into());
     let (pool, began) = (pool.build()?, ProcessTime::now());
-    let excerpt = job.cut(&selection)?;
+    let excerpt = job.cut(&*job, &selection)?;
     let (cutting, bytes) = (began.elapsed(), excerpt.iter().map(|it| it.bytes()).sum::<usize>());
     let found = pool.install(|| examine(job.clone(), &job.header, &selection, excerpt))?;
     let events = selection.events(spec.ranks) as f64;
@@ -45,5 +45,14 @@ fn main() -> Result<(), Box<dyn Error>> {
         bytes as f64 / events,
     );
     found.diagnosis.findings.iter().for_each(|it| println!("  {:?}: {}", it.kind, it.text));
+    let began = ProcessTime::now();
+    job.tally(selection.judged.clone().unwrap_or_default());
+    let tallying = began.elapsed();
+    let early = pool.install(|| job.examine_sums(&selection))?;
+    println!(
+        "A tally of the judged steps: {tallying:.2?}. The sums: {:.2?}",
+        began.elapsed() - tallying
+    );
+    early.findings.iter().for_each(|it| println!("  {:?}: {}", it.kind, it.text));
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use ripplecast_blame::answer::{Diagnosis, Finding, Interval, StepTime};
 use ripplecast_blame::{Run, Summary};
-use ripplecast_graph::{BuildError, MemoryGraph, Tuning, build_snapshot};
+use ripplecast_graph::{BuildError, MemoryGraph, build_snapshot_with_steps};
 use ripplecast_sim::{Protocol, Scenario};
 use ripplecast_tile::GraphPlan;
 use ripplecast_trace::{Chunk, ChunkBody, ChunkSink, MemoryTrace, Nanos, Step, TraceHeader};
@@ -23,12 +23,15 @@ const MOST_STEPS_APART: i64 = 4;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Examination {
     /// Those of the main group. From `first_judged` on, they are the ones that `diagnosis` is about.
+    /// An excerpt's are on the job's clock, and one that follows omitted steps begins where those do.
     pub steps: Vec<StepTime>,
     pub first_judged: usize,
     /// Steps beside the judged ones that are long at a fixed period, and were set aside.
     pub periodic: Vec<Step>,
     /// It has only the ranks' nodes and step groups, and whether the steps were found.
     pub plan: GraphPlan,
+    /// Whether any rank's clock was compared with the job's.
+    pub is_compared: bool,
     pub diagnosis: Diagnosis,
 }
 
@@ -78,19 +81,21 @@ pub fn examine(
     ranks: Vec<RankExcerpt>,
 ) -> Result<Examination> {
     assert_eq!(ranks.len(), header.ranks as usize, "an excerpt has all ranks");
-    // Nothing would show it if such a message had been received in the omitted steps.
-    if ranks.iter().flat_map(|rank| &rank.seam).fold(0, |sum, it| it.balance.wrapping_add(sum)) != 0
-    {
-        return Err(Error::Unsuited("its messages cross from step to step".into()));
+    if ranks.iter().any(|rank| rank.seams.len() != selection.omitted.len()) {
+        return Err(Error::Unsuited("some ranks lack the first steps".into()));
     }
-    let omitted = ranks.iter().map(|rank| rank.seam.as_ref().map_or(0..0, |it| it.events.clone()));
-    let omitted = omitted.collect();
+    check_balance(selection, &ranks)?;
+    let omitted = |rank: &RankExcerpt| rank.seams.iter().map(|it| it.events.clone()).collect();
+    let omitted = ranks.iter().map(omitted).collect();
+    let is_compared = ranks.iter().any(|rank| rank.is_compared);
     let left = || ranks.iter().filter_map(|rank| rank.left);
     let end_spread =
         left().max().zip(left().min()).map_or(Nanos::ZERO, |(last, first)| last - first);
-    let (trace, widest_gap) = join(header, ranks)?;
-    let is_spliced = selection.omitted.is_some();
-    let graph = build_snapshot(&trace, Tuning::default()).map_err(|error| match error {
+    let Joined { trace, shifts, widest_gap } = join(header, selection.omitted.len(), ranks)?;
+    let is_spliced = !selection.omitted.is_empty();
+    // Where steps are selected, the holders have marked them.
+    let choice = selection.choice.clone().filter(|_| selection.judged.is_none());
+    let mut graph = build_snapshot_with_steps(&trace, choice).map_err(|error| match error {
         BuildError::Refused { cause, cure } if !is_spliced => Error::Refused { cause, cure },
         error => Error::Unsuited(error.to_string()),
     })?;
@@ -98,17 +103,20 @@ pub fn examine(
     if is_spliced {
         check_seam(&graph)?;
     }
-    let graph = ripplecast_sim::MemoryGraph::encoded(graph.plan, graph.tiles);
-    let recorded = graph.run(&Scenario::default(), 1, Protocol::Ahead).map_err(unavailable)?;
+    graph.plan.steps_are_found |= selection.choice.is_some();
+    let (plan, origin) = (Examination::places_of(&graph.plan), graph.plan.origin);
     let originals = Originals { job, has_cpu_times: header.is_recording(), omitted };
-    let run = Run::alone(recorded.replayer).of_trace(Arc::new(originals));
+    let run = run_of(graph)?.of_trace(Arc::new(originals));
     let mut steps = Examination::steps_of(&run.summary, false);
+    let before = |step: Step| steps.partition_point(|it| it.step < step);
     let first_judged = match &selection.judged {
-        Some(judged) => steps.partition_point(|it| it.step < judged.start),
-        None => Examination::first_recent(&steps),
+        Some(judged) => before(judged.start),
+        None => {
+            Examination::first_recent(&steps).min(before(selection.unjudged.unwrap_or(Step::NONE)))
+        }
     };
     let judged = &steps[first_judged..];
-    let is_seam = |it: &StepTime| selection.omitted.as_ref().is_some_and(|own| own.end == it.step);
+    let is_seam = |it: &StepTime| selection.omitted.iter().any(|own| own.end == it.step);
     let longest =
         steps.iter().filter(|it| !is_seam(it)).map(|it| it.duration_ns).max().unwrap_or_default();
     if widest_gap.max(end_spread).0 / MOST_STEPS_APART > longest.0 {
@@ -120,8 +128,47 @@ pub fn examine(
     let (judged, periodic, diagnosis) = judge(&run, judged, &selection.periodic)?;
     steps.truncate(first_judged + judged.end);
     let first_judged = first_judged + judged.start;
-    let plan = Examination::places_of(&graph.plan);
-    Ok(Examination { steps, first_judged, periodic, plan, diagnosis })
+    let mut start = steps.first().map_or(Nanos::ZERO, |it| origin + it.start_ns - shifts[0]);
+    for step in &mut steps {
+        let shift = shifts[selection.omitted.partition_point(|it| it.end <= step.step)];
+        let end = origin + step.start_ns + step.duration_ns - shift;
+        (step.start_ns, step.duration_ns, start) = (start, end - start, end);
+    }
+    Ok(Examination { steps, first_judged, periodic, plan, is_compared, diagnosis })
+}
+
+pub(crate) fn run_of(graph: MemoryGraph) -> Result<Run> {
+    let graph = ripplecast_sim::MemoryGraph::encoded(graph.plan, graph.tiles);
+    Ok(Run::alone(
+        graph.run(&Scenario::default(), 1, Protocol::Ahead).map_err(unavailable)?.replayer,
+    ))
+}
+
+/// Messages match by their order, so as many must be under way after omitted steps as before them.
+/// Otherwise every later receive would take another send, and nothing would show it.
+fn check_balance(selection: &Selection, ranks: &[RankExcerpt]) -> Result<()> {
+    for gap in 0..selection.omitted.len() {
+        let mut seams = ranks.iter().map(|rank| &rank.seams[gap]);
+        if seams.clone().fold(0, |sum, seam| seam.balance.wrapping_add(sum)) != 0 {
+            return Err(match seams.all(|seam| seam.is_walked) {
+                true => {
+                    Error::Unsuited("other messages cross its first steps than its latest".into())
+                }
+                false => Error::Crossing,
+            });
+        }
+    }
+    Ok(())
+}
+
+/// Rank 0 may have waited for it only in the next step.
+fn is_periodic(step: u32, periodic: &[Step]) -> bool {
+    periodic.iter().any(|it| (step..=step + 1).contains(&it.0))
+}
+
+pub(crate) fn is_in_doubt(finding: &Finding, periodic: &[Step]) -> bool {
+    let mut own = finding.steps.iter().flat_map(|&[first, last]| first..=last).peekable();
+    own.peek().is_some() && own.all(|step| is_periodic(step, periodic))
 }
 
 /// Gives the indices of the steps that the diagnosis is about, and the `periodic` ones if they were set aside.
@@ -136,17 +183,12 @@ fn judge(
     let diagnose = |own: &Range<usize>| {
         run.diagnose_steps(Examination::interval(&steps[own.clone()])).map_err(unavailable)
     };
-    // Rank 0 may have waited for it only in the next step.
-    let is_periodic = |step: u32| periodic.iter().any(|it| (step..=step + 1).contains(&it.0));
-    let is_in_doubt = |finding: &Finding| {
-        let mut own = finding.steps.iter().flat_map(|&[first, last]| first..=last).peekable();
-        own.peek().is_some() && own.all(is_periodic)
-    };
     let faults = |diagnosis: &Diagnosis| {
-        Vec::from_iter(diagnosis.findings.iter().filter(|it| it.kind.is_fault()).map(is_in_doubt))
+        let faults = diagnosis.findings.iter().filter(|it| it.kind.is_fault());
+        Vec::from_iter(faults.map(|it| is_in_doubt(it, periodic)))
     };
     let (all, mut stretches, mut start) = (diagnose(&(0..steps.len()))?, Vec::new(), 0);
-    for between in steps.split(|it| is_periodic(it.step.0)) {
+    for between in steps.split(|it| is_periodic(it.step.0, periodic)) {
         stretches.extend((!between.is_empty()).then_some(start..start + between.len()));
         start += between.len() + 1;
     }
@@ -166,32 +208,45 @@ fn judge(
     Ok((usual.clone(), periodic.to_vec(), of_usual))
 }
 
-fn unavailable(error: impl ToString) -> Error {
+pub(crate) fn unavailable(error: impl ToString) -> Error {
     Error::Unavailable(error.to_string())
 }
 
-/// Moves the first steps to just before the latest ones. Gives the longest time that this leaves between them on a rank.
-fn join(header: &TraceHeader, ranks: Vec<RankExcerpt>) -> Result<(MemoryTrace, Nanos)> {
-    let seams = || ranks.iter().filter_map(|rank| Some(&rank.seam.as_ref()?.time));
-    // All that comes before the seam then ends before all that follows it, so no cause comes after its effect.
-    let ends = seams().map(|time| time.start).max().zip(seams().map(|time| time.end).min());
-    let shift = ends.map_or(Nanos::ZERO, |(left, resumed)| (resumed - left).max(Nanos::ZERO));
-    let widest_gap = seams().map(|time| time.end - time.start - shift).max().unwrap_or_default();
+struct Joined {
+    trace: MemoryTrace,
+    /// By how much each stretch of steps was moved.
+    shifts: Vec<Nanos>,
+    /// The longest time that is left between two stretches on a rank.
+    widest_gap: Nanos,
+}
+
+/// Moves each stretch of steps to just before the next.
+fn join(header: &TraceHeader, gaps: usize, ranks: Vec<RankExcerpt>) -> Result<Joined> {
+    let (mut shifts, mut widest_gap) = (vec![Nanos::ZERO; gaps + 1], Nanos::ZERO);
+    for gap in (0..gaps).rev() {
+        let seams = || ranks.iter().map(|rank| &rank.seams[gap].time);
+        // All that comes before the seam then ends before all that follows it, so no cause comes after its effect.
+        let ends = seams().map(|time| time.start).max().zip(seams().map(|time| time.end).min());
+        let shift = ends.map_or(Nanos::ZERO, |(left, resumed)| (resumed - left).max(Nanos::ZERO));
+        widest_gap = seams().map(|time| time.end - time.start - shift).fold(widest_gap, Ord::max);
+        shifts[gap] = shifts[gap + 1] + shift;
+    }
     let trace = MemoryTrace::default();
     trace.begin(header).map_err(unavailable)?;
-    ranks.into_par_iter().try_for_each_init(ChunkBody::default, |body, own| {
-        let mut chunks = own.first;
-        for bytes in &mut chunks {
-            body.decode_from(bytes).map_err(unavailable)?;
-            body.start.iter_mut().chain(&mut body.end).for_each(|time| *time += shift);
-            body.notes.report = None;
-            *bytes = body.encode();
+    ranks.into_par_iter().try_for_each_init(ChunkBody::default, |body, mut own| {
+        for (chunks, &shift) in own.stretches.iter_mut().zip(&shifts[..gaps]) {
+            for bytes in chunks {
+                body.decode_from(bytes).map_err(unavailable)?;
+                body.start.iter_mut().chain(&mut body.end).for_each(|time| *time += shift);
+                body.notes.report = None;
+                *bytes = body.encode();
+            }
         }
-        let mut all = (0..).zip(chunks.into_iter().chain(own.latest));
+        let mut all = (0..).zip(own.stretches.into_iter().flatten());
         all.try_for_each(|(number, bytes)| trace.chunk(Chunk { rank: own.rank, number, bytes }))
             .map_err(unavailable)
     })?;
-    Ok((trace, widest_gap))
+    Ok(Joined { trace, shifts, widest_gap })
 }
 
 /// Messages match by their order. If some were under way where the omitted steps end,

@@ -1,35 +1,50 @@
 //! Diagnoses a running job's latest steps, at a cost that does not grow with the job's age.
 //!
 //! An *excerpt* is the job with its middle steps left out. Its first steps give the references, and its
-//! latest ones are judged. A [`Pilot`] follows rank 0 and makes a [`Selection`], whoever has a rank's
-//! chunks [`cut`]s them to that, and [`examine`] joins the ranks, builds their graph and diagnoses it.
-//! Nothing here does I/O or keeps anything.
+//! latest ones are judged. A [`Pilot`] follows rank 0, and the [`Holder`]s of all ranks [`Tally`] their new steps.
+//! An [`Agenda`] says from that when a [`Selection`] needs a look. The holders then cut their ranks to it, and
+//! [`examine`] joins the ranks, builds their graph and diagnoses it. Nothing here does I/O.
 
+mod agenda;
 mod cut;
 mod examine;
+mod history;
+mod long_steps;
 mod originals;
-mod periodic;
 mod pilot;
+mod read;
+mod sums;
+mod tally;
+mod walk;
 
 use std::ops::Range;
 
 use bytes::Bytes;
-use ripplecast_trace::{ChunkBody, RankId, Step};
+use ripplecast_trace::{ChunkBody, RankId, Step, StepChoice};
 use serde::{Deserialize, Serialize};
 
-pub use self::cut::{RankExcerpt, RegionNames, cut};
+pub use self::agenda::{Agenda, Choice};
+pub use self::cut::RankExcerpt;
 pub use self::examine::{Examination, examine};
+pub use self::history::{History, Span};
 pub use self::pilot::{JUDGED, Pilot};
+pub use self::read::{Holder, KnownNotes};
+pub use self::sums::{Early, RankSums, examine_sums};
+pub use self::tally::{Tallied, Tally};
+pub use self::walk::{Walked, Walks};
 
 /// The steps of an excerpt.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Selection {
-    /// None if the excerpt has the job from its start.
-    pub omitted: Option<Range<Step>>,
-    /// None if the excerpt is all that the job has saved. Its last half minute is then judged.
+    /// Ascending. Between two of them lies an earlier step that was as long as a judged one.
+    pub omitted: Vec<Range<Step>>,
+    /// None if the excerpt is all that the job has saved. Its last half minute is then judged, and all from `unjudged` on.
     pub judged: Option<Range<Step>>,
+    pub unjudged: Option<Step>,
     /// The judged steps that are long at a fixed period, if some steps are omitted.
     pub periodic: Vec<Step>,
+    /// How the steps are chosen, unless they are the job's marks.
+    pub choice: Option<StepChoice>,
     /// About how many events it has of each rank.
     pub rank_events: u64,
     /// How many of those have not been judged before.
@@ -50,6 +65,11 @@ pub trait Job: Send + Sync {
             .map(|bytes| ChunkBody::decode(&bytes).map_err(unusable))
             .transpose()
     }
+
+    /// The balance of the messages in all earlier chunks. Only a [`Walked`] job knows it.
+    fn balance_before(&self, _rank: RankId, _number: u32) -> Option<u64> {
+        None
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -57,6 +77,9 @@ pub enum Error {
     /// The job with steps left out would not be a faithful trace, or is too large. A snapshot may serve.
     #[error("{0}")]
     Unsuited(String),
+    /// Only a [`Walked`] job shows whether the same messages are under way on both sides of the omitted steps.
+    #[error("its messages cross from step to step")]
+    Crossing,
     /// The graph's build refuses the job as far as it has come, as it would refuse a snapshot.
     #[error("{cause}; {cure}")]
     Refused { cause: String, cure: String },

@@ -11,8 +11,8 @@ use crate::{Error, Job, Result};
 pub(crate) struct Originals {
     pub job: Arc<dyn Job>,
     pub has_cpu_times: bool,
-    /// By rank, the numbers of its events that the excerpt lacks.
-    pub omitted: Vec<Range<u64>>,
+    /// By rank, the numbers of its events that the excerpt lacks, ascending.
+    pub omitted: Vec<Vec<Range<u64>>>,
 }
 
 impl Originals {
@@ -33,45 +33,43 @@ impl Originals {
         Err(Error::Unavailable(format!("event {event} of rank {rank} cannot be read")))
     }
 
-    /// Gives a path of the latest steps the excerpt's numbers, or spells it out if it names an omitted event.
+    /// Gives a path the excerpt's numbers, or spells it out if it names an omitted event.
     fn renumber(
         &self,
         (rank, spelt): (RankId, &mut ChunkBody),
         path: &mut CallPath,
         find: impl Fn(&ChunkBody, usize) -> Option<CallPath>,
     ) -> Result<()> {
-        let omitted = &self.omitted[rank.index()];
-        match *path {
-            CallPath::SameAs(event) if event >= omitted.end => {
-                *path = CallPath::SameAs(event - (omitted.end - omitted.start));
-            }
-            CallPath::SameAs(event) if event >= omitted.start => {
-                if event.wrapping_sub(spelt.first_event) >= spelt.len() as u64 {
-                    *spelt = self.seek(rank, event)?;
-                }
-                let frames = find(spelt, (event - spelt.first_event) as usize);
-                *path = frames
-                    .filter(|it| matches!(it, CallPath::Frames(_)))
-                    .unwrap_or(CallPath::Frames(Vec::new()));
-            }
-            _ => {}
+        let CallPath::SameAs(event) = *path else { return Ok(()) };
+        let earlier = || self.omitted[rank.index()].iter().filter(|it| it.start <= event);
+        if earlier().all(|it| it.end <= event) {
+            *path = CallPath::SameAs(event - earlier().map(|it| it.end - it.start).sum::<u64>());
+            return Ok(());
         }
+        if event.wrapping_sub(spelt.first_event) >= spelt.len() as u64 {
+            *spelt = self.seek(rank, event)?;
+        }
+        let frames = find(spelt, (event - spelt.first_event) as usize);
+        *path = frames
+            .filter(|it| matches!(it, CallPath::Frames(_)))
+            .unwrap_or(CallPath::Frames(Vec::new()));
         Ok(())
     }
 
     fn read(&self, rank: RankId, event: u64) -> Result<ChunkBody> {
-        let Range { start, end } = self.omitted[rank.index()];
-        if event < start || start == end {
-            let mut body = self.seek(rank, event)?;
-            let kept = if start == end { u64::MAX } else { start - body.first_event };
-            let kept = kept.min(body.len() as u64) as usize;
-            keep(&mut body, 0..kept);
-            return Ok(body);
+        let (mut stretch, mut left_out) = (0..u64::MAX, 0);
+        for omitted in &self.omitted[rank.index()] {
+            if event + left_out < omitted.start {
+                stretch.end = omitted.start;
+                break;
+            }
+            (stretch.start, left_out) = (omitted.end, left_out + omitted.end - omitted.start);
         }
-        let mut body = self.seek(rank, event + (end - start))?;
-        let kept = end.saturating_sub(body.first_event) as usize..body.len();
+        let mut body = self.seek(rank, event + left_out)?;
+        let index = |it: u64| it.saturating_sub(body.first_event).min(body.len() as u64) as usize;
+        let kept = index(stretch.start)..index(stretch.end);
         keep(&mut body, kept);
-        body.first_event -= end - start;
+        body.first_event -= left_out;
         let spelt = &mut ChunkBody::default();
         for (_, path) in &mut body.notes.paths {
             self.renumber((rank, spelt), path, |body, index| body.listed_path(index).cloned())?;

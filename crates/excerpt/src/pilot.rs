@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use ripplecast_trace::{ChunkBody, Nanos, RankId, Step};
 
-use crate::periodic::LongSteps;
-use crate::{Error, Job, Result, Selection};
+use crate::long_steps::LongSteps;
+use crate::{Error, Job, Result, Selection, Tallied};
 
 /// A fault fills the judged steps well within a minute, and one that is over leaves them.
 pub const JUDGED: Nanos = Nanos(30_000_000_000);
@@ -20,7 +20,16 @@ const JUDGED_EVENTS: u64 = 2 << 20;
 const MOST_JUDGED_EVENTS: u64 = 64 << 20;
 const MOST_EVENTS: u64 = 128 << 20;
 
-/// Of an old job it reads the first and the last chunks, and so many between them.
+/// A tally has the steps of one save, or of this much time.
+const TALLIED: Nanos = Nanos(7_500_000_000);
+/// The first one begins so long ago, when all ranks had saved.
+const SURELY_SAVED: Nanos = Nanos(12_000_000_000);
+/// No tally begins earlier.
+const FURTHEST_BACK: Nanos = Nanos(600_000_000_000);
+/// A job has left its loop after so much time without a step, and the events of so many.
+const LOOP_ENDS: (Nanos, u64) = (Nanos(60_000_000_000), 8);
+
+/// Of an old job it reads the first and the last chunks, and so many between them, until a long step needs its likes.
 const CHUNKS_AT_EACH_END: u32 = 64;
 const CHUNKS_BETWEEN: u32 = 128;
 const MOST_STARTS_IN_CHUNK: usize = 64;
@@ -41,6 +50,9 @@ pub struct Pilot {
     /// That of the last event, unless the chunks before the next one are passed over.
     step: Option<Step>,
     events: u64,
+    /// From the first event's start to the last one's end.
+    time: Option<Range<Nanos>>,
+    reads_all: bool,
     /// Ascending. It has the first and the latest, and of many steps only some others.
     starts: Vec<Start>,
     long_steps: LongSteps,
@@ -49,11 +61,20 @@ pub struct Pilot {
 impl Pilot {
     /// Reads what has arrived since the last call.
     pub fn follow(&mut self, job: &dyn Job) -> Result<()> {
+        self.read(job)?;
+        if self.long_steps.lacks_likes() && !self.reads_all {
+            *self = Self { reads_all: true, ..Self::default() };
+            self.read(job)?;
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, job: &dyn Job) -> Result<()> {
         let (first, end) = (self.next_chunk, job.chunks(RankId(0))?);
         let stride = end.saturating_sub(first).div_ceil(CHUNKS_BETWEEN);
         for number in first..end {
             let is_near_an_end = (number - first).min(end - number) <= CHUNKS_AT_EACH_END;
-            let is_read = is_near_an_end || number.is_multiple_of(stride);
+            let is_read = self.reads_all || is_near_an_end || number.is_multiple_of(stride);
             match is_read.then(|| job.body(RankId(0), number)).transpose()?.flatten() {
                 Some(body) => self.take(&body, number),
                 // It may only be late.
@@ -91,6 +112,9 @@ impl Pilot {
             }
         }
         self.events = self.events.max(body.first_event + body.len() as u64);
+        if let Some((&start, &end)) = body.start.first().zip(body.end.last()) {
+            self.time = Some(self.time.as_ref().map_or(start, |time| time.start)..end);
+        }
         if self.starts.len() > MOST_STARTS {
             self.thin();
         }
@@ -111,6 +135,40 @@ impl Pilot {
         self.events
     }
 
+    /// For how long rank 0 has run.
+    pub fn elapsed(&self) -> Nanos {
+        self.time.as_ref().map_or(Nanos::ZERO, |time| time.end - time.start)
+    }
+
+    pub fn has_steps(&self) -> bool {
+        !self.starts.is_empty()
+    }
+
+    /// Whether a look has all of a job of so many ranks.
+    pub fn is_small(&self, ranks: u32) -> bool {
+        self.events <= (FIRST_EVENTS + JUDGED_EVENTS) / u64::from(ranks)
+    }
+
+    /// Whether rank 0 has long gone on without beginning a step.
+    pub fn has_left_its_loop(&self) -> bool {
+        let (Some(time), [first, .., last]) = (&self.time, &self.starts[..]) else { return true };
+        let step_events = (last.event - first.event) / u64::from(last.step.0 - first.step.0);
+        time.end - last.time > LOOP_ENDS.0 && self.events - last.event > LOOP_ENDS.1 * step_events
+    }
+
+    /// The next steps to tally, from `untallied` or else from a moment ago. None if rank 0 has finished none of them.
+    pub fn next_tally(&self, untallied: Option<Step>, has_clocks: bool) -> Option<Tallied> {
+        let [_, starts @ .., last] = &self.starts[..] else { return None };
+        let older = |ago| starts.partition_point(|it| last.time - it.time >= ago).saturating_sub(1);
+        let earliest = starts.get(older(untallied.map_or(SURELY_SAVED, |_| FURTHEST_BACK)))?;
+        let first = untallied.map_or(earliest.step, |step| step.max(earliest.step));
+        let (before, later) = starts.split_at(starts.partition_point(|it| it.step <= first));
+        let start = before.last()?;
+        let end = later.iter().find(|it| it.time - start.time >= TALLIED).unwrap_or(last);
+        let (steps, rank_events) = (first..end.step, end.event - start.event);
+        (!steps.is_empty()).then_some(Tallied { steps, rank_events, has_clocks })
+    }
+
     /// The latest steps that all ranks have finished, if none is in an earlier step than `slowest`.
     /// Steps from `unjudged` on are among them, unless they are over [`JUDGED`] old or too many for one server.
     pub fn select(
@@ -125,14 +183,9 @@ impl Pilot {
         }
         let of_each = |events: u64| events / u64::from(ranks);
         let begun = self.starts.partition_point(|start| slowest.is_none_or(|it| start.step <= it));
-        let whole = Selection {
-            omitted: None,
-            judged: None,
-            periodic: Vec::new(),
-            rank_events: self.events,
-            new_rank_events: self.events,
-        };
-        let is_small = self.events <= of_each(FIRST_EVENTS + JUDGED_EVENTS);
+        let (rank_events, new_rank_events) = (self.events, self.events);
+        let whole = Selection { unjudged, rank_events, new_rank_events, ..Selection::default() };
+        let is_small = self.is_small(ranks);
         let (false, starts @ [first, .., end]) = (is_small, &self.starts[..begun]) else {
             return match is_small || !self.starts.is_empty() {
                 true => whole.fit(ranks),
@@ -151,31 +204,23 @@ impl Pilot {
             .max(last_that(&|start| start.event - first.event <= of_each(FIRST_EVENTS)));
         // The step at the seam has the time by which the ranks differ there, so it is not judged.
         let resumed = judged.saturating_sub(1);
-        let omitted = (omitted < resumed).then(|| starts[omitted]..starts[resumed]);
-        let left_out = omitted.as_ref().map_or(0, |it| it.end.event - it.start.event);
         let judged_steps = starts[judged].step..end.step;
-        let selection = Selection {
-            periodic: omitted
-                .iter()
-                .flat_map(|_| self.long_steps.periodic(judged_steps.clone()))
-                .collect(),
-            omitted: omitted.map(|it| it.start.step..it.end.step),
-            judged: Some(judged_steps),
-            rank_events: end.event - left_out,
+        let mut selection = Selection {
+            judged: Some(judged_steps.clone()),
+            rank_events: end.event,
             new_rank_events: end.event - starts[due.max(judged)].event,
+            ..Selection::default()
         };
+        if omitted < resumed {
+            let (from, to) = (starts[omitted], starts[resumed]);
+            selection.periodic = self.long_steps.periodic(judged_steps.clone());
+            selection.omitted =
+                self.long_steps.omit(from.step..to.step, judged_steps, &selection.periodic);
+            let steps: u32 = selection.omitted.iter().map(|it| it.end.0 - it.start.0).sum();
+            let share = f64::from(steps) / f64::from(to.step.0 - from.step.0);
+            selection.rank_events -= (share * (to.event - from.event) as f64) as u64;
+        }
         selection.fit(ranks)
-    }
-
-    /// The steps before `end` in up to `most` spans of about equally many, each with its length.
-    pub fn spans(&self, end: Step, most: u32) -> Vec<(Range<Step>, Nanos)> {
-        let starts = &self.starts[..self.starts.partition_point(|start| start.step <= end)];
-        let [first, .., last] = starts else { return Vec::new() };
-        let steps = (last.step.0 - first.step.0).div_ceil(most);
-        let mut bounds = starts[..starts.len() - 1].to_vec();
-        bounds.dedup_by_key(|start| (start.step.0 - first.step.0) / steps);
-        bounds.push(*last);
-        bounds.array_windows().map(|[from, to]| (from.step..to.step, to.time - from.time)).collect()
     }
 }
 

@@ -93,6 +93,14 @@ pub fn build_snapshot(trace: &MemoryTrace, tuning: Tuning) -> Result<MemoryGraph
     Ok(build(trace, Input { tuning, is_snapshot: true, ..Input::default() })?.0)
 }
 
+/// The same with the steps that were chosen for the job, if any were.
+pub fn build_snapshot_with_steps(
+    trace: &MemoryTrace,
+    steps: Option<StepChoice>,
+) -> Result<MemoryGraph, BuildError> {
+    Ok(build(trace, Input { steps, is_snapshot: true, ..Input::default() })?.0)
+}
+
 /// With other steps than those that the trace marks.
 pub fn build_with_steps(trace: &MemoryTrace, steps: StepChoice) -> Result<MemoryGraph, BuildError> {
     build_as(trace, Some(steps), Accepted::Nothing)

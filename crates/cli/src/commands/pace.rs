@@ -1,6 +1,7 @@
 //! The clock by which `generate --pace` uploads, and the end of a job whose hosts it plays.
 
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use ripplecast_api::upload::{Hosts, Uploader};
@@ -21,12 +22,19 @@ pub struct RealTime<'a> {
     epoch: OnceLock<Nanos>,
     /// How far the job had come when this process took it up.
     head_start: OnceLock<Nanos>,
+    told_lag_s: AtomicU64,
 }
 
 impl<'a> RealTime<'a> {
-    pub fn new(client: &'a Client, uploader: &'a Uploader, hosts: Option<&'a Hosts>) -> Self {
-        let (began, epoch, head_start) = Default::default();
-        Self { client, uploader, hosts, began, epoch, head_start }
+    pub fn new(
+        client: &'a Client,
+        uploader: &'a Uploader,
+        hosts: Option<&'a Hosts>,
+        epoch: Option<Nanos>,
+    ) -> Self {
+        let (began, head_start, told_lag_s) = Default::default();
+        let epoch = epoch.map(OnceLock::from).unwrap_or_default();
+        Self { client, uploader, hosts, began, epoch, head_start, told_lag_s }
     }
 }
 
@@ -60,9 +68,13 @@ impl JobClock for RealTime<'_> {
     }
 
     fn wait_until(&self, elapsed: Nanos) {
-        let elapsed = elapsed - self.head_start.get().copied().unwrap_or_default();
-        let elapsed = Duration::from_nanos(elapsed.0.max(0) as u64);
-        std::thread::sleep(elapsed.saturating_sub(self.began.get_or_init(Instant::now).elapsed()));
+        let due = elapsed - self.head_start.get().copied().unwrap_or_default();
+        let lag_ns = self.began.get_or_init(Instant::now).elapsed().as_nanos() as i64 - due.0;
+        std::thread::sleep(Duration::from_nanos((-lag_ns).max(0) as u64));
+        let lag_s = lag_ns.max(0) as u64 / 1_000_000_000;
+        if self.told_lag_s.fetch_max(lag_s, Relaxed) < lag_s {
+            note(format!("Playing {lag_s} s behind the job's clock"));
+        }
     }
 
     fn send(&self) -> Result<(), SinkError> {

@@ -184,12 +184,21 @@ pub struct Generate {
     /// The same for only this much of the job's end, such as 300s. The rest is uploaded at once
     #[arg(long, value_name = "TIME", value_parser = |text: &str| duration_ns(text).map(Nanos))]
     pace_last: Option<Nanos>,
+    /// The Unix time at which the paced job began or begins, so that its parts keep step [default: so that it goes on now]
+    #[arg(long, value_name = "SECONDS", value_parser = unix_time)]
+    began_at: Option<Nanos>,
     /// Upload each node's ranks over connections of their own, as the recorder's agents do, and wait for the seal
     #[arg(long)]
     agents: bool,
     /// Upload one of N shares of the ranks. The last client to finish seals the trace
     #[arg(long, value_name = "I/N")]
     part: Option<TracePart>,
+}
+
+fn unix_time(text: &str) -> anyhow::Result<Nanos> {
+    let seconds: f64 = text.parse().context("it is no number of seconds")?;
+    anyhow::ensure!((0. ..4e9).contains(&seconds), "it is no time of day; try that of `date +%s`");
+    Ok(Nanos((seconds * 1e6) as i64 * 1000))
 }
 
 fn stall(text: &str) -> anyhow::Result<Stall> {
@@ -217,12 +226,15 @@ impl Generate {
         let provenance = self.labels.provenance(self.recorded_at)?;
         let session = Session::open()?;
         let paced = self.pace_last.or(self.pace.then_some(Pace::WHOLE_JOB));
+        if self.began_at.is_some() && paced.is_none() {
+            bail!("--began-at is for a paced job; add --pace");
+        }
         let connect =
             || ClientConfig::from_env().map_or(Ok(session.client.clone()), |it| Client::new(&it));
         let hosts =
             || Hosts::new(&self.name, spec.part.ranks(spec.ranks), spec.ranks_per_node, connect);
         let hosts = self.agents.then(hosts).transpose()?;
-        let playing = Playing { paced, hosts: hosts.as_ref() };
+        let playing = Playing { paced, began_at: self.began_at, hosts: hosts.as_ref() };
         show(&session, &generate(&session.client, &self.name, &spec, playing, provenance)?, output)
     }
 }
@@ -232,6 +244,7 @@ impl Generate {
 pub struct Playing<'a> {
     /// So much of its end goes in real time.
     paced: Option<Nanos>,
+    began_at: Option<Nanos>,
     hosts: Option<&'a Hosts>,
 }
 
@@ -239,13 +252,13 @@ pub fn generate(
     client: &Client,
     name: &str,
     spec: &Spec,
-    Playing { paced, hosts }: Playing,
+    Playing { paced, began_at, hosts }: Playing,
     provenance: Provenance,
 ) -> anyhow::Result<TraceInfo> {
     let uploader = Uploader::new(client.clone(), name).with_provenance(provenance);
     let uploader = if paced.is_some() { uploader.running() } else { uploader };
     upload(client, name, spec.part, uploader, |uploader, meter| {
-        let (clock, header) = (&RealTime::new(client, uploader, hosts), spec.header());
+        let (clock, header) = (&RealTime::new(client, uploader, hosts, began_at), spec.header());
         let mut sink: &dyn ChunkSink = uploader;
         if let Some(hosts) = hosts {
             hosts.begin(&header)?;

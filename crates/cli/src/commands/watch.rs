@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use clap::Args;
 use ripplecast_api::queries::{Finding, FindingKind};
-use ripplecast_api::watch::{JobState, JobStatus, Standstill};
-use ripplecast_api::{ApiError, ErrorKind, TraceId, Wait, segment};
+use ripplecast_api::watch::{JobState, JobStatus, Standstill, WatchQuery};
+use ripplecast_api::{ApiError, ErrorKind, TraceId, segment};
 use ripplecast_trace::{RankId, Step};
 
 use super::alerts::{AlertFlags, Alerts};
@@ -44,8 +44,13 @@ impl Watch {
         let session = Session::open_live()?;
         let path = format!("/v1/traces/{}/watch", segment(&self.trace));
         let id = std::cell::OnceCell::new();
-        let look = |wait_ms| {
-            let status: JobStatus = session.client.get(&path, &Wait { wait_ms })?;
+        let look = |wait_ms, after_step: Option<Step>| {
+            let get = |after_step| session.client.get(&path, &WatchQuery { wait_ms, after_step });
+            let status: JobStatus = match get(after_step) {
+                // A server of 0.6.0 knows no such parameter.
+                Err(error) if error.kind == ErrorKind::Invalid && after_step.is_some() => get(None),
+                status => status,
+            }?;
             // A server of 0.5.0 gives none, and may be upgraded meanwhile.
             match status.id == TraceId::default() || *id.get_or_init(|| status.id) == status.id {
                 true => Ok(status),
@@ -55,7 +60,7 @@ impl Watch {
             }
         };
         let first_look = || loop {
-            let status = look(Some(FIRST_WAIT_MS))?;
+            let status = look(Some(FIRST_WAIT_MS), None)?;
             // An embedded server ends with this command, so a later look would get no further.
             let stays = self.once && session.is_embedded() && status.state != JobState::Stuck;
             if !(stays && status.is_preparing) {
@@ -67,10 +72,9 @@ impl Watch {
         output.show(&status, describe)?;
         let (mut shown, mut alerts) = (Shown::default(), Alerts::new(self.alerts));
         alerts.take(&status, any_but_hang(&shown.add(&status)));
-        let mut is_taken_over = false;
         while !self.once && (status.state != JobState::Ended || status.is_preparing) {
             std::thread::sleep(LOOK_EVERY);
-            let mut next = match look(None) {
+            let next = match look(None, status.step) {
                 Err(error) if error.kind == ErrorKind::NotFound => {
                     note(format!("The trace {} has been deleted.", self.trace));
                     return Ok(());
@@ -82,18 +86,14 @@ impl Watch {
                 next => next?,
             };
             // Another server has just taken over.
-            if next.is_preparing && next.trend.is_none() && next.state == status.state {
-                (status.is_preparing, is_taken_over) = (true, true);
+            let is_blank = next.trend.is_none() && next.findings.is_empty();
+            if next.is_preparing && is_blank && next.state == status.state {
+                status.is_preparing = true;
                 continue;
-            }
-            let lasting_notes = next.notes.len();
-            if std::mem::take(&mut is_taken_over) {
-                next.notes.extend(passed_over(&status, &next));
             }
             let new_faults = shown.add(&next);
             alerts.take(&next, any_but_hang(&new_faults));
-            let has_news = !new_faults.is_empty() || next.notes.len() > lasting_notes;
-            if has_news || outline(&next) != outline(&status) {
+            if !new_faults.is_empty() || outline(&next) != outline(&status) {
                 output.show(&next, |text, next| {
                     text.line("");
                     describe(text, next);
@@ -101,23 +101,10 @@ impl Watch {
             } else if headway(&next) != headway(&status) || output.json && next.run != status.run {
                 output.show(&next, brief)?;
             }
-            next.notes.truncate(lasting_notes);
             status = next;
         }
         Ok(())
     }
-}
-
-/// A job's new owner does not know which steps the last one judged, so only a watcher sees the gap.
-fn passed_over(before: &JobStatus, after: &JobStatus) -> Option<String> {
-    let first = before.trend.as_ref()?.judged.last_step.0 + 1;
-    let last = after.trend.as_ref()?.judged.first_step.0.checked_sub(1)?;
-    (first <= last).then(|| {
-        format!(
-            "Steps {first}..{last} were not judged, since another server took the job over. \
-             A snapshot has them."
-        )
-    })
 }
 
 /// What is worth more than a line when it changes.
@@ -204,28 +191,12 @@ fn brief(text: &mut Text, status: &JobStatus) {
         (None, Some(trend)) => text.line(format!(
             "{} {}: {} a {}, {:.1}% lost, {} ago.",
             if status.counts_rounds { "Round" } else { "Step" },
-            trend.judged.last_step,
+            status.step.unwrap_or(trend.judged.last_step),
             time(trend.judged.mean_step_ns),
             if status.counts_rounds { "round" } else { "step" },
             100. * status.lost_ns.0 as f64 / status.judged_ns.0.max(1) as f64,
             time(status.age_ns)
         )),
         (None, None) => text.line(&status.answer),
-    }
-}
-
-#[test]
-fn the_steps_between_two_owners_looks_are_named() {
-    use ripplecast_api::watch::{StepSpan, Trend};
-    let judging = |first, last| {
-        let (first_step, last_step, mean_step_ns) = (Step(first), Step(last), Default::default());
-        let judged = StepSpan { first_step, last_step, mean_step_ns };
-        let trend = Some(Trend { judged, before: None, history: Vec::new() });
-        JobStatus { trend, ..JobStatus::default() }
-    };
-    let before = judging(34, 56);
-    assert!(passed_over(&before, &judging(60, 67)).unwrap().starts_with("Steps 57..59 "));
-    for after in [judging(57, 67), judging(50, 67), judging(0, 67), JobStatus::default()] {
-        assert_eq!(passed_over(&before, &after), None);
     }
 }

@@ -3,6 +3,9 @@
 use std::process::{Child, Stdio};
 
 use ripplecast_api::Client;
+use ripplecast_api::upload::Uploader;
+use ripplecast_synth::{Pattern, Spec};
+use ripplecast_trace::{Chunk, ChunkBody, ChunkSink, Nanos, RankId, Step};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -66,7 +69,8 @@ fn looks_make_no_trace_find_what_diagnose_does_and_go_on_without_any_one_server(
     assert_eq!(gauge(&site.client(), "?jobs=none", "traces "), Some(1.));
 
     site.json("snapshot t --name s");
-    let steps = format!("{}..{}", look["trend"]["judged"]["first_step"], look["step"]);
+    let judged = &look["trend"]["judged"];
+    let steps = format!("{}..{}", judged["first_step"], judged["last_step"]);
     let diagnosis = site.json(&format!("diagnose s --steps {steps}"));
     assert_eq!((faults(&diagnosis), &diagnosis["judged_ns"]), (faults(&look), &look["judged_ns"]));
     assert!(
@@ -105,4 +109,72 @@ fn a_running_job_has_gauges_for_those_who_may_see_it_though_nobody_watches() {
     site.client().get_bytes("/metrics?jobs=some", &()).unwrap_err();
     assert_eq!(gauge(&ana.client(), "", "traces "), Some(1.));
     assert_eq!(gauge(&ana.client(), "", "job_"), None);
+}
+
+/// Uploads a job of over 3 million events as `t`, and leaves it open. Some ranks take so many ms longer in some steps.
+fn upload(site: &Site, is_marked: bool, stalls: impl IntoIterator<Item = (u32, u32, i64)>) {
+    let stall = |spec: Spec, (rank, step, ms)| spec.with_stall(rank, step, ms * 1_000_000);
+    let spec = stalls.into_iter().fold(Spec::new(Pattern::Ocean, 192, 400, 1), stall);
+    let trace = spec.in_memory().saved_every(Nanos(5_000_000_000));
+    let uploader = Uploader::new(site.client(), "t").running();
+    uploader.begin(&trace.header()).unwrap();
+    for chunk in (0..spec.ranks).flat_map(|rank| trace.chunks(RankId(rank))) {
+        let mut body = ChunkBody::decode(&chunk.bytes).unwrap();
+        body.step.iter_mut().filter(|_| !is_marked).for_each(|step| *step = Step::NONE);
+        uploader.chunk(Chunk { bytes: body.encode(), ..chunk }).unwrap();
+    }
+    uploader.flush().unwrap();
+}
+
+fn look_that(site: &Site, query: &str, holds: impl Fn(&Value) -> bool) -> Value {
+    let mut look = Value::Null;
+    eventually("a look shows it", || {
+        look = site.client().get(&format!("/v1/traces/t/watch{query}"), &()).unwrap();
+        holds(&look)
+    });
+    look
+}
+
+#[test]
+fn omitted_steps_have_the_lengths_that_a_snapshot_gives() {
+    let site = Site::cluster(2);
+    upload(&site, true, [(100, 5, 1000), (150, 160, 1000)]);
+    site.json("snapshot t --name s");
+    let steps = site.json("steps s")["steps"].take();
+    look_that(&site, "", |look| {
+        let history = look["trend"]["history"].as_array().into_iter().flatten();
+        let before = [&look["trend"]["before"]].into_iter().filter(|it| !it.is_null());
+        for span in history.clone().chain(before) {
+            let own = int(&span["first_step"])..=int(&span["last_step"]);
+            let sum_ns: i64 = own.clone().map(|it| int(&steps[it as usize]["duration_ns"])).sum();
+            assert_eq!(int(&span["mean_step_ns"]), sum_ns / own.count() as i64, "{span}");
+        }
+        look["omitted"].is_array()
+    });
+}
+
+#[test]
+fn a_new_owner_finds_the_stall_that_came_after_a_watchers_last_step() {
+    let site = Site::cluster(2);
+    upload(&site, true, [(150, 160, 1000)]);
+    // It begins to follow the job for somebody else.
+    assert_eq!(faults(&look_that(&site, "", |look| look["step"] == 398)), json!([]));
+    let look = look_that(&site, "?after_step=100", |look| faults(look) != json!([]));
+    assert_eq!(faults(&look), json!([["stall", [150], "momentum"]]));
+    look_that(&site, "?after_step=100", |look| look["step"] == 398 && faults(look) == json!([]));
+}
+
+#[test]
+fn a_wide_job_without_marks_needs_no_snapshot() {
+    let site = Site::cluster(2);
+    upload(&site, false, (350..400).map(|step| (7, step, 60)));
+    let look = look_that(&site, "", |look| look["trend"].is_object());
+    assert_eq!(faults(&look), json!([["slow", [7], "momentum"]]), "{look}");
+    assert!(look["counts_rounds"] == true && look["omitted"].is_array(), "{look}");
+    assert_eq!(gauge(&site.client(), "?jobs=none", "traces "), Some(1.));
+    site.json("snapshot t --name s");
+    let judged = &look["trend"]["judged"];
+    let diagnosis =
+        site.json(&format!("diagnose s --steps {}..{}", judged["first_step"], judged["last_step"]));
+    assert_eq!((faults(&diagnosis), &diagnosis["judged_ns"]), (faults(&look), &look["judged_ns"]));
 }

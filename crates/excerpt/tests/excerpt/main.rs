@@ -1,10 +1,12 @@
 //! An excerpt finds what `diagnose` finds in the same steps of a snapshot, or says that it does not suit the job.
 
+mod agenda;
 mod support;
+mod walks;
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use ripplecast_excerpt::{Error, Pilot};
+use ripplecast_excerpt::{Error, History, Pilot};
 use ripplecast_synth::{Pattern, Ring, Spec};
 use ripplecast_trace::{
     CallPath, CallSite, ClockSample, MemoryTrace, Nanos, RankBuilder, Step, TraceBuilder,
@@ -54,8 +56,8 @@ fn the_patterns_have_the_faults_of_their_snapshots() {
                 .examine(&spliced(46..58))
                 .unwrap_or_else(|it| panic!("{pattern} {named:?}: {it}"));
             let (own, snapshot) =
-                (faults(&found.diagnosis), job.diagnose_snapshot(&found).unwrap());
-            assert_eq!(own, faults(&snapshot), "{pattern}");
+                (faults(&found.diagnosis.findings), job.diagnose_snapshot(&found).unwrap());
+            assert_eq!(own, faults(&snapshot.findings), "{pattern}");
             assert!(
                 named.is_none_or(|named| own.iter().any(|it| it.starts_with(named))),
                 "{pattern}: {own:?}"
@@ -75,31 +77,6 @@ fn models_with_paces_of_their_own_do_not_suit_it() {
     }
     let examined = Saved::of(&job.finish(), |_, _| {}).examine(&spliced(40..52));
     assert!(matches!(examined, Err(Error::Unsuited(_))));
-}
-
-#[test]
-fn requests_may_cross_the_seam_but_messages_may_not() {
-    let examine = |is_received_later: fn(u32) -> bool| {
-        let work = |own: &mut RankBuilder, rank, step: u32| {
-            let (begun_ns, before) = (own.now_ns(), step.checked_sub(1));
-            if rank == 1 && before.is_some_and(is_received_later) {
-                own.recv(0, begun_ns + 500);
-            }
-            let now_ns = own.compute_until(begun_ns + 90 * MS).now_ns();
-            if rank == 0 {
-                own.wait(&Vec::from_iter(before.map(u64::from)), now_ns + 500);
-                own.isend(1, step.into(), now_ns + 1000);
-            }
-            if rank == 1 && !is_received_later(step) {
-                own.recv(0, now_ns + 5000);
-            }
-        };
-        let job = Saved::of(&stepping(60, |_| 100 * MS, work), |_, _| {});
-        job.examine(&spliced(46..58)).map(|found| faults(&found.diagnosis))
-    };
-    assert_eq!(examine(|_| false), Ok(Vec::new()));
-    assert!(matches!(examine(|step| step >= 20), Err(Error::Unsuited(_))));
-    assert!(matches!(examine(|step| step < 20), Err(Error::Unsuited(_))));
 }
 
 #[test]
@@ -137,9 +114,20 @@ fn omitted_steps_still_give_their_names_call_paths_and_comparisons_of_clocks() {
     let (header, chunks) = (TraceHeader { source, ..job.header.clone() }, job.chunks.clone());
     let job = std::sync::Arc::new(Saved { header, chunks, reads: 0.into() });
     let diagnosis = job.examine(&spliced(286..298)).unwrap().diagnosis;
-    assert_eq!(faults(&diagnosis), ["Stall [2] late"]);
+    assert_eq!(faults(&diagnosis.findings), ["Stall [2] late"]);
     assert!(diagnosis.findings.iter().any(|it| it.call_path == [site.clone()]), "{diagnosis:?}");
     assert!((diagnosis.lost_ns.0 - 1000 * MS).abs() < MS, "{diagnosis:?}");
+
+    let mut history = History::default();
+    history.add_look(&job.examine(&spliced(286..298)).unwrap(), true);
+    while let Some(steps) = history.wanted() {
+        history.add_tally(&job.tally(steps));
+    }
+    let spans = history.spans(Step(285));
+    assert!(
+        spans.len() > 60 && spans.iter().all(|it| (it.mean.0 - 1000 * MS).abs() < MS),
+        "{spans:?}"
+    );
 }
 
 #[test]
@@ -149,17 +137,14 @@ fn a_look_at_an_old_job_reads_no_more_than_one_at_a_younger() {
         let (job, mut pilot) = (Saved::of(&trace, |_, _| {}), Pilot::default());
         pilot.follow(&*job).unwrap();
         assert!(job.reads.swap(0, Relaxed) < 300);
-        let spans = pilot.spans(Step::NONE, 120);
-        assert_eq!((spans[0].0.start.0, spans[spans.len() - 1].0.end.0), (0, steps - 1));
-        let is_exact = |(steps, length): &(std::ops::Range<Step>, Nanos)| {
-            length.0 == i64::from(steps.end.0 - steps.start.0) * 1000 * MS
-        };
-        assert!((60..=120).contains(&spans.len()) && spans.iter().all(is_exact));
         // As if it had a million ranks.
         let selection = pilot.select(1 << 20, None, Some(Step(steps - 21))).unwrap();
         assert_eq!(selection.judged, Some(Step(steps - 21)..Step(steps - 1)));
-        assert_eq!(selection.omitted, Some(Step(10)..Step(steps - 22)));
-        assert_eq!(faults(&job.examine(&selection).unwrap().diagnosis), [""; 0]);
+        assert_eq!(
+            selection.omitted[..],
+            Vec::from_iter(std::iter::once(Step(10)..Step(steps - 22)))
+        );
+        assert_eq!(faults(&job.examine(&selection).unwrap().diagnosis.findings), [""; 0]);
         job.reads.load(Relaxed)
     });
     assert_eq!(reads[0], reads[1]);
@@ -204,8 +189,10 @@ fn periodic_work_is_no_fault_though_its_likes_are_omitted_and_hides_none() {
         let (job, mut pilot) = (Saved::of(&trace, |_, _| {}), Pilot::default());
         pilot.follow(&*job).unwrap();
         let found = job.examine(&pilot.select(1 << 19, None, Some(Step(290))).unwrap()).unwrap();
-        let (case, faults) =
-            (format!("{region} on {writers}, stall in {stalled}"), faults(&found.diagnosis));
+        let (case, faults) = (
+            format!("{region} on {writers}, stall in {stalled}"),
+            faults(&found.diagnosis.findings),
+        );
         match stalled {
             0 => assert_eq!((faults, found.periodic), (Vec::new(), vec![Step(299)]), "{case}"),
             299 => assert!(faults.contains(&"Stall [2] work".into()), "{case}: {faults:?}"),
@@ -214,23 +201,67 @@ fn periodic_work_is_no_fault_though_its_likes_are_omitted_and_hides_none() {
     }
 }
 
-/// The open bug uneven-output-is-an-alarm.
 #[test]
-#[should_panic(expected = "a false alarm")]
-fn output_at_uneven_intervals_is_no_fault() {
-    let is_due = |step| [37, 61, 104, 133, 185, 204, 251, 299].contains(&step);
-    let output_ns = |step| if is_due(step) { 500 * MS } else { 0 };
-    let work = |own: &mut RankBuilder, rank: u32, step: u32| {
-        own.compute(90 * MS);
-        if is_due(step) && rank == 0 {
-            own.region("output").compute(output_ns(step));
-        }
-    };
-    let trace = stepping(320, |step| 91 * MS + output_ns(step), work);
-    let (job, mut pilot) = (Saved::of(&trace, |_, _| {}), Pilot::default());
+fn output_at_uneven_intervals_is_no_fault_and_stalls_as_long_are() {
+    // The second job is so old that a pilot passes over most of it.
+    for (scale, is_output) in [(1, true), (1, false), (100, true)] {
+        let due = [37, 61, 104, 133, 185, 204, 251, 299].map(|step| step * scale);
+        let long_ns = |step| if due.contains(&step) { 500 * MS } else { 0 };
+        let work = |own: &mut RankBuilder, rank: u32, step: u32| {
+            let is_stalled = !is_output && step == due[7];
+            own.compute(90 * MS + if is_stalled && rank == 2 { 500 * MS } else { 0 });
+            if long_ns(step) > 0 && !is_stalled && rank == 0 {
+                own.region("output").compute(500 * MS);
+            }
+        };
+        let trace = stepping(due[7] + 21, |step| 91 * MS + long_ns(step), work);
+        let (job, mut pilot) = (Saved::of(&trace, |_, _| {}), Pilot::default());
+        pilot.follow(&*job).unwrap();
+        let selection = pilot.select(1 << 19, None, Some(Step(due[7] - 9))).unwrap();
+        let found = job.examine(&selection).unwrap();
+        let expected: &[&str] = if is_output { &[] } else { &["Stall [2] work"] };
+        assert_eq!(faults(&job.diagnose_snapshot(&found).unwrap().findings), expected);
+        assert_eq!(faults(&found.diagnosis.findings), expected, "{selection:?}");
+        assert_eq!(faults(&job.examine_sums(&selection).unwrap().findings), expected);
+    }
+}
+
+#[test]
+fn uneven_stalls_of_all_ranks_pass_for_no_rhythm_in_an_excerpt() {
+    let long_ns =
+        |step| 500 * MS * i64::from([37, 61, 104, 133, 185, 204, 251, 299].contains(&step));
+    let work = |own: &mut RankBuilder, _, step| _ = own.compute(90 * MS + long_ns(step));
+    let job = Saved::of(&stepping(320, |step| 91 * MS + long_ns(step), work), |_, _| {});
+    let mut pilot = Pilot::default();
     pilot.follow(&*job).unwrap();
     let found = job.examine(&pilot.select(1 << 19, None, Some(Step(290))).unwrap()).unwrap();
-    assert_eq!(faults(&job.diagnose_snapshot(&found).unwrap()), [""; 0]);
-    let own = faults(&found.diagnosis);
-    assert!(own.is_empty(), "a false alarm: {own:?}");
+    let snapshot = faults(&job.diagnose_snapshot(&found).unwrap().findings);
+    assert!(!snapshot.is_empty());
+    assert_eq!(faults(&found.diagnosis.findings), snapshot);
+}
+
+#[test]
+fn sums_name_the_ranks_that_the_excerpt_names_and_no_others() {
+    for pattern in [Pattern::Ocean, Pattern::Solver, Pattern::Split, Pattern::Hotspot] {
+        let healthy = Spec::new(pattern, 32, 60, 11);
+        let found = Saved::of(&healthy.in_memory(), |_, _| {}).examine(&spliced(46..58)).unwrap();
+        let step_ns = found.diagnosis.judged_ns.0 / 12;
+        let slow = (44..60).fold(healthy.clone(), |spec, step| spec.with_stall(7, step, step_ns));
+        let stalled = healthy.clone().with_stall(9, 50, 6 * step_ns);
+        for (spec, named) in [(healthy, None), (slow, Some(7)), (stalled, Some(9))] {
+            let job = Saved::of(&spec.in_memory().saved_every(Nanos(5 * step_ns)), |_, _| {});
+            let (early, found) = (
+                job.examine_sums(&spliced(46..58)).unwrap(),
+                job.examine(&spliced(46..58)).unwrap(),
+            );
+            let ranks =
+                Vec::from_iter(early.findings.iter().flat_map(|it| &it.ranks).map(|it| it.0));
+            assert_eq!(ranks, Vec::from_iter(named), "{pattern}");
+            assert_eq!(early.judged_ns, found.diagnosis.judged_ns);
+            for own in early.findings {
+                let replayed = found.diagnosis.findings.iter().find(|it| it.ranks == own.ranks);
+                assert_eq!(replayed.map(|it| &it.region), Some(&own.region), "{pattern}");
+            }
+        }
+    }
 }

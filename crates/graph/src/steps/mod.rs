@@ -5,6 +5,7 @@
 //! and each ends a step at its own mark with that number ([`rule`]). Or the user names a region
 //! ([`visits`]). The result depends on the events and the user's choice alone.
 
+mod afar;
 mod components;
 mod finder;
 mod groups;
@@ -18,6 +19,7 @@ mod running;
 mod unfinished;
 mod visits;
 
+pub use afar::{Glance, RankSteps, StepLabels};
 pub(crate) use components::of_groups as group_components;
 pub(crate) use groups::{Pace, PaceMeter, StepLists, describe_groups, groups, groups_by_pace};
 pub(crate) use models::{models, two_readings};

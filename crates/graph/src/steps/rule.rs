@@ -283,6 +283,12 @@ impl Rule {
         events >= 2 * sought_events && (self.is_of_loop() || events < SETTLED_VISITS_EVENTS)
     }
 
+    /// The rule of a job whose rank 0 is cut as this one's `rank` is.
+    pub fn of_rank(&self, rank: RankId) -> Self {
+        let (ways, region) = (vec![self.ways.get(rank.index()).copied().flatten()], &self.region);
+        Self { first: self.first, region: region.clone(), ways, description: String::new() }
+    }
+
     pub fn labeller(&self, rank: RankId) -> Labeller {
         let (way, steps) =
             self.ways.get(rank.index()).copied().flatten().unwrap_or((Way::Whole, 0));

@@ -7,7 +7,7 @@ use ripplecast_api::queries::{Diagnosis, DiagnosisQuery, StepTime};
 use ripplecast_api::watch::{StepSpan, Trend};
 use ripplecast_api::{ApiError, RunId};
 use ripplecast_control::Trace;
-use ripplecast_excerpt::{Examination, Pilot};
+use ripplecast_excerpt::{Examination, History, Span};
 use ripplecast_tile::GraphPlan;
 use ripplecast_trace::{Nanos, Step};
 
@@ -33,6 +33,7 @@ pub(super) enum Source {
     /// Of a snapshot, or of the job's own trace.
     Run { trace: String, run: RunId },
     Excerpt {
+        /// From the first step that it lacks to the last.
         omitted: Option<Range<Step>>,
         /// As in an [`Examination`].
         periodic: Vec<Step>,
@@ -49,6 +50,8 @@ pub(super) struct Analysis {
     /// The time on the job's clock up to which it has all running ranks.
     pub reached: Option<Nanos>,
     pub trend: Option<Trend>,
+    /// The last of the steps since the judged ones that were all like those.
+    pub alike_until: Option<Step>,
     pub diagnosis: Diagnosis,
 }
 
@@ -86,33 +89,35 @@ impl Analysis {
             begun: created(trace),
             reached,
             trend: trend(&steps, first),
+            alike_until: None,
             diagnosis,
         })
     }
 
-    /// The lengths of omitted steps are those on rank 0, which the `pilot` has.
+    /// Omitted steps have their lengths from the `history`, which has this look's.
     pub fn of_excerpt(
-        Examination { steps, first_judged, periodic, plan, diagnosis }: Examination,
-        (omitted, pilot): (Option<Range<Step>>, &Pilot),
+        Examination { steps, first_judged, periodic, plan, diagnosis, .. }: Examination,
+        (omitted, history): (&[Range<Step>], &History),
         (begun, reached): (Nanos, Option<Nanos>),
     ) -> Self {
+        let omitted =
+            omitted.first().zip(omitted.last()).map(|(first, last)| first.start..last.end);
         let mut trend = trend(&steps, first_judged);
-        if let Some(Trend { judged, before, history }) =
-            trend.as_mut().filter(|_| omitted.is_some())
-        {
-            let spans = |end, most| {
-                pilot.spans(end, most).into_iter().map(|(steps, length)| StepSpan {
-                    first_step: steps.start,
-                    last_step: Step(steps.end.0 - 1),
-                    mean_step_ns: Nanos(length.0 / i64::from(steps.end.0 - steps.start.0)),
-                })
-            };
-            *before = spans(judged.first_step, 1).next();
-            *history = spans(Step(judged.last_step.0 + 1), MOST_SPANS as u32).collect();
+        if let Some(trend) = trend.as_mut().filter(|_| omitted.is_some()) {
+            trend.before = history.before(trend.judged.first_step).map(step_span);
+            trend.history = spans(history, trend.judged.last_step);
         }
         let (source, stage) = (Source::Excerpt { omitted, periodic }, Stage::Running);
-        Self { source, stage, plan, begun, reached, trend, diagnosis }
+        Self { source, stage, plan, begun, reached, trend, alike_until: None, diagnosis }
     }
+}
+
+fn step_span(Span { first, last, mean }: Span) -> StepSpan {
+    StepSpan { first_step: first, last_step: last, mean_step_ns: mean }
+}
+
+pub(super) fn spans(history: &History, last: Step) -> Vec<StepSpan> {
+    history.spans(last).into_iter().map(step_span).collect()
 }
 
 fn span(steps: &[StepTime]) -> Option<StepSpan> {

@@ -40,15 +40,20 @@ pub(super) fn owners(server: &Server, job: &Trace) -> Vec<ServerId> {
     owners
 }
 
-/// The ranks that each server reads for this one. Groups with the same holders have the same reader.
-pub(super) fn readers(server: &Server, job: &Trace) -> BTreeMap<ServerId, Vec<RankId>> {
+/// The ranks that each server reads for this one. Groups with the same holders have the same reader, which is the `preferred` one if it can be.
+pub(super) fn readers(
+    server: &Server,
+    job: &Trace,
+    preferred: Option<ServerId>,
+) -> BTreeMap<ServerId, Vec<RankId>> {
     let (mut shares, ranks) = (BTreeMap::<_, Vec<_>>::new(), job.header.ranks);
     let (mut readers, leader) = (BTreeMap::new(), server.control.leader().map(|(id, _)| id));
     for first in (0..ranks).step_by(GROUP_RANKS as usize) {
         let holders = server.store.holders(Owner::Trace(job.chunks_of.0), RankId(first));
         let reader = readers.entry(holders).or_insert_with_key(|holders| {
             let fit = holders.iter().copied().filter(|&id| is_fit(server, id));
-            let best = fit.min_by_key(|&id| (id != server.id, Some(id) == leader, lot(job, id)));
+            let best =
+                fit.min_by_key(|&id| (Some(id) != preferred, Some(id) == leader, lot(job, id)));
             best.unwrap_or(server.id)
         });
         let group = (first..ranks).take(GROUP_RANKS as usize).map(RankId);

@@ -7,15 +7,17 @@ use std::time::Duration;
 
 use ripplecast_api::{ApiError, TraceId};
 use ripplecast_control::Trace;
-use ripplecast_excerpt::{Error, Examination, Result, Selection};
+use ripplecast_excerpt::{Early, Error, Examination, Result, Selection};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_trace::ServerId;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::crew::{call, lot};
-use super::excerpts::{self, Arrivals, in_background, unavailable};
+use super::holders::{Arrivals, Reading, in_background, unavailable};
+use super::tasks;
 use crate::Server;
 use crate::memory;
 use crate::query::route::is_fit;
@@ -34,6 +36,8 @@ const RANK_BYTES: u64 = 12 << 10;
 const LEAST_BYTES: u64 = 32 << 20;
 /// Rank 0 may have fewer events than the others, by up to so many times and so many events.
 const MOST_EVENTS: (u64, u64) = (2, 4 << 20);
+/// With fewer than half as many, sums save too little.
+const EVENTS_PER_SUM: u64 = 8;
 
 /// Whether a server has an idle core and so much memory.
 #[derive(Serialize, Deserialize)]
@@ -44,13 +48,24 @@ impl Request for HasRoom {
     type Reply = bool;
 }
 
-/// Asks for an [`Examination`] in JSON.
+/// What an examiner makes of a selection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Depth {
+    /// An [`Examination`] of its events.
+    Events,
+    /// The [`Early`] findings in its sums.
+    Sums,
+}
+
+/// Asks for the result in JSON.
 #[derive(Serialize, Deserialize)]
 struct Examine {
     trace: TraceId,
     /// Of a catalogue that has the trace.
     version: u64,
     selection: Selection,
+    reading: Reading,
+    depth: Depth,
 }
 
 impl Request for Examine {
@@ -62,10 +77,7 @@ impl Request for Examine {
 
 pub(super) fn register(server: &Arc<Server>) {
     server.handle(|server, _, HasRoom(bytes)| async move { has_room(&server, bytes) });
-    server.handle(|server, _, request: Examine| async move {
-        let found = request.answer(&server).await?;
-        Ok(Payload(serde_json::to_vec(&found).expect("an examination serialises").into()))
-    });
+    server.handle(|server, _, request: Examine| async move { request.answer(&server).await });
 }
 
 fn cores(server: &Server) -> Arc<Semaphore> {
@@ -79,8 +91,13 @@ fn has_room(server: &Server, bytes: u64) -> bool {
         && bytes <= memory::free_bytes(server)
 }
 
-fn memory_bytes(selection: &Selection, ranks: u32) -> u64 {
-    LEAST_BYTES + EVENT_BYTES * selection.events(ranks) + RANK_BYTES * u64::from(ranks)
+/// About how many events its graph has.
+fn events((selection, depth): (&Selection, Depth), ranks: u32) -> u64 {
+    selection.events(ranks) / if depth == Depth::Sums { EVENTS_PER_SUM } else { 1 }
+}
+
+fn memory_bytes(work: (&Selection, Depth), ranks: u32) -> u64 {
+    LEAST_BYTES + EVENT_BYTES * events(work, ranks) + RANK_BYTES * u64::from(ranks)
 }
 
 pub(super) fn count(job: &Trace) -> usize {
@@ -91,10 +108,9 @@ pub(super) fn count(job: &Trace) -> usize {
 pub(super) async fn idle_one(
     server: &Server,
     job: &Trace,
-    selection: &Selection,
+    work: (&Selection, Depth),
 ) -> Result<Option<ServerId>> {
-    let (catalogue, bytes) =
-        (server.control.catalogue(), memory_bytes(selection, job.header.ranks));
+    let (catalogue, bytes) = (server.control.catalogue(), memory_bytes(work, job.header.ranks));
     // What a server stores takes some of its room for good.
     let fits = |memory_bytes| bytes <= memory::room_bytes(memory_bytes) / 4 * 3;
     let large = catalogue.bulk_workers().filter(|member| fits(member.memory_bytes));
@@ -103,7 +119,12 @@ pub(super) async fn idle_one(
         return Err(Error::Unsuited("no server has the memory for an excerpt".into()));
     }
     all.sort_by_cached_key(|&id| lot(job, id));
-    for id in Vec::from_iter(all.into_iter().filter(|&id| is_fit(server, id)).take(count(job))) {
+    all = all.into_iter().filter(|&id| is_fit(server, id)).take(count(job)).collect();
+    // The look at the same steps asks at the same moment, and sums must not wait behind it.
+    if work.1 == Depth::Sums {
+        all.reverse();
+    }
+    for id in all {
         let is_idle = match id == server.id {
             true => has_room(server, bytes),
             false => server.net.call(id, &HasRoom(bytes), ANSWER_WITHIN).await.unwrap_or(false),
@@ -118,21 +139,44 @@ pub(super) async fn idle_one(
 pub(super) async fn examine(
     server: &Arc<Server>,
     examiner: ServerId,
-    trace: TraceId,
-    selection: Selection,
+    (trace, reading): (TraceId, &Reading),
+    selection: &Selection,
 ) -> Result<Examination> {
-    let request = Examine { trace, version: server.control.catalogue().version, selection };
-    if examiner == server.id {
-        return request.answer(server).await;
-    }
+    ask(server, examiner, (trace, reading), (selection, Depth::Events)).await
+}
+
+pub(super) async fn examine_sums(
+    server: &Arc<Server>,
+    examiner: ServerId,
+    (trace, reading): (TraceId, &Reading),
+    selection: &Selection,
+) -> Result<Early> {
+    ask(server, examiner, (trace, reading), (selection, Depth::Sums)).await
+}
+
+async fn ask<T: DeserializeOwned>(
+    server: &Arc<Server>,
+    examiner: ServerId,
+    (trace, reading): (TraceId, &Reading),
+    (selection, depth): (&Selection, Depth),
+) -> Result<T> {
+    let (version, selection) = (server.control.catalogue().version, selection.clone());
+    let request = Examine { trace, version, selection, reading: reading.clone(), depth };
     let silent = || Error::Unavailable(format!("server {examiner} has stopped answering"));
-    let Payload(json) = call(server, examiner, &request).await.ok_or_else(silent)??;
+    let Payload(json) = match examiner == server.id {
+        true => request.answer(server).await?,
+        false => call(server, examiner, &request).await.ok_or_else(silent)??,
+    };
     serde_json::from_slice(&json).map_err(|error| unavailable(ApiError::internal(error)))
 }
 
+fn json(found: impl Serialize) -> Payload {
+    Payload(serde_json::to_vec(&found).expect("findings serialise").into())
+}
+
 impl Examine {
-    async fn answer(self, server: &Arc<Server>) -> Result<Examination> {
-        let Self { trace, version, selection } = self;
+    async fn answer(self, server: &Arc<Server>) -> Result<Payload> {
+        let Self { trace, version, selection, reading, depth } = self;
         // Another owner may have been quicker since this server said that it had room.
         let cores = cores(server);
         let mut core = cores.clone().acquire_owned().await.expect("it is never closed");
@@ -140,24 +184,37 @@ impl Examine {
             server.control.reach(version).await.map_err(unavailable)?;
         }
         let job = server.control.catalogue().trace(trace).map_err(unavailable)?.clone();
-        let events = selection.events(job.header.ranks);
-        let bytes = memory_bytes(&selection, job.header.ranks);
+        let events = events((&selection, depth), job.header.ranks);
+        let bytes = memory_bytes((&selection, depth), job.header.ranks);
         let memory = memory::reserve_spare(server, bytes).await;
         let most_events = events * MOST_EVENTS.0 + MOST_EVENTS.1;
-        let began = Instant::now();
-        let ranks = excerpts::gather(server, &job, &selection, most_events).await?;
+        let (began, source) = (Instant::now(), (&*job, &reading));
+        let work: Box<dyn FnOnce() -> Result<Payload> + Send> = match depth {
+            Depth::Events => {
+                let ranks = tasks::cut(server, source, &selection, most_events).await?;
+                let (chunks, header) = (Arrivals::of(server, job.chunks_of), job.header.clone());
+                Box::new(move || {
+                    ripplecast_excerpt::examine(Arc::new(chunks), &header, &selection, ranks)
+                        .map(json)
+                })
+            }
+            Depth::Sums => {
+                let ranks = tasks::sum(server, source, &selection, most_events).await?;
+                Box::new(move || ripplecast_excerpt::examine_sums(&selection, ranks).map(json))
+            }
+        };
         let (name, gathering) = (job.name.clone(), began.elapsed());
         // Half of the idle cores stay for other jobs.
         let more = (events / THREAD_EVENTS).min(cores.available_permits() as u64 / 2);
         cores.try_acquire_many_owned(more as u32).into_iter().for_each(|more| core.merge(more));
-        let (chunks, threads) = (Arc::new(Arrivals::of(server, job.chunks_of)), core.num_permits());
+        let threads = core.num_permits();
         let examine = move || {
             let _held = (core, memory);
-            ripplecast_excerpt::examine(chunks, &job.header, &selection, ranks)
+            work()
         };
         tokio::select! {
             found = in_background((threads, LOOK_PRIORITY), examine) => {
-                tracing::debug!(trace = name, events, ?gathering, in_all = ?began.elapsed(), "a look has ended");
+                tracing::debug!(trace = name, ?depth, events, ?gathering, in_all = ?began.elapsed(), "a look has ended");
                 found
             }
             () = memory::shortage(server) => {

@@ -15,7 +15,7 @@ use ripplecast_control::{Caller, Trace};
 use ripplecast_net::claim;
 use ripplecast_schedule::{Backoff, Claim};
 use ripplecast_store::Owner;
-use ripplecast_trace::Nanos;
+use ripplecast_trace::{Nanos, Step};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -58,6 +58,8 @@ struct Interest {
     /// When it was last asked about at all, and by `watch`.
     asked: Instant,
     watched: Option<Instant>,
+    /// The earliest step up to which a watcher has said that it had findings.
+    shown: Option<Step>,
 }
 
 pub(super) struct Follower {
@@ -76,8 +78,9 @@ pub(super) async fn status(
     server: &Arc<Server>,
     id: TraceId,
     wait: Duration,
+    shown: Option<Step>,
 ) -> Result<JobStatus, ApiError> {
-    let mut known = join(server, id, true);
+    let mut known = join(server, id, true, shown);
     let status =
         |known: &Known| Ok(known.status(server.control.catalogue().trace(id)?, time_of_day()));
     let is_prepared = |status: JobStatus| !status.is_preparing || status.state == JobState::Stuck;
@@ -92,24 +95,30 @@ pub(super) async fn glimpse(
     id: TraceId,
     wait: Duration,
 ) -> Option<JobStatus> {
-    let mut known = join(server, id, false);
+    let mut known = join(server, id, false, None);
     let _ = timeout(wait, known.wait_for(|known| known.pulse.is_some())).await;
     let known = known.borrow();
     known.pulse.as_ref()?.sighting.newest?;
     Some(known.status(server.control.catalogue().trace(id).ok()?, time_of_day()))
 }
 
-fn join(server: &Arc<Server>, trace: TraceId, is_watched: bool) -> watch::Receiver<Known> {
+fn join(
+    server: &Arc<Server>,
+    trace: TraceId,
+    is_watched: bool,
+    shown: Option<Step>,
+) -> watch::Receiver<Known> {
     let mut followers = server.followers.0.lock();
     let interest = followers.entry(trace).or_insert_with(|| {
         let (known, receiver) = watch::channel(Known::default());
         let saves = Mutex::new(Saves::new(0, Instant::now()));
         let follower = Follower { server: server.clone(), trace, known, saves };
         server.spawn(claim::scope(Claim::WATCHING, follower.run()));
-        Interest { known: receiver, asked: Instant::now(), watched: None }
+        Interest { known: receiver, asked: Instant::now(), watched: None, shown }
     });
     interest.asked = Instant::now();
     interest.watched = is_watched.then(Instant::now).or(interest.watched);
+    interest.shown = interest.shown.into_iter().chain(shown).min();
     interest.known.clone()
 }
 
@@ -144,6 +153,10 @@ impl Follower {
 
     pub fn job(&self) -> Result<Arc<Trace>, ApiError> {
         self.server.control.catalogue().trace(self.trace).cloned()
+    }
+
+    pub fn shown(&self) -> Option<Step> {
+        self.server.followers.0.lock().get(&self.trace)?.shown
     }
 
     fn is_open(&self) -> bool {

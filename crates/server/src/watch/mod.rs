@@ -9,14 +9,17 @@ mod ahead;
 mod analysis;
 mod crew;
 mod examiners;
-mod excerpts;
 mod follow;
 pub(crate) mod gauges;
+mod holders;
 mod looks;
+mod planner;
 mod pulse;
 pub(crate) mod reports;
 mod saves;
 mod status;
+mod steps;
+mod tasks;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,9 +27,10 @@ use std::time::Duration;
 use axum::extract::{Path, Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use ripplecast_api::watch::JobStatus;
-use ripplecast_api::{ApiError, TraceId, Wait};
+use ripplecast_api::watch::{JobStatus, WatchQuery};
+use ripplecast_api::{ApiError, TraceId};
 use ripplecast_net::{Lane, Payload, Request};
+use ripplecast_trace::Step;
 use serde::{Deserialize, Serialize};
 use utoipa_axum::routes;
 
@@ -46,6 +50,7 @@ struct Look {
     /// Of a catalogue that has the trace.
     version: u64,
     wait_ms: u64,
+    after_step: Option<Step>,
 }
 
 impl Request for Look {
@@ -57,7 +62,7 @@ impl Request for Look {
 
 pub(crate) fn register(server: &Arc<Server>) {
     reports::register(server);
-    excerpts::register(server);
+    tasks::register(server);
     examiners::register(server);
     gauges::register(server);
     // A home shares its cores with the job, or with others on a login node.
@@ -77,14 +82,14 @@ pub(crate) fn routes() -> Routes {
 /// waits until `is_preparing` is false or the job is stuck.
 #[utoipa::path(
     get, path = "/v1/traces/{name}/watch", tag = "traces",
-    params(("name" = String, Path), Wait),
+    params(("name" = String, Path), WatchQuery),
     responses((status = OK, description = "The job's status", body = JobStatus))
 )]
 async fn watch(
     State(server): State<Arc<Server>>,
     Auth(caller): Auth,
     Path(name): Path<String>,
-    Query(Wait { wait_ms }): Query<Wait>,
+    Query(WatchQuery { wait_ms, after_step }): Query<WatchQuery>,
 ) -> Result<Response, Failure> {
     caller.may_read()?;
     let catalogue = server.control.read().await?;
@@ -95,7 +100,7 @@ async fn watch(
         return Err(refusal.cure(format!("watch its job, {}", snapshot.of)).into());
     }
     let wait_ms = wait_ms.unwrap_or(0).min(MAX_WAIT_MS);
-    let request = Look { trace: trace.id, version: catalogue.version, wait_ms };
+    let request = Look { trace: trace.id, version: catalogue.version, wait_ms, after_step };
     let owners = crew::owners(&server, trace);
     let ask = async |id| match id == server.id {
         true => look(&server, request).await,
@@ -107,10 +112,10 @@ async fn watch(
 }
 
 async fn look(server: &Arc<Server>, request: Look) -> Result<Payload, ApiError> {
-    let Look { trace, version, wait_ms } = request;
+    let Look { trace, version, wait_ms, after_step } = request;
     if server.control.catalogue().version < version {
         server.control.read().await?;
     }
-    let status = follow::status(server, trace, Duration::from_millis(wait_ms)).await?;
+    let status = follow::status(server, trace, Duration::from_millis(wait_ms), after_step).await?;
     Ok(Payload(serde_json::to_vec(&status).map_err(ApiError::internal)?.into()))
 }

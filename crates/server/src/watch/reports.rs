@@ -162,7 +162,7 @@ pub(crate) async fn latest(server: &Arc<Server>, trace: &Trace) -> Result<Report
     let probed = if trace.header.is_recording() { MOST_CHUNKS_BACK } else { MOST_CHUNKS_PROBED };
     let has_reports = of_rank(server, trace, RankId(0), probed).await?.is_some();
     let most_chunks = if has_reports { MOST_CHUNKS_BACK } else { FEW_CHUNKS_BACK };
-    let shares = crew::readers(server, trace);
+    let shares = crew::readers(server, trace, Some(server.id));
     let ask = |(holder, ranks)| async move {
         let request = FindReports { trace: id, most_chunks, ranks };
         if holder != server.id {

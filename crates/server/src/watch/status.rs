@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
+use ripplecast_api::queries::Finding;
 use ripplecast_api::watch::{JobState, JobStatus, Standstill, Trend};
 use ripplecast_api::{ApiError, TraceState};
 use ripplecast_control::Trace;
-use ripplecast_excerpt::JUDGED;
+use ripplecast_excerpt::{Early, JUDGED};
 use ripplecast_hang::{Pause, Verdict};
 use ripplecast_trace::words::time;
 use ripplecast_trace::{Nanos, Step, StepChoice};
@@ -20,12 +21,16 @@ const CURRENT: Nanos = Nanos(20_000_000_000);
 const HELD_UP: Nanos = Nanos(5_000_000_000);
 const ONE_LAUNCH: &str = "A trace holds one launch. Either the job has ended with it, or its script \
                           goes on, and any later launch is not followed here.";
+const EARLY: &str = "The latest steps are still being replayed. Their findings come from each rank's \
+                     compute in each step, and their gains are estimates.";
 
 #[derive(Default)]
 pub(super) struct Known {
     pub pulse: Option<Pulse>,
     pub listening_error: Option<ApiError>,
     pub analysis: Option<Analysis>,
+    /// What sums say of steps that no analysis has reached yet, ascending.
+    pub early: Vec<Early>,
     analysis_error: Option<ApiError>,
     /// Once an analysis has succeeded or failed for good, how far the job was when that began.
     concluded: Option<Stage>,
@@ -50,6 +55,47 @@ impl Known {
         }
         self.analysis_error = outcome.as_ref().err().cloned();
         self.analysis = outcome.ok().flatten().or(self.analysis.take());
+        self.drop_early();
+    }
+
+    pub fn last_step(&self) -> Option<Step> {
+        let analysis = self.analysis.as_ref()?;
+        analysis.alike_until.or(analysis.trend.as_ref().map(|trend| trend.judged.last_step))
+    }
+
+    pub fn take_early(&mut self, early: Early) {
+        let at = self.early.partition_point(|it| it.judged.end <= early.judged.end);
+        self.early.insert(at, early);
+        self.drop_early();
+    }
+
+    /// Those that an analysis has overtaken.
+    fn drop_early(&mut self) {
+        let trend = self.analysis.as_ref().and_then(|it| it.trend.as_ref());
+        let last = trend.map(|trend| trend.judged.last_step.0);
+        self.early.retain(|early| Some(early.judged.end.0.saturating_sub(1)) > last);
+    }
+
+    /// Puts their faults first, unless a later one or the analysis names the same ranks. Gives a sentence for each.
+    fn add_early(&self, status: &mut JobStatus) -> Vec<String> {
+        let (mut added, mut sentences) = (Vec::<Finding>::new(), Vec::new());
+        for (early, finding) in
+            self.early.iter().rev().flat_map(|it| it.findings.iter().map(move |own| (it, own)))
+        {
+            let mut known =
+                added.iter().chain(status.findings.iter().filter(|it| it.kind.is_fault()));
+            if known.all(|it| it.ranks != finding.ranks) {
+                added.push(finding.clone());
+                let (first, last) = (early.judged.start, early.judged.end.0 - 1);
+                sentences.push(format!("In steps {first}..{last}, {}.", finding.text));
+                if status.trend.is_none() {
+                    status.judged_ns = status.judged_ns.max(early.judged_ns);
+                }
+            }
+        }
+        status.early_findings = added.len() as u32;
+        added.into_iter().rev().for_each(|finding| finding.insert_into(&mut status.findings, 0));
+        sentences
     }
 
     /// Once the job has ended, only one that began after that is about it.
@@ -107,7 +153,7 @@ impl Known {
                     status.omitted = omitted.as_ref().map(|it| [it.start, Step(it.end.0 - 1)]);
                 }
             }
-            status.step = trend.as_ref().map(|trend| trend.judged.last_step);
+            status.step = self.last_step();
             status.counts_rounds = status.snapshot.as_ref() != Some(&job.name)
                 && plan.steps_are_found
                 && !matches!(job.steps, Some(StepChoice::Region(_)));
@@ -120,6 +166,7 @@ impl Known {
                 status.findings.clear();
             }
         }
+        let early = if stage == Stage::Running { self.add_early(&mut status) } else { Vec::new() };
         if let Some((hang, analysis)) = verdict.hang.as_ref().zip(self.analysis.as_ref()) {
             hang::put_first(hang, &analysis.plan, &mut status.findings);
         }
@@ -129,7 +176,8 @@ impl Known {
         // A job's script may go on after the launch, and start another.
         let is_launch = job.header.is_recording();
         let subject = if is_launch { "The recorded MPI launch" } else { "The job" };
-        status.answer = self.answer(&status, verdict, (subject, stage));
+        status.answer = self.answer(&status, verdict, (subject, stage), &early);
+        status.notes.extend((!early.is_empty()).then(|| EARLY.into()));
         status.notes.extend(self.notes(&status, is_open, ended_whole));
         status.notes.extend(self.notes_on_load(now).filter(|_| stage == Stage::Running));
         status.notes.extend((is_launch && state == JobState::Ended).then(|| ONE_LAUNCH.into()));
@@ -142,6 +190,7 @@ impl Known {
         status: &JobStatus,
         verdict: &Verdict,
         (subject, stage): (&str, Stage),
+        early: &[String],
     ) -> String {
         let step = status.step.map_or(String::new(), |step| format!(" after step {step}"));
         let ending = hang::ending(verdict).map(|ending| match &verdict.hang {
@@ -173,6 +222,8 @@ impl Known {
                 None => "The job is running, and no step has been analysed yet.".into(),
             },
         };
+        let early = if verdict.hang.is_none() { early } else { &[] };
+        let state = [&[state], early].concat().join(" ");
         // Without judged steps, the diagnosis of a snapshot tells of its own last reports.
         let is_told = |it: &&Analysis| {
             verdict.hang.is_none() && (it.trend.is_some() || it.stage == Stage::Sealed)
@@ -182,8 +233,11 @@ impl Known {
             JobState::Running => status.pause.as_ref().is_some_and(|it| !it.is_partial),
             state => is_amiss || state == JobState::Silent,
         };
-        let before = is_past.then(|| "Before that:".into());
+        let before = (is_past || !early.is_empty()).then(|| "Before that:".into());
         let past = status.trend.iter().map(trend).chain([analysis.diagnosis.answer.clone()]);
+        let past = past.chain(analysis.alike_until.map(|last| {
+            format!("The steps since, up to {last}, took as long, and so did each rank's compute.")
+        }));
         Vec::from_iter([state].into_iter().chain(before).chain(past)).join(" ")
     }
 
@@ -276,7 +330,16 @@ fn the_findings_on_an_ended_job_are_not_ready_before_an_analysis_that_began_afte
             (Source::Excerpt { omitted: None, periodic: Vec::new() }, Default::default());
         let (stage, plan, reached, trend) = (known.stage(true), Default::default(), None, None);
         let diagnosis = ripplecast_api::queries::Diagnosis { lost_ns: Nanos(7), ..diagnosis };
-        let running = Analysis { source, stage, plan, begun: now, reached, trend, diagnosis };
+        let running = Analysis {
+            source,
+            stage,
+            plan,
+            begun: now,
+            reached,
+            trend,
+            alike_until: None,
+            diagnosis,
+        };
         known.take(Ok(Some(running)), stage);
         assert_eq!(known.status(job, now).lost_ns, Nanos(7));
         let last = RankReport { doing, next_by: None, ..RankReport::new(now) };
@@ -289,4 +352,43 @@ fn the_findings_on_an_ended_job_are_not_ready_before_an_analysis_that_began_afte
         let status = known.status(job, now);
         assert_eq!((status.is_preparing, status.lost_ns), (false, Nanos::ZERO));
     }
+}
+
+#[test]
+fn early_findings_come_first_once_each_until_an_analysis_has_their_steps() {
+    use ripplecast_api::queries::{Diagnosis, FindingKind};
+    use ripplecast_api::watch::StepSpan;
+    use ripplecast_trace::{NodeId, RankId};
+
+    let slow =
+        |rank| Finding::of_ranks(FindingKind::Slow, vec![RankId(rank)], |_| (NodeId(0), "".into()));
+    let analysis = |last, findings| {
+        let judged =
+            StepSpan { first_step: Step(0), last_step: Step(last), mean_step_ns: Nanos(1) };
+        Ok(Some(Analysis {
+            source: Source::Excerpt { omitted: None, periodic: Vec::new() },
+            stage: Stage::Running,
+            plan: Default::default(),
+            begun: Nanos::ZERO,
+            reached: None,
+            trend: Some(Trend { judged, before: None, history: Vec::new() }),
+            alike_until: None,
+            diagnosis: Diagnosis { findings, ..Diagnosis::default() },
+        }))
+    };
+    let named = |known: &Known| {
+        let findings = known.analysis.as_ref().unwrap().diagnosis.findings.clone();
+        let mut status = JobStatus { findings, ..JobStatus::default() };
+        known.add_early(&mut status);
+        (Vec::from_iter(status.findings.iter().map(|it| it.ranks[0].0)), status.early_findings)
+    };
+    let mut known = Known::default();
+    known.take(analysis(19, vec![slow(1)]), Stage::Running);
+    for (end, ranks) in [(20, [4, 5]), (40, [2, 3]), (30, [1, 2])] {
+        let (judged, findings) = (Step(end - 10)..Step(end), ranks.map(slow).into());
+        known.take_early(Early { judged, findings, ..Early::default() });
+    }
+    assert_eq!(named(&known), (vec![2, 3, 1], 2));
+    known.take(analysis(39, vec![slow(2)]), Stage::Running);
+    assert_eq!(named(&known), (vec![2], 0));
 }

@@ -68,6 +68,38 @@ fn a_rank_that_turns_slow_is_named_on_a_home_that_others_use_meanwhile() {
 }
 
 #[test]
+fn the_findings_on_a_recorded_job_are_those_that_diagnose_gives_for_the_same_events() {
+    let site = Site::cluster(2);
+    if !build(&site, "openmpi", "told") {
+        return;
+    }
+    fs::write(site.path("run"), "").unwrap();
+    let token = site.json("access token --user ana")["token"].take();
+    let mut record = site.command(&format!("record --name t -- {} ./told", launcher("openmpi", 3)));
+    let record = record.env("RIPPLECAST_TOKEN", token.as_str().unwrap());
+    let mut job = record.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    watched(&site, "it has steps", |look| look["step"].as_i64() > Some(100));
+    fs::write(site.path("slow"), "").unwrap();
+    let names_it = |look: &Value| {
+        let is_it = |finding: &Value| finding["kind"] == "slow" && finding["ranks"] == json!([1]);
+        look["findings"].as_array().unwrap().iter().any(is_it)
+    };
+    watched(&site, "it is named", names_it);
+    // No more arrives, so a snapshot has what the last look has.
+    site.json("access revoke ana");
+    fs::remove_file(site.path("run")).unwrap();
+    let snapshot = site.json("snapshot t --name s");
+    let look = watched(&site, "it says what diagnose does", |look| {
+        let judged = &look["trend"]["judged"];
+        let steps = format!("{}..{}", judged["first_step"], judged["last_step"]);
+        look["step"] == snapshot["last_step"]
+            && site.json(&format!("diagnose s --steps {steps}"))["findings"] == look["findings"]
+    });
+    assert!(names_it(&look) && look["snapshot"].is_null(), "{look}");
+    job.wait().unwrap();
+}
+
+#[test]
 fn a_hang_is_seen_whichever_server_is_down_and_is_over_when_the_job_goes_on() {
     let mut site = Site::cluster(3);
     let Some(job) = record(&site) else { return };
