@@ -154,6 +154,10 @@ impl Task {
         if let Job::Losses(pass, ..) = &self.job { Some(pass.sought) } else { None }
     }
 
+    pub fn reads_tiles(&self) -> bool {
+        !self.table_pass().is_some_and(loss::Sought::is_by_cohorts)
+    }
+
     /// For logs.
     pub fn name(&self) -> String {
         let name = match &self.job {

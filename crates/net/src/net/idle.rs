@@ -59,6 +59,12 @@ impl Net {
         }
     }
 
+    /// Whether a call to a server would find its connection open.
+    pub fn is_connected(&self, to: ripplecast_trace::ServerId, lane: Lane) -> bool {
+        let connections = self.0.connections.lock();
+        connections.get(&(Target::Server(to), lane)).is_some_and(|it| !it.closed.is_cancelled())
+    }
+
     /// How many servers this one has opened connections to.
     pub fn peers(&self) -> usize {
         let connections = self.0.connections.lock();

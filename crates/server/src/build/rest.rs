@@ -38,6 +38,15 @@ impl Graph {
         self.rest == Rest::Later
     }
 
+    /// Whether this server has the tiles of all cells that it holds. A row's are copied in order. It may block.
+    pub(crate) fn has_copies(&self, server: &Server) -> bool {
+        self.placement.rows.iter().all(|row| {
+            let shelf = self.shelf(WindowId(row.windows.end - 1));
+            let mut held = row.cells.iter().filter(|cell| cell.holders.contains(&server.id));
+            held.all(|cell| shelf.is_here(server, &cell.shards, Part::Detail))
+        })
+    }
+
     /// The last part of a window's tiles that the build itself made.
     pub(super) fn built_part(&self, window: WindowId) -> Part {
         match self.rest {

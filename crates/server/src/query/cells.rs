@@ -1,7 +1,8 @@
 //! Takes the loss table's cells from the servers that read their steps to those that judge their ranks.
 //!
 //! Every server needs cells from every other, but a first message between two is dear. So many holders form a
-//! square of teams. A server asks the one that has its own place in each team, which asks its team.
+//! square of teams. A server asks the one that has its own place in each team, which asks its team. That sends the cells
+//! twice, so it asks those directly to which it has a connection already, as it has to most after a build.
 //!
 //! Nothing here fails, since cells that do not come are read from the tiles again.
 
@@ -198,7 +199,9 @@ pub(super) async fn fetch(
         own.ask_readers(server).await
     };
     let request = GetCells { key, bands, cohort: cohort.clone() };
-    let all = request.divide(|reader| *relays.get(&reader).unwrap_or(&reader), ask).await;
+    let is_near = |reader| reader == server.id || server.net.is_connected(reader, Lane::Bulk);
+    let through = |reader| *relays.get(&reader).filter(|_| !is_near(reader)).unwrap_or(&reader);
+    let all = request.divide(through, ask).await;
     let cells =
         |chunks: Vec<Payload>| PackedCells { chunks: chunks.into_iter().map(|it| it.0).collect() };
     let all = Vec::from_iter(all.into_iter().map(|own| own.map(cells)));

@@ -17,6 +17,7 @@
 mod cells;
 mod changed;
 mod chunks;
+mod copies;
 mod desk;
 mod export;
 pub(crate) mod hang;
@@ -56,6 +57,7 @@ type Answered<T> = Result<Reply<T>, ApiError>;
 pub(crate) fn register(server: &Arc<Server>) {
     spread::register(server);
     cells::register(server);
+    copies::register(server);
     accept::<stalls::Explain>(server);
     accept::<tables::MakeTable>(server);
     accept::<tables::SpreadCells>(server);

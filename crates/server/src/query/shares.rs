@@ -46,9 +46,10 @@ pub(super) fn holders(graph: &Graph, windows: &Range<u32>) -> Vec<ServerId> {
 }
 
 /// A second holder with only some shards would fetch the others' tiles, which takes longer than the share.
-fn readers(graph: &Graph, windows: &Range<u32>) -> Vec<ServerId> {
-    let mut holders = holders(graph, windows);
-    holders.truncate(graph.placement.row(middle(windows)).whole_holders().len().max(1));
+/// And a task that reads no tiles finds what its earlier passes left only on the first.
+fn readers(graph: &Graph, task: &Task, windows: &Range<u32>) -> Vec<ServerId> {
+    let (mut holders, row) = (holders(graph, windows), graph.placement.row(middle(windows)));
+    holders.truncate(if task.reads_tiles() { row.whole_holders().len().max(1) } else { 1 });
     holders
 }
 
@@ -56,7 +57,7 @@ pub(super) fn of_holders(graph: &Graph, task: &Task) -> Vec<Share> {
     let part = |(at, windows): (usize, &Range<u32>)| Share {
         parts: at..at + 1,
         events: windows.clone().map(|own| graph.plan.windows[own as usize].events).sum(),
-        servers: readers(graph, windows),
+        servers: readers(graph, task, windows),
     };
     let parts = Vec::from_iter(task.parts().iter().enumerate().map(part));
     let count = if task.has_large_outcomes() { LARGE_SHARES_A_HOLDER } else { SHARES_A_HOLDER };

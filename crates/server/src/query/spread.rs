@@ -26,7 +26,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::desk::Work;
 use super::opened::Opened;
 use super::shares::{self, Share};
-use super::{cells, route};
+use super::{cells, copies, route};
 use crate::Server;
 use crate::calls::NO_TIMEOUT;
 use crate::dispatch::Dispatcher;
@@ -209,10 +209,18 @@ impl Gathering {
     async fn hand_out(
         &self,
         task: &Task,
-        shares: Vec<Share>,
+        mut shares: Vec<Share>,
         are_teams: bool,
     ) -> Result<Outcome, ApiError> {
         let (server, plan) = (&self.opened.server, &self.opened.summary.plan);
+        if !are_teams {
+            let seconds = shares.iter().flat_map(|share| &share.servers[1..]).copied().collect();
+            let ready = copies::confirmed(server, &self.opened.run.graph, seconds).await;
+            for Share { servers, .. } in &mut shares {
+                let first = servers[0];
+                servers.retain(|id| *id == first || ready.contains(id));
+            }
+        }
         // It cannot wait for memory, which the shares that it hands out may hold.
         let _merging =
             task.merging_bytes(plan).map(|it| memory::reserve_now(server, User::Other, it));

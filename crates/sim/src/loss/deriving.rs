@@ -1,7 +1,5 @@
 //! Makes a what-if's table with as much of the recording's as is sure to be the same.
 
-use std::sync::Arc;
-
 use ripplecast_tile::{GraphPlan, RegionId, ShardId, WindowId};
 use ripplecast_trace::RankId;
 
@@ -10,6 +8,7 @@ use super::layout::Layout;
 use super::making::{Maker, Peers, judged_columns, measure_steps};
 use super::passes::{Pass, Reading, Sought};
 use super::peers::PeerGroup;
+use super::references::SharedMedians;
 use super::table::{LossTable, Shape};
 use crate::model::Rules;
 use crate::scenario::changes::Change;
@@ -232,7 +231,7 @@ impl<E> Maker<'_, E> {
         }
         let mut totals = None;
         if with_sums {
-            pass.medians = Arc::new(changed);
+            pass.medians = SharedMedians::new(changed);
             let cohorts = layout.by_cohorts(&self.homes, &pass.bands, &medians);
             let reading = self.seek(&pass, Sought::Scatters, cohorts)?;
             (totals, most_over_ns) = (Some(reading.totals), reading.most_over_ns);

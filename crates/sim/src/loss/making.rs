@@ -21,7 +21,7 @@ use super::layout::{Band, Homes, Layout, Part, epoch_rows};
 use super::outline::Outline;
 use super::passes::{CellStore, Pass, Reading, Sought, hash};
 use super::peers::{self, PeerGroup};
-use super::references::{Medians, SeriesKey, count_absent_peers, may_be_rare, note_cut_pieces};
+use super::references::{Medians, SeriesKey, SharedMedians, count_absent_peers, may_be_rare, note_cut_pieces};
 use super::rises::Rise;
 use super::stats::median;
 use super::table::{LossTable, Shape};
@@ -153,7 +153,7 @@ impl<E> Maker<'_, E> {
             return Ok(Reading::default());
         }
         let mut pass = Pass { sought, ..pass.clone() };
-        if !matches!(sought, Sought::Scatters | Sought::Delays | Sought::Rises) {
+        if !sought.is_by_cohorts() {
             (pass.bands, pass.medians) = Default::default();
         }
         if let Some(job) = self.homes.job.as_ref().filter(|_| pass.is_of_recording)
@@ -299,7 +299,7 @@ impl<E> Maker<'_, E> {
         };
         // With all columns, these are the recording's cohorts, whose servers may still have its cells.
         let cohorts = layout.by_cohorts(&self.homes, &pass.bands, &medians);
-        pass.medians = Arc::new(medians.extract_if(.., |key, _| !is_kept(key.1)).collect());
+        pass.medians = SharedMedians::new(medians.extract_if(.., |key, _| !is_kept(key.1)).collect());
         if let Some(job) = self.homes.job.as_ref().filter(|_| pass.is_of_recording) {
             assert_eq!(pass.columns, None, "the recording is read in all columns");
             pass.whole_epochs = job.whole_epochs(plan, &pass);
@@ -321,7 +321,7 @@ impl<E> Maker<'_, E> {
         found.merge(unstepped::finish(&groups, (&whole, &pass.bars), pieces));
 
         most_over_ns.extend(kept_over_ns);
-        medians.extend(Arc::unwrap_or_clone(std::mem::take(&mut pass.medians)));
+        medians.extend(std::mem::take(&mut pass.medians).take());
         let (peers, references) = ((groups, pass.rank_peers.clone()), (medians, &pass.scatters));
         let mut table = LossTable::new(plan, peers, references, (totals, found));
         (table.polled, table.shape, table.most_over_ns) = (polled, shape, most_over_ns);

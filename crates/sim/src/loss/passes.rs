@@ -37,7 +37,7 @@ use super::levels::{ScatterCounts, Scatters};
 use super::outline::Outline;
 use super::packing::{PackedCells, numbers, pack};
 use super::peers::PeerGroup;
-use super::references::{Medians, packed_medians};
+use super::references::{Medians, SharedMedians, packed_medians};
 use super::rises::Rise;
 use super::totals::Totals;
 use super::trims;
@@ -61,6 +61,13 @@ pub enum Sought {
     /// Of ranks without steps.
     LongPieces,
     Rises,
+}
+
+impl Sought {
+    /// Whether it judges cells, and reads tiles only for those that are lost.
+    pub fn is_by_cohorts(self) -> bool {
+        matches!(self, Self::Scatters | Self::Delays | Self::Rises)
+    }
 }
 
 /// One pass, with what the earlier ones found.
@@ -99,8 +106,7 @@ pub struct Pass {
     pub(super) bands: Arc<[Band]>,
     /// Each with the key of its band.
     pub(super) fringes: Arc<[(BandKey, Band)]>,
-    #[serde(with = "packed_medians")]
-    pub(super) medians: Arc<Medians>,
+    pub(super) medians: Arc<SharedMedians>,
     pub(super) scatters: Scatters,
     pub(super) bars: Arc<Bars>,
     pub(super) rises: Vec<Rise>,

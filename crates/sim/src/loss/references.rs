@@ -1,8 +1,10 @@
 //! The first reference: the median peer's cell, in each column and row.
 
+use std::sync::{Arc, OnceLock};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use bytes::Bytes;
 use ripplecast_tile::program::{LANES, Mask, lanes_of};
 use ripplecast_tile::{GraphPlan, StepGroup};
 use serde::{Deserialize, Serialize};
@@ -123,6 +125,55 @@ pub(super) fn median_in(series: &[Median], row: u32) -> Option<&Median> {
     let guess = row.wrapping_sub(series.first()?.row) as usize;
     let found = series.get(guess).filter(|median| median.row == row);
     found.or_else(|| Some(&series[series.binary_search_by_key(&row, |median| median.row).ok()?]))
+}
+
+/// Medians that go to many servers. They are packed once, passed on as they came, and unpacked where they are read.
+#[derive(Debug, Default)]
+pub(super) struct SharedMedians {
+    plain: OnceLock<Medians>,
+    packed: OnceLock<Bytes>,
+}
+
+impl SharedMedians {
+    pub fn new(medians: Medians) -> Arc<Self> {
+        Arc::new(Self { plain: medians.into(), packed: OnceLock::new() })
+    }
+
+    pub fn take(self: Arc<Self>) -> Medians {
+        let only = Arc::try_unwrap(self);
+        only.map_or_else(|shared| Medians::clone(&shared), |own| own.plain.into_inner().unwrap_or_default())
+    }
+}
+
+impl std::ops::Deref for SharedMedians {
+    type Target = Medians;
+
+    fn deref(&self) -> &Medians {
+        let unpack = |bytes: &Bytes| {
+            let from = &mut postcard::Deserializer::from_bytes(bytes);
+            packed_medians::deserialize(from).expect("this release packed them")
+        };
+        self.plain.get_or_init(|| self.packed.get().map(unpack).unwrap_or_default())
+    }
+}
+
+impl Serialize for SharedMedians {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct Packing<'a>(#[serde(with = "packed_medians")] &'a Medians);
+
+        let pack = || {
+            let packing = Packing(self.plain.get_or_init(Medians::new));
+            postcard::to_stdvec(&packing).expect("they are plain data").into()
+        };
+        self.packed.get_or_init(pack).serialize(to)
+    }
+}
+
+impl<'a> Deserialize<'a> for SharedMedians {
+    fn deserialize<D: serde::Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
+        Ok(Self { plain: OnceLock::new(), packed: Bytes::deserialize(from)?.into() })
+    }
 }
 
 /// Serialises medians figure by figure, in a few bytes each.

@@ -5,7 +5,6 @@
 //! table in the entries that only just count, and in its last digits, so what an answer cites is [read](super::citing).
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use itertools::Itertools;
 use ripplecast_tile::program::Class;
@@ -19,7 +18,7 @@ use super::layout::{Layout, bundles};
 use super::making::{Maker, judged_columns, measure_steps};
 use super::passes::{Reading, Sought};
 use super::peers::PeerGroup;
-use super::references::{Median, SeriesKey};
+use super::references::{Median, SeriesKey, SharedMedians};
 use super::stats::{bucket, value};
 use super::table::LossTable;
 use crate::Model;
@@ -239,7 +238,7 @@ impl<E> Maker<'_, E> {
 
         let is_read = |column: Column| columns.binary_search(&column).is_ok();
         let medians = table.medians.iter().filter(|(key, _)| is_read(key.1));
-        pass.medians = Arc::new(medians.map(|(&key, series)| (key, series.clone())).collect());
+        pass.medians = SharedMedians::new(medians.map(|(&key, series)| (key, series.clone())).collect());
         pass.judged.clone_from(&columns);
         let cohorts = layout.by_bundles(&places, &pass.medians);
         let Reading { totals, scatters, .. } =
