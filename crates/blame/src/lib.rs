@@ -30,6 +30,7 @@ mod read_ahead;
 mod retime;
 mod rhythm;
 mod run;
+mod sheets;
 mod slow;
 mod stalls;
 mod stats;

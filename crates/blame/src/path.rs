@@ -9,22 +9,26 @@ use std::sync::Arc;
 
 use ripplecast_sim::loss::thresholds::PAUSE_NS;
 use ripplecast_sim::loss::{Column, TimeKind};
-use ripplecast_tile::{Phase, RegionId, ShardId, WindowId, WorkKind};
+use ripplecast_tile::{Phase, RegionId, ShardId, Tile, WindowId, WorkKind};
 use ripplecast_trace::{Op, RankId};
+use serde::{Deserialize, Serialize};
 
 use crate::answer::WaitKind;
 use crate::view::{Call, Need, Place, Source, View, track_rows};
 use crate::{Result, Run, Summary};
 
+/// Legs go to other servers if that can spare this one so many events.
+const SPREAD_EVENTS: u64 = 12_000_000;
+
 /// A call of one rank that could not end until another rank had started one. Its piece starts then.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Hop {
     pub cause: RankId,
     pub kind: WaitKind,
 }
 
 /// The gap before an entry, or the part of the entry that comes after its last arrival.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Piece {
     pub place: Place,
     pub phase: Phase,
@@ -44,6 +48,8 @@ pub(crate) struct Piece {
     pub is_loop: bool,
     /// Whether it is compute between two polls that is short enough to be only a pause.
     pub is_pause: bool,
+    /// Under noise, the most that it would take without that.
+    pub quiet_ns: Option<i64>,
 }
 
 impl Piece {
@@ -58,6 +64,7 @@ impl Piece {
             residual_ns: 0,
             unlinked: false,
             is_loop: false,
+            quiet_ns: call.quiet_ns().map(|[gap_ns, _]| gap_ns),
             ..Self::of(call, None)
         }
     }
@@ -84,6 +91,7 @@ impl Piece {
                 - need.map_or(call.start_ns, |need| need.arrival.time.0 + need.cost_ns),
             unlinked: call.action.unlinked,
             is_loop: matches!(call.action.op, Op::Test | Op::Probe) && call.action.events > 1,
+            quiet_ns: call.quiet_ns().map(|[_, body_ns]| body_ns),
         }
     }
 
@@ -120,6 +128,11 @@ impl Piece {
         if self.is_compute() { self.length_ns() } else { self.residual_ns }
     }
 
+    /// Its part that is detours.
+    pub fn noise_ns(&self) -> i64 {
+        self.quiet_ns.map_or(0, |ns| (self.length_ns() - ns).clamp(0, self.work_ns().max(0)))
+    }
+
     /// Whether its residual can be a pause between polls. How long that is follows from how long
     /// the loop had waited, so it is no fault of its rank's.
     pub fn may_have_overslept(&self) -> bool {
@@ -137,7 +150,7 @@ impl Piece {
 }
 
 /// The moment from which a path goes back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Anchor {
     /// The last entry into the cut that ends a window.
     Cut(WindowId),
@@ -150,7 +163,7 @@ pub(crate) enum Anchor {
 }
 
 /// A stretch of the critical path with no cut inside.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Leg {
     pub anchor: Anchor,
     pub span_ns: Range<i64>,
@@ -193,20 +206,30 @@ pub(crate) struct Path<'a> {
     view: Option<Arc<View>>,
     /// The start of the last piece given.
     reached_ns: i64,
+    /// The earliest window that it is known to go back to.
+    first_window: u32,
 }
 
 impl<'a> Path<'a> {
     pub fn new(run: &'a Run, anchor: Anchor) -> Result<Self> {
-        let mut path = Self { run, at: At::Done, view: None, reached_ns: i64::MAX };
+        Self::as_far_as(run, anchor, u32::MAX)
+    }
+
+    fn as_far_as(run: &'a Run, anchor: Anchor, first_window: u32) -> Result<Self> {
+        let mut path = Self { run, at: At::Done, view: None, reached_ns: i64::MAX, first_window };
         path.at = match anchor {
             Anchor::Wait(place) => At::Wait(place),
             Anchor::Start(place) => At::Start(place),
             Anchor::End(place) => At::End(place),
-            Anchor::Cut(window) => At::Slot(
-                window,
-                ShardId(0),
-                path.enter(window)?.detail.shard(ShardId(0))?.tile.carry[0],
-            ),
+            Anchor::Cut(window) => {
+                let view = path.enter(window)?;
+                match view.detail.last_entry().map_or(Ok(None), |last| view.post_of(last))? {
+                    Some(place) => At::Start(place),
+                    None => {
+                        At::Slot(window, ShardId(0), view.detail.shard(ShardId(0))?.tile.carry[0])
+                    }
+                }
+            }
             Anchor::Leaving(phase) => path.last_to_leave(phase)?.map_or(At::Done, At::End),
         };
         Ok(path)
@@ -267,9 +290,9 @@ impl<'a> Path<'a> {
                 self.at = At::Done;
                 let (shard, track) = summary.place_of(rank);
                 for earlier in self.since_cut(window) {
-                    let sheet = self.run.sheet(earlier, shard)?;
-                    if let Some(row) = track_rows(&sheet.tile, track).last() {
-                        self.at = At::End(Place { window: earlier, rank, entry: row.entry });
+                    let last = |tile: &Tile| Some(track_rows(tile, track).last()?.entry);
+                    if let Some(entry) = self.run.with_tile(earlier, shard, last)? {
+                        self.at = At::End(Place { window: earlier, rank, entry });
                         break;
                     }
                 }
@@ -282,9 +305,10 @@ impl<'a> Path<'a> {
     /// The window in which a carried slot was filled. Those in between need not be simulated.
     fn carried_from(&self, window: WindowId, shard: ShardId, mut slot: u32) -> Result<At> {
         for earlier in self.since_cut(window) {
-            let sheet = self.run.sheet(earlier, shard)?;
-            slot = sheet.tile.carry[slot as usize];
-            if slot >= sheet.tile.carried {
+            let before = |tile: &Tile| (tile.carry[slot as usize], tile.carried);
+            let carried;
+            (slot, carried) = self.run.with_tile(earlier, shard, before)?;
+            if slot >= carried {
                 return Ok(At::Slot(earlier, shard, slot));
             }
         }
@@ -316,6 +340,7 @@ impl<'a> Path<'a> {
         }
         // The old window goes first, so that its memory can hold the new one.
         self.view = None;
+        self.run.keep_on_the_way(self.first_window..window.0)?;
         Ok(self.view.insert(self.run.view(window)?).clone())
     }
 }
@@ -342,11 +367,12 @@ impl Run {
             }
             let ahead = self.summary.last_windows(first..window + 1, self.prefetch_events());
             ready = ahead.start.min(window);
+            self.keep_on_the_way(first..ready)?;
             self.prefetch(&[ahead])
         };
         for leg in legs.iter().rev() {
             prefetch(self.summary.window_at(leg.span_ns.end))?;
-            let mut path = Path::new(self, leg.anchor)?;
+            let mut path = Path::as_far_as(self, leg.anchor, first)?;
             while let Some(piece) = path.back_to(leg.span_ns.start)? {
                 prefetch(piece.place.window.0)?;
                 take(leg, piece);
@@ -356,7 +382,42 @@ impl Run {
     }
 }
 
+impl Run {
+    /// The pieces of consecutive legs, from the last. The holders of their windows follow many side by side.
+    pub(crate) fn pieces_on(&self, legs: &[Leg]) -> Result<Vec<Piece>> {
+        match self.summary.spread_legs(legs) {
+            Some(parts) => self.gather_pieces(legs, parts),
+            None => self.pieces_here(legs),
+        }
+    }
+
+    pub(crate) fn pieces_here(&self, legs: &[Leg]) -> Result<Vec<Piece>> {
+        let mut pieces = Vec::new();
+        self.follow(legs, |_, piece| pieces.push(piece))?;
+        Ok(pieces)
+    }
+}
+
 impl Summary {
+    /// The windows that `why` needs on its own server. Others follow the legs of a long step, and its origin most likely
+    /// lies in the leg with its longest wait.
+    pub fn windows_to_explain(&self, phase: Phase) -> Range<u32> {
+        let longest = self.outline.phases[phase.index()].longest;
+        let parts = self.spread_legs(&Leg::of_phases(self, &(phase..=phase))).unwrap_or_default();
+        let own = parts.into_iter().find(|own| own.contains(&longest.window.0));
+        own.unwrap_or_else(|| self.windows_of(&(phase..=phase)))
+    }
+
+    /// The windows of each leg, if they are worth several servers.
+    fn spread_legs(&self, legs: &[Leg]) -> Option<Vec<Range<u32>>> {
+        let windows =
+            |leg: &Leg| self.window_at(leg.span_ns.start + 1)..self.window_at(leg.span_ns.end) + 1;
+        let parts = Vec::from_iter(legs.iter().map(windows));
+        let events = parts.iter().map(|own| self.events_in(own.clone()));
+        let spared = events.clone().sum::<u64>() - events.max().unwrap_or(0);
+        (spared >= SPREAD_EVENTS).then_some(parts)
+    }
+
     /// The first window that reaches a time.
     pub(crate) fn window_at(&self, time_ns: i64) -> u32 {
         let windows = &self.outline.windows;

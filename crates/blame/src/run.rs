@@ -12,8 +12,7 @@ use rayon::prelude::*;
 use ripplecast_memo::Memo;
 use ripplecast_sim::loss::{CellCache, GrowingJob, LossTable};
 use ripplecast_sim::{
-    DETAIL_BYTES_PER_EVENT, Priced, Replayer, Rerun, SimError, Totals, Unmended, Walk, Walked,
-    Workspaces,
+    DETAIL_BYTES_PER_EVENT, Replayer, Rerun, SimError, Totals, Unmended, Walk, Walked, Workspaces,
 };
 use ripplecast_tile::{GraphPlan, Phase, ShardId, Tile, WindowId};
 use rustc_hash::FxHashMap;
@@ -21,6 +20,7 @@ use rustc_hash::FxHashMap;
 use crate::bounds::Bounds;
 use crate::flights::{FlightCache, Flights};
 use crate::mend_tables::MendTables;
+use crate::sheets::Sheet;
 use crate::view::View;
 use crate::{BlameError, Chunks, Cluster, Mend, Removal, Result, Summary};
 
@@ -45,13 +45,6 @@ pub fn path_bytes(plan: &GraphPlan, window_events: u64, threads: usize) -> u64 {
     let expanded = if shards <= FEW_SHARDS.max(4 * threads) { shards } else { PATH_SHARDS };
     let bytes = LOG_BYTES_PER_EVENT + DETAIL_BYTES_PER_EVENT * expanded as u64 / shards as u64;
     window_events * bytes.min(DETAIL_BYTES_PER_EVENT)
-}
-
-/// One tile with the run's scenario applied.
-#[derive(Debug)]
-pub(crate) struct Sheet {
-    pub tile: Tile,
-    pub priced: Priced,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -164,7 +157,7 @@ pub struct Run {
     pub(crate) key: u64,
     /// The state before recently passed windows, so that going backwards is not quadratic.
     places: Memo<WindowId, Walk>,
-    workspaces: Workspaces,
+    pub(crate) workspaces: Workspaces,
     /// Its loss table, once a question has asked for it.
     losses: OnceLock<Arc<LossTable>>,
     /// In a question about some steps, their flights.
@@ -299,7 +292,7 @@ impl Run {
         Some(kept.downcast().expect("a part has one type"))
     }
 
-    fn known_view(&self, window: u32) -> Option<Arc<View>> {
+    pub(crate) fn known_view(&self, window: u32) -> Option<Arc<View>> {
         self.known(WindowId(window), Part::View(Vec::new()))
     }
 
@@ -354,32 +347,39 @@ impl Run {
         })
     }
 
+    /// Keeps the views of those of some windows that must be simulated to reach the one after them. A path that goes back
+    /// through them would otherwise simulate each a second time.
+    pub(crate) fn keep_on_the_way(&self, windows: Range<u32>) -> Result<()> {
+        if windows.is_empty() || self.known_view(windows.end).is_some() {
+            return Ok(());
+        }
+        let last =
+            self.replayer.pieces(windows.start..windows.end + 1, 0).pop().unwrap_or_default();
+        let room = self.cache.parts.limit() as u64 / LOG_BYTES_PER_EVENT / 2;
+        let mut kept = self.summary.last_windows(last.start..windows.end, room);
+        kept.try_for_each(|window| self.view(WindowId(window)).map(drop))
+    }
+
     /// Simulates windows again without their detail, and hands over their totals in parts.
     pub(crate) fn rerun(&self, reruns: &[Rerun], take: impl Fn(Totals) + Sync) -> Result<()> {
         self.replayer.rerun(reruns, |totals| self.go_on().map(|()| take(totals)))
     }
 
-    pub(crate) fn sheet(&self, window: WindowId, shard: ShardId) -> Result<Arc<Sheet>> {
+    pub(crate) fn known_sheet(&self, window: WindowId, shard: ShardId) -> Option<Arc<Sheet>> {
+        self.known(window, Part::Sheet(shard))
+    }
+
+    pub(crate) fn keep_sheet(
+        &self,
+        (window, shard): (WindowId, ShardId),
+        tile: impl FnOnce() -> Result<Tile>,
+    ) -> Result<Arc<Sheet>> {
         self.kept(window, Part::Sheet(shard), || {
-            let view = self.known_view(window.0);
-            let sheet = match view.as_ref().and_then(|view| view.detail.expanded(shard)) {
-                Some(known) => self.sheet_of((window, shard), known.tile.clone())?,
-                None => self.read_sheet(window, shard)?,
-            };
-            let bytes = (sheet.tile.entries() + sheet.tile.tracks.len()) * SHEET_BYTES_PER_ENTRY
-                + size_of_val(&*sheet.tile.carry);
-            Ok((sheet, bytes))
+            let tile = tile()?;
+            let bytes = (tile.entries() + tile.tracks.len()) * SHEET_BYTES_PER_ENTRY
+                + size_of_val(&*tile.carry);
+            Ok((Sheet { priced: self.replayer.priced((window, shard), &tile)?, tile }, bytes))
         })
-    }
-
-    /// A sheet past the cache, for a sweep that would empty it.
-    pub(crate) fn read_sheet(&self, window: WindowId, shard: ShardId) -> Result<Sheet> {
-        self.go_on()?;
-        self.sheet_of((window, shard), self.replayer.tile(window, shard)?)
-    }
-
-    fn sheet_of(&self, place: (WindowId, ShardId), tile: Tile) -> Result<Sheet> {
-        Ok(Sheet { priced: self.replayer.priced(place, &tile)?, tile })
     }
 
     /// One that was made earlier may lack its sums all the same.

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::account::{Account, Accountant, Delays, Overrun};
 use crate::flights::{Held, Limits, LinkBounds, pass_bytes, paths_bytes};
 use crate::heat::{HeatSums, Map};
+use crate::path::{Leg, Piece};
 use crate::waits::{FreeReplay, PathSums};
 use crate::{BlameError, Result, Run, Stored};
 
@@ -82,6 +83,8 @@ enum Job {
     /// The critical path of some phases, and a replay of them in which communication is free.
     Path(Phases),
     FreeReplay(Phases),
+    /// The pieces of the critical path, with a leg for each part.
+    Pieces(Vec<Leg>),
     /// When some ranks leave some phases.
     Leavings(Phases, Range<u32>),
     /// The two passes that measure [flights](crate::flights).
@@ -112,6 +115,8 @@ pub struct Outcome {
     totals: Totals,
     heat: HeatSums,
     path: PathSums,
+    /// From the last.
+    pieces: Vec<Piece>,
     free: FreeReplay,
     leavings_ns: Vec<(Phase, i64)>,
     flight_bounds: LinkBounds,
@@ -130,6 +135,7 @@ impl Outcome {
         self.totals = Totals::sum([std::mem::take(&mut self.totals), later.totals]);
         self.heat.merge(later.heat);
         self.path = std::mem::take(&mut self.path).merged(later.path);
+        self.pieces.splice(..0, later.pieces);
         self.leavings_ns.extend(later.leavings_ns);
         self.free = self.free.merged(later.free);
         self.flight_bounds.merge(later.flight_bounds);
@@ -169,6 +175,7 @@ impl Task {
             Job::Totals(_) => "Totals",
             Job::Heat(_) => "Heat",
             Job::Path(_) => "Path",
+            Job::Pieces(_) => "Pieces",
             Job::FreeReplay(_) => "FreeReplay",
             Job::Leavings(..) => "Leavings",
             Job::FlightBounds => "FlightBounds",
@@ -192,6 +199,7 @@ impl Task {
         !matches!(
             self.job,
             Job::Path(_)
+                | Job::Pieces(_)
                 | Job::FreeReplay(_)
                 | Job::Leavings(..)
                 | Job::Gain(..)
@@ -219,6 +227,7 @@ impl Task {
                 };
                 Job::Mends(each.iter().enumerate().map(if_tried).collect(), places, *end)
             }
+            Job::Pieces(legs) => Job::Pieces(legs[wanted].to_vec()),
             Job::Totals(sums) => Job::Totals(sums[wanted].to_vec()),
             job @ (Job::Gain(..)
             | Job::Heat(_)
@@ -317,6 +326,7 @@ impl Run {
                 outcome.gains_ns = gains.into_iter().map(|own| own.0).collect();
             }
             Job::Path(phases) => outcome.path = self.path_here(parts, &phases)?,
+            Job::Pieces(legs) => outcome.pieces = self.pieces_here(&legs)?,
             Job::FreeReplay(phases) => outcome.free = self.free_replay_here(parts, &phases)?,
             Job::Leavings(phases, ranks) => {
                 outcome.leavings_ns = self.leavings_here(parts, &phases, &ranks)?
@@ -405,6 +415,11 @@ impl Run {
         let outcome =
             self.start(Task { job: Job::FreeReplay(phases), parts: self.joined(ranges) }, None);
         Box::new(|| Ok(outcome()?.free))
+    }
+
+    /// Takes the windows of each leg.
+    pub(crate) fn gather_pieces(&self, legs: &[Leg], parts: Vec<Range<u32>>) -> Result<Vec<Piece>> {
+        Ok(self.gather(Job::Pieces(legs.to_vec()), parts)?.pieces)
     }
 
     /// Times at which any of some ranks leaves each of some phases. The last of each phase is among them.

@@ -11,6 +11,7 @@ use ripplecast_sim::{
 };
 use ripplecast_tile::{Action, Link, LinkKind, Phase, ShardId, Tile, WindowId, WorkKind};
 use ripplecast_trace::RankId;
+use serde::{Deserialize, Serialize};
 
 use crate::answer::WaitKind;
 use crate::{Result, Summary};
@@ -19,7 +20,7 @@ use crate::{Result, Summary};
 pub(crate) const DETAIL_COST: u64 = 16;
 
 /// Where an entry is. It is the same in every re-simulation of a run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Place {
     pub window: WindowId,
     pub rank: RankId,
@@ -180,6 +181,12 @@ impl Call<'_> {
         WorkKind::of(self.shard.tile.action_of(entry).op) == WorkKind::Poll
     }
 
+    /// Under noise, what its gap and the rest of it would take without that and without waiting.
+    pub fn quiet_ns(&self) -> Option<[i64; 2]> {
+        let (quiet, entry) = (self.shard.quiet.as_ref()?, self.place.entry);
+        Some([quiet.gap_ns[entry], quiet.body_ns[entry]])
+    }
+
     pub fn waited_ns(&self) -> i64 {
         self.awaited().map_or(0, |need| need.arrival.time.0 - self.start_ns)
     }
@@ -322,8 +329,29 @@ impl View {
         Ok(last.map_or(own.began[track], |last| own.end[last]).0)
     }
 
+    /// The post in this window that an arrival comes of, unless a NIC may have moved its time. That spares the shards through
+    /// which it came.
+    pub fn post_of(&self, Arrival { time, rank, .. }: Arrival) -> Result<Option<Place>> {
+        if rank == RankId::NONE || self.detail.books_nics() {
+            return Ok(None);
+        }
+        let (shard, track) = self.summary.place_of(rank);
+        let own = self.detail.shard(shard)?;
+        let entries = self.tracks(shard, &own.tile)[track].entries.clone();
+        let first = entries.start + own.start[entries.clone()].partition_point(|&it| it < time);
+        let mut at_once = (first..entries.end).take_while(|&entry| own.start[entry] == time);
+        let entry = at_once.find(|&entry| own.tile.action_of(entry).posts);
+        Ok(entry.map(|entry| Place { window: self.window(), rank, entry }))
+    }
+
     /// Where the time in a slot came from.
     pub fn source(&self, mut shard: ShardId, mut slot: u32) -> Result<Source> {
+        let ShardDetail { tile, slots, .. } = self.detail.shard(shard)?;
+        if slot >= tile.carried
+            && let Some(place) = self.post_of(slots[slot as usize])?
+        {
+            return Ok(Source::Post(place));
+        }
         loop {
             let ShardDetail { tile, slots, .. } = self.detail.shard(shard)?;
             if slot < tile.carried {

@@ -21,7 +21,7 @@ use ripplecast_trace::RankId;
 use crate::engine::{at_sources, entries};
 use crate::loss::TimeKind;
 use crate::vector::{Lanes, Vector, Vectorised, in_lanes, unpack};
-use crate::{InstructionSet, Priced, ShardDetail, SimError};
+use crate::{InstructionSet, ShardDetail, SimError};
 
 /// A shorter call without edges has only the library's overhead.
 const LONG_CALL_NS: i64 = 10_000;
@@ -72,9 +72,8 @@ fn is_long(action: &Action, ns: i64) -> bool {
 }
 
 impl ShardDetail {
-    /// `priced` is the tile without the run's noise, if that has any.
-    pub fn calls(&self, priced: Option<&Priced>, sink: &mut impl CallSink) {
-        let Self { tile, start, end, slots, edge_cost, .. } = self;
+    pub fn calls(&self, sink: &mut impl CallSink) {
+        let Self { tile, start, end, slots, edge_cost, quiet, .. } = self;
         let (mut causes, mut next_edge) = (Vec::new(), 0);
         sink.begin(&tile.links, &tile.actions);
         for (track, (spans, entries)) in tile.track_spans().enumerate() {
@@ -104,7 +103,7 @@ impl ShardDetail {
                     actions: &[tile.action[entry] as i32; LANES],
                     start_ns: &[start[entry].0; LANES],
                     end_ns: &[end[entry].0; LANES],
-                    quiet_ns: priced.map(|priced| priced.body_ns[entry]),
+                    quiet_ns: quiet.as_ref().map(|quiet| quiet.body_ns[entry]),
                     causes: &causes,
                 };
                 in_lanes(

@@ -17,10 +17,10 @@ use ripplecast_tile::{
 };
 use ripplecast_trace::Nanos;
 
-use crate::engine::{Alone, Events, Log, Passage, Setting, Unreached};
+use crate::engine::{Alone, Events, Log, Noted, Passage, Setting, Unreached};
 use crate::model::Rules;
 use crate::noise::{self, Detours};
-use crate::priced::Pricing;
+use crate::priced::{Priced, Pricing};
 use crate::vector::{Lanes, Portable, Single};
 use crate::{Model, Read, SimError, Source};
 
@@ -45,7 +45,7 @@ impl std::fmt::Debug for Structures {
 }
 
 impl Structures {
-    fn detail(&self, program: Program, tile: &Bytes) -> Result<Detail, SimError> {
+    pub fn detail(&self, program: Program, tile: &Bytes) -> Result<Detail, SimError> {
         let [wiring, actions] = Structure::stored(tile)?;
         let key = blake3::Hasher::new().update(wiring).update(actions).finalize();
         let structure = match self.0.peek(&key) {
@@ -74,6 +74,8 @@ pub struct ShardDetail {
     pub edge_cost: Vec<Nanos>,
     /// With model costs, a send's time is when its NIC took it.
     pub slots: Vec<Arrival>,
+    /// If the run has noise, the lengths without it.
+    pub quiet: Option<Priced>,
 }
 
 pub struct WindowDetail {
@@ -152,8 +154,8 @@ impl WindowDetail {
                 let shard = ShardId(shard);
                 let own = self.expand_once((shard, &tile), alone)?;
                 // Open requests can take far more than the events.
-                let items =
-                    own.tile.entries() + own.tile.tracks.len() + own.tile.carried as usize / 2;
+                let entries = own.tile.entries() * (3 + usize::from(own.quiet.is_some())) / 3;
+                let items = entries + own.tile.tracks.len() + own.tile.carried as usize / 2;
                 if self.shards[shard.index()].set(Box::new(own)).is_ok() {
                     self.bytes.fetch_add(items * DETAIL_BYTES_PER_EVENT as usize, Relaxed);
                 }
@@ -169,14 +171,14 @@ impl WindowDetail {
         alone: &mut Alone,
     ) -> Result<ShardDetail, SimError> {
         let log = &self.logs[shard.index()];
-        self.pass(shard, alone)?;
+        self.pass(shard, alone, Noted::Times)?;
         let detail = self.structures.detail(log.recorded_program(tile)?, tile)?;
         expand(self.setting(shard), (log, detail), alone)
     }
 
     /// Runs a shard's program again, so that `alone` shows its waits. That needs no detail.
-    pub fn pass(&self, shard: ShardId, alone: &mut Alone) -> Result<(), SimError> {
-        alone.run(self.setting(shard), (&self.logs[shard.index()], self.base))
+    pub fn pass(&self, shard: ShardId, alone: &mut Alone, noted: Noted) -> Result<(), SimError> {
+        alone.run(self.setting(shard), (&self.logs[shard.index()], self.base), noted)
     }
 
     /// The start and the end of each entry of a shard that `alone` has just passed. It takes the tile from
@@ -207,6 +209,15 @@ impl WindowDetail {
         let (log, by) = (&self.logs[shard.index()], self.base - other.base);
         let late = log.lateness(&other.logs[shard.index()])?.map(|late| late + by);
         is_even(late).then_some((late[0], log.end_phases()))
+    }
+
+    pub fn books_nics(&self) -> bool {
+        self.model.books_nics()
+    }
+
+    /// The last entry into the cut that ends the window.
+    pub fn last_entry(&self) -> Option<Arrival> {
+        Some(self.logs[0].cut()?.later(self.base))
     }
 
     /// When the last entry of a phase ends in a shard.
@@ -241,13 +252,15 @@ fn expand(
         alone.slots(&Vec::from_iter((0..detail.tile.slots()).map(|it| detail.program_slot(it))));
     let (tile, Setting { model, rules, shard, .. }) = (detail.tile, setting);
     let [start, end] = time_entries(setting, (log, &tile), &pricing, alone)?;
-    let mut cost_ns = pricing.lengths.cost_ns;
+    let Lengths { gap_ns, residual_ns, mut cost_ns } = pricing.lengths;
+    let has_noise = !rules.patterns.is_empty();
+    let quiet = has_noise.then(|| Priced::of_lengths(&tile, [gap_ns, residual_ns], &cost_ns));
     if let Some(links) = &rules.node_links {
         links.add_in_tile((model.plan(), rules, shard), (&tile, &slots), &mut cost_ns);
     }
     let edge_cost = cost_ns.into_iter().map(Nanos).collect();
     let began = log.began.clocks().iter().map(|&clock| alone.base() + clock).collect();
-    Ok(ShardDetail { tile, began, start, end, edge_cost, slots })
+    Ok(ShardDetail { tile, began, start, end, edge_cost, slots, quiet })
 }
 
 /// One rank's time, with its noise.
@@ -321,13 +334,13 @@ const NEVER_ENDED: SimError = SimError::Inconsistent("a wait never ended");
 /// The places of the waits among the passages, track after track, and where each track's begin. One more follows the last.
 fn waits_by_track(tracks: usize, alone: &Alone) -> (Vec<u32>, Vec<usize>) {
     let mut next = vec![0; tracks + 2];
-    alone.passages().iter().for_each(|wait| next[wait.track as usize + 2] += 1);
+    alone.passages().each().for_each(|(_, track)| next[track as usize + 2] += 1);
     (2..next.len()).for_each(|at| next[at] += next[at - 1]);
     let mut places = vec![0; alone.passages().len()];
-    for (at, wait) in (0..).zip(alone.passages()) {
-        let next = &mut next[wait.track as usize + 1];
-        (places[*next], *next) = (at, *next + 1);
-    }
+    alone.passages().each().for_each(|(at, track)| {
+        let next = &mut next[track as usize + 1];
+        (places[*next], *next) = (at as u32, *next + 1);
+    });
     next.pop();
     (places, next)
 }
@@ -367,7 +380,7 @@ fn time_entries(
                 *start = base + clock.work(gap_ns, active, false);
                 if waits[action as usize] {
                     let Some(&at) = places.next() else { return Err(NEVER_ENDED) };
-                    clock.wait(&passages[at as usize]);
+                    clock.wait(&passages.get((at as usize, track as u32)));
                 }
                 *end = base + clock.work(ns, active, waits[action as usize]);
             }

@@ -22,8 +22,13 @@ pub(crate) const MAX_KERNEL_FACTOR: f64 = (1 << 30) as f64;
 /// the new fraction. So a leg scales alike however it is divided.
 /// It gives what the kernel does, for a factor of any size. A result that does not fit is the most
 /// that does, which the limits then refuse.
+#[inline(always)]
 pub(crate) fn scale(ns: i64, factor: impl Into<i128>, fraction: i64) -> (i64, i64) {
-    let exact = i128::from(ns).saturating_mul(factor.into()).saturating_add(fraction.into());
+    let (ns, factor) = (i128::from(ns), factor.into());
+    // One instruction multiplies two words.
+    let product =
+        i64::try_from(factor).map_or_else(|_| ns.saturating_mul(factor), |it| ns * i128::from(it));
+    let exact = product.saturating_add(fraction.into());
     ((exact >> 32).try_into().unwrap_or(i64::MAX), (exact as u32).into())
 }
 

@@ -46,10 +46,10 @@ pub use calls::{CallSink, Calls, Cause, RecordedCalls};
 pub use detail::{DETAIL_BYTES_PER_EVENT, ShardDetail, WindowDetail};
 pub use digest::Digest;
 pub use engine::{
-    Alone, Baseline, Checkpoint, Frame, Keeps, KeptSlab, Mark, Means, OPEN_WINDOWS, Output,
-    Partition, Passage, Poll, Protocol, Pruning, RARITY, Read, Scratch, Shape, Shift, SimError,
-    Slab, Task, Timetable, Traffic, Unpacker, Unreached, Workspace, difference, partition,
-    split_shards, timetables, trial,
+    Alone, Baseline, Checkpoint, Frame, Keeps, KeptSlab, Mark, Means, Noted, OPEN_WINDOWS, Output,
+    Partition, Passage, PassageRow, Passages, Poll, Protocol, Pruning, RARITY, Read, Scratch,
+    Shape, Shift, SimError, Slab, Task, Timetable, Traffic, Unpacker, Unreached, Workspace,
+    difference, partition, split_shards, timetables, trial,
 };
 pub use leeway::Leeway;
 pub use local::{LocalRun, MemoryGraph, Workspaces, run_alone, run_task};

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use ripplecast_tile::{End, GraphPlan, WindowId};
+use ripplecast_tile::{Decoder, End, GraphPlan, ShardId, Tile, WindowId};
 
 use crate::detail::Structures;
 use crate::reshape::{Cache, Plans, Recording, Reshape, Reshaped, Reshaper};
@@ -28,6 +28,11 @@ pub struct Workspaces {
 }
 
 impl Workspaces {
+    /// The same as [`Tile::decode`], and quicker where tiles repeat their structure.
+    pub fn decode(&self, tile: &Bytes) -> Result<Tile, SimError> {
+        Ok(self.structures.detail(Decoder::default().program(ShardId(0), tile)?, tile)?.tile)
+    }
+
     fn lock(&self) -> MutexGuard<'_, Vec<Workspace>> {
         self.all.lock().expect("nothing panics with it")
     }

@@ -33,10 +33,19 @@ impl Priced {
         let (rules, fractions) = (&model.variants[0], &mut vec![HALF; tile.tracks.len()]);
         let is_as_recorded = model.has_only_rules()
             && rules.in_shard(shard).all(|(_, rule)| matches!(rule.change, Change::Jitter { .. }));
-        let Lengths { gap_ns, residual_ns: mut body_ns, cost_ns } = match is_as_recorded {
+        let Lengths { gap_ns, residual_ns, cost_ns } = match is_as_recorded {
             true => Lengths::of(tile),
             false => Pricing::new(model, rules, (window, shard), tile, fractions).lengths,
         };
+        Self::of_lengths(tile, [gap_ns, residual_ns], &cost_ns)
+    }
+
+    /// Takes the gaps and the residuals.
+    pub(crate) fn of_lengths(
+        tile: &Tile,
+        [gap_ns, mut body_ns]: [Vec<i64>; 2],
+        cost_ns: &[i64],
+    ) -> Self {
         let mut costs = cost_ns.iter();
         for (entry, body_ns) in body_ns.iter_mut().enumerate() {
             let own = costs.by_ref().take(tile.action_of(entry).edges as usize);

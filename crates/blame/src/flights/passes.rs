@@ -106,7 +106,6 @@ impl Run {
         mut after_window: impl FnMut(WindowId, &mut [Reader<S>]),
     ) -> Result<()> {
         let (plan, mut walk) = (&self.summary.plan, None::<Walk>);
-        let has_noise = !self.replayer.scenario().jitter.is_empty();
         for window in parts.iter().cloned().flatten().map(WindowId) {
             self.go_on()?;
             let mut detail = None;
@@ -130,9 +129,7 @@ impl Run {
                     let (shard, alone) =
                         (ShardId(at as u32), alone.get_or_insert_with(|| Alone::new(plan)));
                     let times = detail.expand_once((shard, &tile), alone)?;
-                    let priced =
-                        has_noise.then(|| self.replayer.priced((window, shard), &times.tile));
-                    times.calls(priced.transpose()?.as_ref(), reader);
+                    times.calls(reader);
                     Ok(())
                 },
             )?;

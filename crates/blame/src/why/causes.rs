@@ -151,7 +151,7 @@ impl<'a> Search<'a> {
         let (mut all, mut usual, nothing) = (BTreeMap::new(), BTreeMap::new(), Spent::default());
         self.path.iter().for_each(|piece| spend(&mut all, target, piece));
         if let Some(like) = usual_target {
-            self.run.follow(&like.legs, |_, piece| spend(&mut usual, like, &piece))?;
+            self.run.pieces_on(&like.legs)?.iter().for_each(|piece| spend(&mut usual, like, piece));
         }
         let (mut booked, more) =
             (self.booked(&self.ledger, origin), summary.more_work_ns(self.table, target.step));

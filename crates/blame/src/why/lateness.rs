@@ -7,9 +7,12 @@
 use std::cmp::Reverse;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use ripplecast_sim::{Alone, Arrival, Passage, Unreached};
+use ripplecast_sim::{
+    Alone, Arrival, Noted, Passage, PassageRow, Passages, Unreached, lanes_where,
+};
+use ripplecast_tile::program::{LANES, Mask};
 use ripplecast_tile::{Phase, ShardId, WindowId};
-use ripplecast_trace::{Nanos, RankId};
+use ripplecast_trace::{Nanos, RankId, with_newer_instructions};
 
 use super::finding::Finding;
 use super::target::Target;
@@ -155,8 +158,8 @@ impl<'a> Comparison<'a> {
             phases.iter().for_each(|&phase| self.add_end(&mut own, late.0, Some(phase)));
             own.latest_ns.iter_mut().for_each(|ns| *ns = late.0.max(*ns));
         } else {
-            with.pass(shard, &mut tiles[0])?;
-            without.pass(shard, &mut tiles[1])?;
+            with.pass(shard, &mut tiles[0], Noted::All)?;
+            without.pass(shard, &mut tiles[1], Noted::Times)?;
             self.compare_ends(&mut own, tiles);
             if !by_events.contains(&false) {
                 own.late_phase = None;
@@ -198,11 +201,10 @@ impl<'a> Comparison<'a> {
         let (cut, late_ns) = tile.cut.map_or((None, 0), |(cut, late)| (Some(cut), late.0));
         own.ends.add(late_ns);
         tile.end_phases.iter().for_each(|&phase| self.add_end(own, late_ns, Some(phase)));
-        own.hits.reserve(tile.cut_waits.len());
-        for wait in tile.cut_waits {
+        for wait in tile.cut_waits.each().map(|place| tile.cut_waits.get(place)) {
             if let Some(news) = self.news(own, wait.track as usize, [0, late_ns]) {
                 let need = cut.filter(|_| wait.ready_ns > wait.start_ns);
-                self.book(own, self.hit_at((shard, Number::Last), (wait, tile.base), need), news);
+                self.book(own, self.hit_at((shard, Number::Last), (&wait, tile.base), need), news);
             }
         }
     }
@@ -213,20 +215,107 @@ impl<'a> Comparison<'a> {
         (shard, by_events): (ShardId, &[bool]),
         [with, without]: &[Alone; 2],
     ) {
-        let (by_ns, mut passed) = ((with.base() - without.base()).0, vec![0; own.latest_ns.len()]);
-        let both = with.passages().iter().zip(without.passages());
-        for (wait, other) in both.filter(|(wait, _)| !by_events[wait.track as usize]) {
-            let late_ns = [wait.start_ns - other.start_ns, wait.ready_ns - other.ready_ns];
-            let (late_ns, track) = (late_ns.map(|ns| by_ns + ns), wait.track as usize);
-            if late_ns[0].max(late_ns[1]) >= self.least_ns && Some(wait.phase) > own.late_phase {
-                own.late_phase = self.in_group(wait.phase).max(own.late_phase);
-            }
-            if let Some(news) = self.news(own, track, late_ns) {
-                let place = (shard, Number::Passage(passed[track]));
-                self.book(own, self.hit_at(place, (wait, with.base()), with.binding(wait)), news);
-            }
-            passed[track] += 1;
+        let (by_ns, both) =
+            ((with.base() - without.base()).0, [with, without].map(Alone::passages));
+        let wanted = Vec::from_iter(
+            by_events
+                .chunks(LANES)
+                .map(|bundle| lanes_where(|lane| bundle.get(lane) == Some(&false))),
+        );
+        let mut passed = vec![[0; LANES]; wanted.len()];
+        with_newer_instructions(
+            #[inline(always)]
+            || {
+                for &row in &both[0].rows {
+                    let bundle = row.first_track as usize / LANES;
+                    let mut lanes = row.mask & wanted[bundle];
+                    if lanes == Mask::MAX {
+                        lanes = self.sift(own, row, (both, by_ns));
+                    }
+                    for place @ (at, track) in row.each(lanes) {
+                        let (wait, other) = (both[0].get(place), both[1]);
+                        let late_ns = [
+                            wait.start_ns - other.start_ns[at],
+                            wait.ready_ns - other.ready_ns[at],
+                        ];
+                        let number = Number::Passage(passed[bundle][track as usize % LANES]);
+                        self.compare_wait(
+                            own,
+                            (shard, number),
+                            (&wait, with),
+                            late_ns.map(|ns| by_ns + ns),
+                        );
+                    }
+                    for (lane, count) in passed[bundle].iter_mut().enumerate() {
+                        *count += u32::from(row.mask & 1 << lane != 0);
+                    }
+                }
+            },
+        );
+    }
+
+    /// Takes in how late a whole bundle's waits are. It gives the lanes that may have [news](Self::news), or a later phase,
+    /// and leaves those alone.
+    #[inline(always)]
+    fn sift(
+        &self,
+        own: &mut Lateness,
+        row: PassageRow,
+        ([with, without], by_ns): ([&Passages; 2], i64),
+    ) -> Mask {
+        #[inline(always)]
+        fn of<T>(all: &[T], first: u32) -> &[T; LANES] {
+            all[first as usize..].first_chunk().expect("the row is whole")
         }
+        let (mut start_late_ns, mut late_ns) =
+            (*of(&with.start_ns, row.first), *of(&with.ready_ns, row.first));
+        let (start_ns, ready_ns) =
+            (of(&without.start_ns, row.first), of(&without.ready_ns, row.first));
+        for lane in 0..LANES {
+            start_late_ns[lane] += by_ns - start_ns[lane];
+            late_ns[lane] += by_ns - ready_ns[lane];
+        }
+        let (least_ns, least_grown_ns) = (self.least_ns, self.least_grown_ns(own));
+        let (phases, known) =
+            (of(&with.phases, row.first), own.late_phase.map_or(-1, |it| it.0 as i32));
+        let latest_ns: &mut [i64; LANES] =
+            own.latest_ns[row.first_track as usize..].first_chunk_mut().expect("the row is whole");
+        let mut has_news = [false; LANES];
+        for lane in 0..LANES {
+            let (is_late, grown_ns) =
+                (late_ns[lane] >= least_ns, late_ns[lane] - start_late_ns[lane]);
+            let is_later = (is_late | (start_late_ns[lane] >= least_ns)) & (phases[lane] > known);
+            has_news[lane] =
+                is_later | is_late & ((latest_ns[lane] == 0) | (grown_ns >= least_grown_ns));
+            let most_ns = latest_ns[lane].max(late_ns[lane]);
+            latest_ns[lane] = if is_late & !has_news[lane] { most_ns } else { latest_ns[lane] };
+        }
+        lanes_where(|lane| has_news[lane])
+    }
+
+    /// Takes how late it starts and ends.
+    #[inline]
+    fn compare_wait(
+        &self,
+        own: &mut Lateness,
+        place: (ShardId, Number),
+        (wait, with): (&Passage, &Alone),
+        late_ns: [i64; 2],
+    ) {
+        if late_ns[0].max(late_ns[1]) >= self.least_ns && Some(wait.phase) > own.late_phase {
+            own.late_phase = self.in_group(wait.phase).max(own.late_phase);
+        }
+        if let Some(news) = self.news(own, wait.track as usize, late_ns) {
+            self.book(own, self.hit_at(place, (wait, with.base()), with.binding(wait)), news);
+        }
+    }
+
+    /// A wait that has grown by less is no better victim than those that are known.
+    #[inline(always)]
+    fn least_grown_ns(&self, own: &Lateness) -> i64 {
+        let has_victim =
+            self.has_victim || matches!(own.victim, Some(((Standing::Most { .. }, _), _)));
+        if has_victim { (self.origin.gain_ns + 1).div_euclid(2).max(1) } else { 1 }
     }
 
     /// `without` has just run the shard without the delay.
@@ -294,9 +383,7 @@ impl<'a> Comparison<'a> {
         let latest_ns = &mut own.latest_ns[track];
         let is_first = std::mem::replace(latest_ns, late_ns.max(*latest_ns)) == 0;
         let grown_ns = late_ns - start_late_ns;
-        let may_be_victim =
-            if self.has_victim { 2 * grown_ns >= self.origin.gain_ns } else { grown_ns > 0 };
-        (is_first || may_be_victim).then_some((is_first, grown_ns))
+        (is_first || grown_ns >= self.least_grown_ns(own)).then_some((is_first, grown_ns))
     }
 
     #[inline]

@@ -8,9 +8,9 @@ use ripplecast_tile::Phase;
 use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
 
+use crate::Run;
 use crate::incident::{Entry, Incident};
 use crate::path::Piece;
-use crate::{Result, Run};
 
 /// What some time on the path is booked as.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -108,12 +108,12 @@ impl<'a> Ledger<'a> {
     }
 
     /// Books the events of one piece of the table.
-    pub fn book(&mut self, events: &[Piece]) -> Result<()> {
+    pub fn book(&mut self, events: &[Piece]) {
         let piece =
             *events.iter().max_by_key(|event| event.work_ns()).expect("a piece has an event");
         let (rank, column, table) = (piece.rank(), piece.column(), self.table);
         let spent_ns = events.iter().map(Piece::work_ns).sum::<i64>();
-        let noise_ns = events.iter().map(|event| self.noise_ns(event)).sum::<Result<i64>>()?;
+        let noise_ns = events.iter().map(Piece::noise_ns).sum::<i64>();
         let mut add = |heading, entry, excess_ns: i64| {
             let new = Share { excess_ns: 0, pieces: 0, spent_ns: 0, piece, piece_ns: 0, entry };
             // The table does not know which piece of a cell grew, so any of them meets its incident.
@@ -159,7 +159,6 @@ impl<'a> Ledger<'a> {
             let share = level.excess_ns as f64 / level.spent.ns.max(1) as f64;
             add(Heading::Level(rank), None, (left_ns as f64 * share) as i64);
         }
-        Ok(())
     }
 
     /// Adds another path's shares, or with a `sign` of -1 takes them off.
@@ -173,16 +172,6 @@ impl<'a> Ledger<'a> {
             let share = if sign < 0 { Share { pieces: 0, piece_ns: -1, ..share } } else { share };
             self.shares.entry(key).and_modify(|sum| sum.add(share)).or_insert(share);
         }
-    }
-
-    fn noise_ns(&self, event: &Piece) -> Result<i64> {
-        if self.run.replayer.scenario().jitter.is_empty() {
-            return Ok(0);
-        }
-        let sheet =
-            self.run.sheet(event.place.window, self.run.summary.place_of(event.rank()).0)?;
-        let lengths_ns = if event.gap { &sheet.priced.gap_ns } else { &sheet.priced.body_ns };
-        Ok((event.length_ns() - lengths_ns[event.place.entry]).clamp(0, event.work_ns().max(0)))
     }
 
     /// Each heading's shares in all columns together, largest first.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use ripplecast_sim::loss::{Column, LossTable, TimeKind};
-use ripplecast_tile::{Phase, RegionId, WindowId, WorkKind};
+use ripplecast_tile::{Phase, RegionId, WorkKind};
 use ripplecast_trace::{Nanos, Op, RankId};
 
 use super::ledger::on_path;
@@ -77,8 +77,7 @@ impl Run {
         windows: Range<u32>,
     ) -> Result<Vec<Block>> {
         let ((shard, track), mut all) = (self.summary.place_of(rank), Vec::new());
-        for window in windows.map(WindowId) {
-            let sheet = self.sheet(window, shard)?;
+        self.each_sheet((windows, shard), &has, |window, sheet| {
             for row in track_rows(&sheet.tile, track) {
                 if row.phase == phase && has(row.action.region) {
                     let (place, event) = (Place { window, rank, entry: row.entry }, row.event);
@@ -100,7 +99,7 @@ impl Run {
                     }));
                 }
             }
-        }
+        })?;
         Ok(all)
     }
 

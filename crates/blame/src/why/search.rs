@@ -72,8 +72,8 @@ impl<'a> Search<'a> {
 
     /// Follows the path through the target's span, and prices the largest incidents on it.
     pub fn look_along_path(&mut self) -> Result<()> {
-        self.run.follow(&self.target.legs, |_, piece| self.path.push(piece))?;
-        self.path.chunk_by(are_one).try_for_each(|events| self.ledger.book(events))?;
+        self.path = self.run.pieces_on(&self.target.legs)?;
+        self.path.chunk_by(are_one).for_each(|events| self.ledger.book(events));
         self.price_largest(self.ledger.headings())
     }
 
@@ -103,7 +103,7 @@ impl<'a> Search<'a> {
         while left > 0 && 2 * self.best_gain_ns() < wanted_ns && met_ns < 2 * wanted_ns {
             let piece = path.back_to(0)?.filter(|piece| piece.place.window.0 >= oldest);
             if events.last().is_some_and(|last| piece.is_none_or(|piece| !are_one(last, &piece))) {
-                earlier.book(&std::mem::take(&mut events))?;
+                earlier.book(&std::mem::take(&mut events));
                 for ((heading, _), share) in std::mem::take(&mut earlier.shares) {
                     let size_ns = match heading {
                         Heading::Incident(phase, rank) => self.incident(phase, rank).size_ns(),
@@ -147,7 +147,7 @@ impl<'a> Search<'a> {
                 pieces.extend((piece.end_ns <= target.span_ns.start).then_some(piece));
             }
             let mut met = Ledger::new(run, self.table);
-            pieces.chunk_by(are_one).try_for_each(|events| met.book(events))?;
+            pieces.chunk_by(are_one).for_each(|events| met.book(events));
             self.net.merge(&met, sign);
         }
         let mut headings = self.net.headings();

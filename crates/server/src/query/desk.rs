@@ -19,6 +19,7 @@ use ripplecast_schedule::Cost;
 use super::opened::Opened;
 use super::queue::{Queue, Ticket};
 use super::spread::Holders;
+use super::tiles::Fetched;
 use crate::Server;
 use crate::memory::{self, OVERDRAFT_PART, QUESTION_WAIT, User};
 use crate::run::stopping;
@@ -43,9 +44,10 @@ const TASK_MEMORY_WAIT: Duration = Duration::from_secs(1);
 const BACKGROUND_PRIORITY: i32 = 6;
 const ANSWER_BYTES: u64 = 64 * MIB;
 const ANSWERED_RUNS: usize = 1024;
+const FETCHED_BYTES: u64 = 96 * MIB;
 const SUMMARY_BYTES: u64 = 64 * MIB;
-/// Windows and the loss table's cells each take no more than this part of `--memory`, and answers and
-/// summaries each that one.
+/// Windows and the loss table's cells each take no more than this part of `--memory`, and answers,
+/// summaries and fetched programs each that one.
 const CACHE_PART: u64 = 4;
 const KEPT_PART: u64 = 32;
 /// However small its windows are, a question has many of them open, with the states between them.
@@ -86,6 +88,7 @@ pub(super) struct Desk {
     /// By run, and by whether they have its results.
     pub summaries: Memo<(u64, bool), Arc<Summary>>,
     pub cache: Arc<Cache>,
+    pub fetched: Fetched,
     answers: Memo<Key, Kept>,
     /// The runs about which a question was answered lately.
     answered: Memo<u64, ()>,
@@ -100,6 +103,7 @@ pub(crate) fn drop_cache(server: &Server) {
     let desk = Desk::of(server);
     let in_use = Vec::from_iter(desk.answers.pending().into_iter().map(|(run, _)| run));
     desk.cache.retain(&in_use);
+    desk.fetched.retain(|(run, _)| in_use.contains(run));
 }
 
 /// Whether this server has worked on a question or on a share of one. Exports go at their clients' pace, and do not count.
@@ -122,6 +126,7 @@ impl Desk {
                     within(CACHE_BYTES, CACHE_PART),
                     within(u64::MAX, CACHE_PART),
                 )),
+                fetched: Memo::new(within(FETCHED_BYTES, KEPT_PART)),
                 answers: Memo::new(within(ANSWER_BYTES, KEPT_PART)),
                 answered: Memo::new(ANSWERED_RUNS),
                 quick: Queue::new("places for questions", share(8, 256)),

@@ -80,7 +80,8 @@ impl Opened {
     pub(super) fn replayer(&self) -> Result<Replayer, ApiError> {
         let overlapped = |source| {
             let (server, graph) = (self.server.clone(), self.run.graph.clone());
-            Arc::new(Overlapped { source, server, graph, runtime: self.runtime.clone() }) as _
+            let (desk, run, runtime) = (self.desk.clone(), self.run.key, self.runtime.clone());
+            Arc::new(Overlapped { source, server, desk, graph, run, runtime }) as _
         };
         Ok(self.run.replayer(&self.server)?.through(overlapped))
     }

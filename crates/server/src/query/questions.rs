@@ -148,7 +148,8 @@ impl Question for WhyQuery {
     type Answer = Why;
 
     fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {
-        windows_of(summary, (self.group, ranks_of(self, summary).ok()?), only(self.step.0))
+        let summary = summary.select(self.group, ranks_of(self, summary).ok()?).ok()?;
+        Some(summary.windows_to_explain(summary.phase(self.step).ok()?))
     }
 
     async fn answer(self, opened: Opened) -> Result<Why, ApiError> {

@@ -1,16 +1,19 @@
 //! Reads a question's tiles: its server's own on the thread that wants them, and many of the others'
-//! at once, so that their round trips overlap.
+//! at once, so that their round trips overlap. A question simulates a window several times, so the programs of
+//! one that came from another server are kept.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use ripplecast_memo::Memo;
 use ripplecast_sim::loss::LossTable;
 use ripplecast_sim::{Checkpoint, Read, SimError, Source, Unmended};
-use ripplecast_tile::WindowId;
+use ripplecast_tile::{Part, WindowId};
 use tokio::runtime::Handle;
 
+use super::desk::Desk;
 use crate::Server;
 use crate::build::Graph;
 use crate::run::{source_failure, stopping};
@@ -26,13 +29,37 @@ const LOGGED_READ: Duration = Duration::from_millis(50);
 pub(super) struct Overlapped {
     pub source: Arc<dyn Source>,
     pub server: Arc<Server>,
+    pub desk: Arc<Desk>,
     pub graph: Arc<Graph>,
+    /// Its key.
+    pub run: u64,
     pub runtime: Handle,
+}
+
+/// Every shard's program, by the run's key and the window.
+pub(super) type Fetched = Memo<(u64, WindowId), Arc<[Bytes]>>;
+
+impl Overlapped {
+    fn here(&self, read: &Read) -> Option<Vec<Bytes>> {
+        let fetched = self.desk.fetched.peek(&(self.run, read.window));
+        match fetched.filter(|_| read.part == Part::Program) {
+            Some(all) => Some(all[read.shards.start as usize..read.shards.end as usize].to_vec()),
+            None => self.graph.local(&self.server, read),
+        }
+    }
 }
 
 impl Source for Overlapped {
     fn read(&self, read: &Read) -> Result<Vec<Bytes>, SimError> {
-        self.graph.local(&self.server, read).map_or_else(|| self.source.read(read), Ok)
+        if let Some(tiles) = self.here(read) {
+            return Ok(tiles);
+        }
+        let tiles = self.source.read(read)?;
+        if read.part == Part::Program && tiles.len() == self.graph.plan.shards.len() {
+            let bytes = tiles.iter().map(Bytes::len).sum();
+            self.desk.fetched.insert(&(self.run, read.window), tiles[..].into(), bytes);
+        }
+        Ok(tiles)
     }
 
     fn read_many(&self, reads: &[Read]) -> Result<Vec<Vec<Bytes>>, SimError> {
@@ -41,7 +68,7 @@ impl Source for Overlapped {
             if slow_reads == SLOW_READS {
                 return (read, None);
             }
-            let (begun, tiles) = (Instant::now(), self.graph.local(&self.server, read));
+            let (begun, tiles) = (Instant::now(), self.here(read));
             slow_reads = if begun.elapsed() < SLOW_READ { 0 } else { slow_reads + 1 };
             (read, tiles)
         };

@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use ripplecast_tile::program::{Code, LANES};
+use ripplecast_tile::program::LANES;
 use ripplecast_tile::{Arrival, GraphPlan, Phase, Program, Wiring};
 use ripplecast_trace::Nanos;
 
 use super::accounts::Ledger;
 use super::memory::{Spares, either};
+use super::passages::{Noted, Passage, Passages};
 use super::state::{Checkpoint, ShardState, Wave};
 use super::tile_run::{Setting, TileRun};
 use crate::{PhaseOutline, SimError};
@@ -30,21 +31,7 @@ pub struct Log {
     end_phases: Vec<Phase>,
     /// The last entry into the cut that ends the window, and each track's wait for it if they were watched.
     cut: Option<Arrival>,
-    cut_waits: Vec<Passage>,
-}
-
-/// The waits that a tile has passed.
-#[derive(Debug, Default)]
-pub(super) struct Passages {
-    pub all: Vec<Passage>,
-    only_cuts: bool,
-}
-
-impl Passages {
-    #[inline(always)]
-    pub fn takes(&self, code: Code) -> bool {
-        !self.only_cuts || code == Code::Cut
-    }
+    cut_waits: Passages,
 }
 
 /// A tile that takes in the same times in two runs, but for the cut that may end its window.
@@ -56,22 +43,7 @@ pub struct Unreached<'a> {
     /// In the first run, on the run's clock, and how much later that is than in the second.
     pub cut: Option<(Arrival, Nanos)>,
     /// In the first run, one for each track.
-    pub cut_waits: &'a [Passage],
-}
-
-/// A call with edges, or the wait for the cut that ends a window.
-#[derive(Clone, Copy, Debug)]
-pub struct Passage {
-    pub track: u32,
-    pub phase: Phase,
-    /// On the segment's clock, as is the time at which its edges let it go on.
-    pub start_ns: i64,
-    pub ready_ns: i64,
-    /// The slot that set that time, unless its own start did.
-    pub(super) binding: u32,
-    pub is_cut: bool,
-    /// The event's number, plus its rank's salt.
-    pub(crate) event: i32,
+    pub cut_waits: &'a Passages,
 }
 
 /// Runs tiles one after another, and shows the last.
@@ -97,12 +69,13 @@ impl Log {
     /// Has a tile note its waits for the window's last cut. After an earlier one, no tile is unreached.
     pub(super) fn watch(run: &mut TileRun) {
         if run.program.wiring.cuts.is_empty() {
-            run.state.passages = Some(Passages { all: Vec::new(), only_cuts: true });
+            run.state.passages = Some(Passages::default().begin(Noted::Cuts));
         }
     }
 
     pub(super) fn close(&mut self, setting: Setting<'_>, run: &mut TileRun) {
-        self.cut_waits = run.state.passages.take().unwrap_or_default().all;
+        self.cut_waits = run.state.passages.take().unwrap_or_default();
+        self.cut_waits.close();
         let wiring = self.wiring.insert(run.program.wiring.clone());
         let ends_at_cut = setting.model.plan().windows[setting.window.index()].cut;
         self.cut = ends_at_cut.then(|| run.memory.get(wiring.carry[0]));
@@ -156,6 +129,11 @@ impl Log {
         own.zip(others).map(|(own, other)| own - other).minmax().into_option().map(Into::into)
     }
 
+    /// The last entry into the cut that ends its window.
+    pub(crate) fn cut(&self) -> Option<Arrival> {
+        self.cut
+    }
+
     pub(crate) fn end_phases(&self) -> &[Phase] {
         &self.end_phases
     }
@@ -168,7 +146,7 @@ impl Log {
                 + size_of_val(&*log.began.carried)
                 + size_of_val(&*log.began.draws)
                 + size_of_val(&*log.given)
-                + size_of_val(&*log.cut_waits)
+                + log.cut_waits.bytes()
         });
         let wirings = all.iter().map(Self::wiring).unique_by(|wiring| Arc::as_ptr(wiring));
         own.chain(wirings.map(|it| 2 * size_of_val(&*it.instructions) + it.edge_stream.len())).sum()
@@ -194,27 +172,22 @@ impl Alone {
         &mut self,
         setting: Setting<'_>,
         (log, base): (&Log, Nanos),
+        noted: Noted,
     ) -> Result<(), SimError> {
         let (spares, mut passages) = (&mut self.spares, Passages::default());
         if let Some(mut last) = self.run.take() {
             last.settle(setting.model, &mut self.ledger);
             passages = last.state.passages.unwrap_or_default();
-            passages.all.clear();
             spares.keep(last.memory);
         }
         let program = log.recorded_program(&log.tile)?;
         let mut run = TileRun::of_tile(setting, (program, &log.tile), (log.began.clone(), spares))?;
         let first = run.program.wiring.first_join_slot() - log.given.len() as u32;
         run.memory.set_all(first, &log.given);
-        (run.state.posts_end, run.state.passages) = (first, Some(passages));
+        (run.state.posts_end, run.state.passages) = (first, Some(passages.begin(noted)));
         let (mut cursor, until) = (run.start, run.program.wiring.instructions.len() as u32);
         run.execute(setting, &mut self.ledger, &mut cursor, until);
-        if !run.program.wiring.cuts.is_empty() {
-            join_cuts(
-                &mut run.state.passages.get_or_insert_default().all,
-                run.program.wiring.tracks,
-            );
-        }
+        run.state.passages.get_or_insert_default().close();
         (self.run, self.base) = (Some(run), base);
         Ok(())
     }
@@ -228,9 +201,8 @@ impl Alone {
         self.base
     }
 
-    /// Each track's come in order, and all in the same order under any scenario.
-    pub fn passages(&self) -> &[Passage] {
-        self.tile().state.passages.as_ref().map_or(&[], |passages| &passages.all)
+    pub fn passages(&self) -> &Passages {
+        self.tile().state.passages.as_ref().expect("it notes them")
     }
 
     /// One of the program's slots, on the run's clock.
@@ -263,17 +235,4 @@ impl Alone {
         let has_entries = begun >> (track % LANES) & 1 == 1;
         (self.base + run.clock(track), has_entries.then(|| run.place(track).0))
     }
-}
-
-/// A call at a cut within the window waits for the cut, and then for its own edge. That becomes one.
-fn join_cuts(passages: &mut Vec<Passage>, tracks: u32) {
-    const JOINED: u32 = u32::MAX;
-    let mut cuts = vec![None::<usize>; tracks as usize];
-    for at in 0..passages.len() {
-        let Passage { track, is_cut, .. } = passages[at];
-        if let Some(cut) = std::mem::replace(&mut cuts[track as usize], is_cut.then_some(at)) {
-            (passages[at].start_ns, passages[cut].track) = (passages[cut].start_ns, JOINED);
-        }
-    }
-    passages.retain(|own| own.track != JOINED);
 }

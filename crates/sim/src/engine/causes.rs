@@ -149,15 +149,14 @@ pub(super) fn causes<V: Vector, const PART: bool, const PLAIN: bool>(
     Causes { ready, latest: latest.max(start), slot, kinds }
 }
 
-/// When each lane of a wait ends, and the slot that sets that time: of several, the last. The
-/// tape stands at the wait's edges.
+/// The slot that sets the end of each lane of a wait: of several, the last. The tape stands at the wait's edges.
 #[inline(always)]
 pub(super) fn bindings<V: Vector, const PART: bool>(
     mut tape: Tape<'_, PART>,
     tables @ ([times, link_ns, _], prices): ([&[V::Word]; 3], &Prices),
     (bundle, wait): (&Bundle<V::Word>, Instruction),
     start: V,
-) -> (V, V::Narrow) {
+) -> V::Narrow {
     let (mut ready, mut binding) = (start, V::Narrow::splat(0));
     if wait.code == Code::Cut {
         let slot = tape.edges(wait.mask).0.of_lane(1, 0);
@@ -184,5 +183,5 @@ pub(super) fn bindings<V: Vector, const PART: bool>(
         let binds = edge.mask & !left_out & !own.less(ready, edge.mask);
         (ready, binding) = (ready.with(own, binds), binding.with(slots, binds));
     }
-    (ready, binding)
+    binding
 }

@@ -10,9 +10,9 @@ use ripplecast_tile::{Phase, Wiring, WorkKind};
 use ripplecast_trace::RankId;
 
 use super::accounts::{Accounts, Ledger, Waiting};
-use super::alone::{Passage, Passages};
 use super::causes::{Causes, bindings, causes};
 use super::memory::{Bundle, ByKind, Memory, Width};
+use super::passages::{Noted, Passages, Waits};
 use super::prices::Prices;
 use super::slots::Slots;
 use super::tape::{Cursor, Tape};
@@ -424,36 +424,30 @@ impl<'a, W: Word> Kernel<'a, W> {
         let (bundle, mask) = (&mut *row.bundle, wait.mask);
         let event = V::Narrow::load(&bundle.event, mask) + tape.even_times(mask);
         event.store_all(&mut bundle.event, mask);
-        if let Some(log) = self.passages.as_mut().filter(|log| !PART && log.takes(wait.code)) {
-            cold_path();
-            let (edges, own, index, zero_ns) = (*tape, &*bundle, row.index, self.slots.zero_ns);
-            let tables = ([&self.slots.times, self.link_ns, &self.slots.origins], &*self.prices);
-            V::apart(
-                #[inline(always)]
-                move || {
-                    let (ready, binding) = bindings::<V, PART>(edges, tables, (own, wait), start);
-                    let (start, ready, binding) = (start.lanes(), ready.lanes(), binding.lanes());
-                    let passage = |lane: usize| Passage {
-                        track: (index * LANES + lane) as u32,
-                        phase: Phase(own.phase.get(lane) as u32),
-                        start_ns: zero_ns + start.get(lane),
-                        ready_ns: zero_ns + ready.get(lane),
-                        binding: binding.get(lane) as u32,
-                        is_cut: wait.code == Code::Cut,
-                        event: own.event.0[lane % LANES],
-                    };
-                    match mask {
-                        Mask::MAX => log.all.extend((0..LANES).map(passage)),
-                        _ => log.all.extend(lanes_of(mask).map(passage)),
-                    }
-                },
-            );
-        }
+        let edges = *tape;
         let tables = ([&self.slots.times, self.link_ns, &self.slots.origins], &*self.prices);
         let Causes { ready, latest, slot, kinds } = match self.prices.changes_edges() {
             true => causes::<V, PART, false>(tape, tables, (bundle, wait), start, self.by_kind),
             false => causes::<V, PART, true>(tape, tables, (bundle, wait), start, self.by_kind),
         };
+        if let Some(log) = self.passages.as_mut().filter(|log| !PART && log.takes(wait.code)) {
+            cold_path();
+            let (own, index, zero_ns) = (&*bundle, row.index, self.slots.zero_ns);
+            V::apart(
+                #[inline(always)]
+                move || {
+                    let bindings = match log.noted {
+                        Noted::Times => [0; LANES],
+                        _ => bindings::<V, PART>(edges, tables, (own, wait), start).lanes().0,
+                    };
+                    let start_ns = start.lanes().map::<i64>(|ns| ns.wrapping_add(zero_ns)).0;
+                    let ready_ns = ready.lanes().map::<i64>(|ns| ns.wrapping_add(zero_ns)).0;
+                    let (phases, events) = (own.phase.0, own.event.0);
+                    let waits = Waits { mask, start_ns, ready_ns, phases, bindings, events };
+                    log.add(index, wait.code, waits);
+                },
+            );
+        }
         (ready - start).add_weighted(weight(event), &mut self.accounts.wait_digest);
         let mut late = start.less(latest, mask);
         if let Some(probe) = self.ledger.probe.as_ref().filter(|_| self.accounts.counts_waiting) {

@@ -8,9 +8,9 @@ use ripplecast_trace::{Nanos, with_newer_instructions};
 
 use super::SimError;
 use super::accounts::{Accounts, Booked, Ledger};
-use super::alone::Passages;
 use super::kernel::Execute;
 use super::memory::{Bundle, Memory, Spares, Width, either};
+use super::passages::Passages;
 use super::prices::Prices;
 use super::slots::Origins;
 use super::state::{ShardState, after_cut};

@@ -45,8 +45,8 @@ pub(super) fn of_bands(plan: &GraphPlan, homes: &Homes, bands: &[Band]) -> Vec<(
     let all = numbered.collect_vec();
     let windows = all.iter().flat_map(|own| own.1.windows.clone());
     let events: u64 = windows.map(|at| plan.windows[at as usize].events).sum();
-    let are_worth_it =
-        homes.are_far_apart && events >= 2 * homes.least_events * homes.servers as u64;
+    let readers = homes.servers.min(bands.len()) as u64;
+    let are_worth_it = homes.are_far_apart && events >= 2 * homes.least_events * readers;
     if are_worth_it { all } else { Vec::new() }
 }
 

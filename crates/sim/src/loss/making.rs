@@ -21,7 +21,9 @@ use super::layout::{Band, Homes, Layout, Part, epoch_rows};
 use super::outline::Outline;
 use super::passes::{CellStore, Pass, Reading, Sought, hash};
 use super::peers::{self, PeerGroup};
-use super::references::{Medians, SeriesKey, SharedMedians, count_absent_peers, may_be_rare, note_cut_pieces};
+use super::references::{
+    Medians, SeriesKey, SharedMedians, count_absent_peers, may_be_rare, note_cut_pieces,
+};
 use super::rises::Rise;
 use super::stats::median;
 use super::table::{LossTable, Shape};
@@ -299,7 +301,8 @@ impl<E> Maker<'_, E> {
         };
         // With all columns, these are the recording's cohorts, whose servers may still have its cells.
         let cohorts = layout.by_cohorts(&self.homes, &pass.bands, &medians);
-        pass.medians = SharedMedians::new(medians.extract_if(.., |key, _| !is_kept(key.1)).collect());
+        pass.medians =
+            SharedMedians::new(medians.extract_if(.., |key, _| !is_kept(key.1)).collect());
         if let Some(job) = self.homes.job.as_ref().filter(|_| pass.is_of_recording) {
             assert_eq!(pass.columns, None, "the recording is read in all columns");
             pass.whole_epochs = job.whole_epochs(plan, &pass);

@@ -1,8 +1,8 @@
 //! The first reference: the median peer's cell, in each column and row.
 
-use std::sync::{Arc, OnceLock};
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use ripplecast_tile::program::{LANES, Mask, lanes_of};
@@ -141,7 +141,10 @@ impl SharedMedians {
 
     pub fn take(self: Arc<Self>) -> Medians {
         let only = Arc::try_unwrap(self);
-        only.map_or_else(|shared| Medians::clone(&shared), |own| own.plain.into_inner().unwrap_or_default())
+        only.map_or_else(
+            |shared| Medians::clone(&shared),
+            |own| own.plain.into_inner().unwrap_or_default(),
+        )
     }
 }
 

@@ -238,7 +238,8 @@ impl<E> Maker<'_, E> {
 
         let is_read = |column: Column| columns.binary_search(&column).is_ok();
         let medians = table.medians.iter().filter(|(key, _)| is_read(key.1));
-        pass.medians = SharedMedians::new(medians.map(|(&key, series)| (key, series.clone())).collect());
+        pass.medians =
+            SharedMedians::new(medians.map(|(&key, series)| (key, series.clone())).collect());
         pass.judged.clone_from(&columns);
         let cohorts = layout.by_bundles(&places, &pass.medians);
         let Reading { totals, scatters, .. } =
