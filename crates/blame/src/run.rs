@@ -63,7 +63,7 @@ enum Part {
 type Kept = Arc<dyn Any + Send + Sync>;
 
 /// Many what-ifs share their recording's table, and so one decoded copy of it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize)]
 pub(crate) enum TableOf {
     Trace((u64, usize)),
     /// The part of that which mends need.

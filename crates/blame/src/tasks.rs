@@ -6,6 +6,7 @@
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use ripplecast_sim::loss::{
@@ -15,12 +16,12 @@ use ripplecast_sim::{
     DETAIL_BYTES_PER_EVENT, Probe, Rerun, Scenario, SegmentGain, SimError, Tally, Totals, Trials,
     Unmended, WaitBatch, WorkSource,
 };
-use ripplecast_tile::{End, GraphPlan, Phase};
+use ripplecast_tile::{End, GraphPlan, Phase, ShardId};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::account::{Account, Accountant, Delays, Overrun};
-use crate::flights::{Held, Limits, LinkBounds, pass_bytes, paths_bytes};
+use crate::flights::{Held, Limits, ListName, Listed, Owning, owning_bytes, pass_bytes};
 use crate::heat::{HeatSums, Map};
 use crate::path::{Leg, Piece};
 use crate::waits::{FreeReplay, PathSums};
@@ -44,6 +45,10 @@ pub trait Cluster: Send + Sync {
     fn homes(&self) -> Homes;
     /// As [`loss::Elsewhere::cells`].
     fn cells(&self, key: CellsKey, bands: &[&Band], cohort: &Cohort) -> Vec<Option<PackedCells>>;
+    /// What [`crate::Cache::list`] gives on each of some servers.
+    fn lists(&self, wanted: Vec<(ListName, ServerId)>) -> Vec<Option<Bytes>> {
+        vec![None; wanted.len()]
+    }
     /// As [`loss::Elsewhere::save`].
     fn save_cells(&self, _name: [u8; 16], _cells: CohortCells) {}
     fn load_cells(&self, _name: [u8; 16]) -> CohortCells {
@@ -89,7 +94,9 @@ enum Job {
     Leavings(Phases, Range<u32>),
     /// The two passes that measure [flights](crate::flights).
     FlightBounds,
-    Held(Arc<Limits>),
+    Held(Limits),
+    /// What comes between them. Each part is a shard, and its windows only say who owns it.
+    Owning(Arc<Owning>, Vec<ShardId>),
 }
 
 type Phases = RangeInclusive<Phase>;
@@ -119,7 +126,7 @@ pub struct Outcome {
     pieces: Vec<Piece>,
     free: FreeReplay,
     leavings_ns: Vec<(Phase, i64)>,
-    flight_bounds: LinkBounds,
+    listed: Listed,
     held: Held,
 }
 
@@ -138,7 +145,7 @@ impl Outcome {
         self.pieces.splice(..0, later.pieces);
         self.leavings_ns.extend(later.leavings_ns);
         self.free = self.free.merged(later.free);
-        self.flight_bounds.merge(later.flight_bounds);
+        self.listed.merge(later.listed);
         self.held.merge(later.held);
     }
 }
@@ -161,7 +168,8 @@ impl Task {
     }
 
     pub fn reads_tiles(&self) -> bool {
-        !self.table_pass().is_some_and(loss::Sought::is_by_cohorts)
+        !matches!(self.job, Job::Owning(..))
+            && !self.table_pass().is_some_and(loss::Sought::is_by_cohorts)
     }
 
     /// For logs.
@@ -180,18 +188,14 @@ impl Task {
             Job::Leavings(..) => "Leavings",
             Job::FlightBounds => "FlightBounds",
             Job::Held(_) => "Held",
+            Job::Owning(..) => "Owning",
         };
         name.into()
     }
 
-    /// Whether an outcome has many lines for every rank, so that a server should send only one.
-    pub fn has_huge_outcomes(&self) -> bool {
-        matches!(self.job, Job::FlightBounds)
-    }
-
-    /// The memory that merging its outcomes takes, if they are huge.
-    pub fn merging_bytes(&self, plan: &GraphPlan) -> Option<u64> {
-        self.has_huge_outcomes().then(|| paths_bytes(plan))
+    /// Whether each share has many lines for every rank, so that a server should have only one.
+    pub fn has_huge_shares(&self) -> bool {
+        matches!(self.job, Job::FlightBounds | Job::Owning(..))
     }
 
     /// Whether an outcome has a line for every rank, so that each one more is dear to merge.
@@ -227,6 +231,7 @@ impl Task {
                 };
                 Job::Mends(each.iter().enumerate().map(if_tried).collect(), places, *end)
             }
+            Job::Owning(owning, shards) => Job::Owning(owning.clone(), shards[wanted].to_vec()),
             Job::Pieces(legs) => Job::Pieces(legs[wanted].to_vec()),
             Job::Totals(sums) => Job::Totals(sums[wanted].to_vec()),
             job @ (Job::Gain(..)
@@ -271,7 +276,10 @@ impl Task {
         let windows = self.parts.iter().cloned().flatten().map(|at| &plan.windows[at as usize]);
         let weight = windows.map(|it| it.weight()).max().unwrap_or(0);
         let window_bytes = weight * DETAIL_BYTES_PER_EVENT;
-        match self.job {
+        match &self.job {
+            Job::Owning(owning, shards) => {
+                owning_bytes(plan, owning.readers(), threads.min(shards.len()))
+            }
             Job::Losses(..) => (self.events(plan) * TABLE_BYTES_PER_EVENT).min(MOST_TABLE_BYTES),
             Job::FlightBounds | Job::Held(_) => {
                 pass_bytes(plan, weight, (threads, self.parts.len()))
@@ -331,7 +339,8 @@ impl Run {
             Job::Leavings(phases, ranks) => {
                 outcome.leavings_ns = self.leavings_here(parts, &phases, &ranks)?
             }
-            Job::FlightBounds => outcome.flight_bounds = self.flight_bounds_here(&parts)?,
+            Job::FlightBounds => outcome.listed = self.list_bounds(&parts)?,
+            Job::Owning(owning, shards) => outcome.listed = self.own_here(&owning, shards)?,
             Job::Held(limits) => outcome.held = self.held_here(&parts, &limits)?,
             Job::Totals(sums) => outcome.totals = self.totals_here(sums)?,
             Job::Heat(map) => outcome.heat = self.heat_part(map, &parts, stored)?,
@@ -428,16 +437,23 @@ impl Run {
         Ok(self.gather(Job::Leavings(phases, ranks), parts)?.leavings_ns)
     }
 
-    pub(crate) fn gather_bounds(&self, windows: Range<u32>) -> Result<LinkBounds> {
-        Ok(self.gather(Job::FlightBounds, self.parts_of(windows))?.flight_bounds)
+    pub(crate) fn gather_bounds(&self, windows: Range<u32>) -> Result<Listed> {
+        Ok(self.gather(Job::FlightBounds, self.parts_of(windows))?.listed)
     }
 
-    pub(crate) fn gather_held(&self, limits: Arc<Limits>, windows: &[Range<u32>]) -> Result<Held> {
+    /// Owners lie evenly among the holders.
+    pub(crate) fn gather_owned(&self, owning: &Owning, shards: Vec<ShardId>) -> Result<Listed> {
+        let (windows, count) = (self.summary.plan.windows.len(), shards.len());
+        let homes = (0..count).map(|at| (windows * at / count) as u32).map(|at| at..at + 1);
+        Ok(self.gather(Job::Owning(Arc::new(owning.clone()), shards), homes.collect())?.listed)
+    }
+
+    pub(crate) fn gather_held(&self, limits: Limits, windows: &[Range<u32>]) -> Result<Held> {
         let parts = windows.iter().flat_map(|own| self.parts_of(own.clone())).collect();
         Ok(self.gather(Job::Held(limits), parts)?.held)
     }
 
-    fn parts_of(&self, windows: Range<u32>) -> Vec<Range<u32>> {
+    pub(crate) fn parts_of(&self, windows: Range<u32>) -> Vec<Range<u32>> {
         self.joined(self.replayer.pieces(windows, PART_EVENTS.start))
     }
 

@@ -1,13 +1,14 @@
 //! What the first pass finds: how quick each path's flights are known to have been, and so from when on one is slower.
 
+use std::collections::BTreeMap;
+
 use itertools::Itertools;
-use ripplecast_tile::{GraphPlan, WindowId};
-use ripplecast_trace::RankId;
+use ripplecast_tile::GraphPlan;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::closing::{Class, Path};
-use super::packing::{self, Figures, Handout};
+use super::packing::Figures;
 use crate::stats::median_ns;
 
 /// Flights on one path differ by one part in so many, and by this time, for no reason that anybody could mend.
@@ -130,24 +131,35 @@ impl Figures for Bounds {
 }
 
 /// The bounds of all paths in some consecutive windows. Its size hardly depends on how many those are.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LinkBounds {
-    #[serde(with = "packing")]
-    paths: Vec<(Path, Bounds)>,
-    /// Ascending: the windows that have a long call without flights.
-    pub(super) unlinked: Vec<u32>,
+    pub(super) paths: Vec<(Path, Bounds)>,
+}
+
+/// By class of messages, each path's two levels.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Levels(FxHashMap<Class, Vec<[i64; 2]>>);
+
+/// The same for the median path.
+pub(super) type Medians = BTreeMap<Class, [i64; 2]>;
+
+impl Levels {
+    pub fn merge(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(class, more)| self.0.entry(class).or_default().extend(more));
+    }
+
+    pub fn medians(self) -> Medians {
+        let medians = |all: Vec<[i64; 2]>| [0, 1].map(|at| median_ns(all.iter().map(|it| it[at])));
+        self.0.into_iter().map(|(class, all)| (class, medians(all))).collect()
+    }
 }
 
 impl LinkBounds {
-    /// Takes those of each shard, ascending.
-    pub(super) fn of(shards: Vec<Vec<(Path, Bounds)>>, unlinked: Vec<u32>) -> Self {
-        let mut paths = Vec::with_capacity(shards.iter().map(Vec::len).sum());
-        shards.into_iter().for_each(|shard| paths.extend(shard));
-        // Most shards have consecutive ranks.
-        if !paths.is_sorted_by_key(|own| own.0.rank) {
-            paths.sort_by_key(|own| own.0.rank);
-        }
-        Self { paths, unlinked }
+    /// Takes those of each shard.
+    pub(super) fn of(shards: Vec<Self>) -> Self {
+        let mut paths = Vec::from_iter(shards.into_iter().flat_map(|shard| shard.paths));
+        paths.sort_by_key(|own| own.0.rank);
+        Self { paths }
     }
 
     /// Ascending.
@@ -155,13 +167,8 @@ impl LinkBounds {
         self.paths.iter().map(|(path, bounds)| (path, bounds))
     }
 
-    pub(super) fn bytes(&self) -> usize {
-        size_of_val(&*self.paths)
-    }
-
     /// Takes in those of the windows that follow.
     pub(crate) fn merge(&mut self, later: Self) {
-        self.unlinked.extend(later.unlinked);
         if self.paths.is_empty() {
             self.paths = later.paths;
             return;
@@ -186,19 +193,16 @@ impl LinkBounds {
         }
     }
 
-    /// By class of messages, the median path's two levels.
-    fn medians_ns(&self) -> FxHashMap<Class, [i64; 2]> {
-        let messages = self.iter().filter(|(path, _)| path.peer.is_some());
-        let classes = messages.map(|(path, bounds)| (path.class, bounds)).into_group_map();
-        let medians = |(class, all): (Class, Vec<&Bounds>)| {
-            let levels = [Bounds::at_most_ns, Bounds::stay_ns];
-            (class, levels.map(|level| median_ns(all.iter().map(|bounds| level(bounds)))))
-        };
-        classes.into_iter().map(medians).collect()
+    pub(super) fn levels(&self) -> Levels {
+        let mut all = Levels::default();
+        for (path, bounds) in self.iter().filter(|(path, _)| path.peer.is_some()) {
+            all.0.entry(path.class).or_default().push([bounds.at_most_ns(), bounds.stay_ns()]);
+        }
+        all
     }
 
-    pub(super) fn limits(&self, plan: &GraphPlan) -> Limits {
-        let medians_ns = self.medians_ns();
+    /// Those of the paths on which a flight may have been slower, ascending.
+    pub(super) fn limits(&self, plan: &GraphPlan, medians_ns: &Medians) -> Vec<(Path, Limit)> {
         let limit = |&(path, bounds): &(Path, Bounds)| {
             let levels_ns = [bounds.at_most_ns(), bounds.stay_ns()];
             let mut own_ns = levels_ns.map(with_scatter);
@@ -216,7 +220,7 @@ impl LinkBounds {
             let is_passed = (0..2).all(|at| bounds.longest_ns[at] > quickest_ns[at]);
             is_passed.then_some((path, Limit { quickest_ns, own_ns, any_ns, doubt_ns }))
         };
-        Limits::Of(self.paths.iter().filter_map(limit).collect(), self.unlinked.clone())
+        self.paths.iter().filter_map(limit).collect()
     }
 }
 
@@ -260,32 +264,5 @@ impl Figures for Limit {
         let any_ns = [0, 1].map(|at| quickest_ns[at] + figure(2 + at));
         let own_ns = [0, 1].map(|at| any_ns[at] + figure(4 + at));
         Self { quickest_ns, own_ns, any_ns, doubt_ns: figure(6) }
-    }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Limits {
-    /// Those of the paths on which a flight may have been slower, and the windows that have a long call without any.
-    /// Both ascend.
-    Of(Handout<Limit>, Vec<u32>),
-    /// All have the [lowest](Limit::LOWEST).
-    Lowest,
-}
-
-impl Limits {
-    pub(super) fn is_empty(&self) -> bool {
-        matches!(self, Self::Of(limits, _) if limits.all.is_empty())
-    }
-
-    /// Whether even a rank that has none may have been held in a window.
-    pub(super) fn concern_all(&self, window: WindowId) -> bool {
-        !matches!(self, Self::Of(_, unlinked) if unlinked.binary_search(&window.0).is_err())
-    }
-
-    /// `None` if all have the lowest.
-    pub(super) fn of(&self, rank: RankId) -> Option<&[(Path, Limit)]> {
-        let Self::Of(Handout { all, .. }, _) = self else { return None };
-        let later = &all[all.partition_point(|(path, _)| path.rank < rank)..];
-        Some(&later[..later.partition_point(|(path, _)| path.rank == rank)])
     }
 }

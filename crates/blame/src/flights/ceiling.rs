@@ -37,7 +37,7 @@ impl Run {
         if windows.is_empty() {
             return Ok(0);
         }
-        let held = self.gather_held(Arc::new(Limits::Lowest), std::slice::from_ref(&windows))?;
+        let held = self.gather_held(Limits::Lowest, std::slice::from_ref(&windows))?;
         let (flights, mut all) = (held.finish(&summary.plan), Ceilings::clone(&known));
         let met = summary.plan.phases_in(windows.clone()).into_iter();
         let met = met.flat_map(|phases| phases.start().0..=phases.end().0).map(Phase);

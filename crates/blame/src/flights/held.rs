@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::sync::Arc;
 
 use itertools::Itertools;
 use ripplecast_sim::lanes_where;
@@ -11,11 +12,27 @@ use ripplecast_tile::{GraphPlan, Phase, RegionId, Shard, WindowId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
-use super::bounds::{Limit, Limits};
+use super::bounds::Limit;
 use super::closing::{Closing, Path, Reader, Sum, Times};
+use super::owners::KeptLimits;
 use super::paths::{Classes, Paths, Row};
 use super::{Flights, Slower, UNLINKED_WAIT_NS};
 use crate::Summary;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Limits {
+    /// With the windows that have a long call without flights, ascending.
+    Of(Arc<KeptLimits>, Arc<[u32]>),
+    /// All paths have the [lowest](Limit::LOWEST).
+    Lowest,
+}
+
+impl Limits {
+    /// Whether even a rank that has none may have been held in a window.
+    pub(super) fn concern_all(&self, window: WindowId) -> bool {
+        !matches!(self, Self::Of(_, unlinked) if unlinked.binary_search(&window.0).is_err())
+    }
+}
 
 /// What one rank lost in one region.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -76,9 +93,14 @@ pub(super) struct Holding<'a> {
 }
 
 impl<'a> Holding<'a> {
-    pub fn new(shard: &'a Shard, limits: &'a Limits) -> Self {
+    /// Takes the shard's limits, unless all are the lowest.
+    pub fn new(shard: &'a Shard, limits: Option<&'a [(Path, Limit)]>) -> Self {
         let (ranks, (paths, found, cells)) = (&shard.ranks[..], Default::default());
-        let limits = ranks.iter().map(|&rank| limits.of(rank)).collect();
+        let of_rank = |&rank: &RankId| {
+            let later = &limits?[limits?.partition_point(|(path, _)| path.rank < rank)..];
+            Some(&later[..later.partition_point(|(path, _)| path.rank == rank)])
+        };
+        let limits = ranks.iter().map(of_rank).collect();
         Self { ranks, limits, paths, found, cells, lasts: vec![0; ranks.len()] }
     }
 

@@ -3,6 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use itertools::Itertools;
 use ripplecast_memo::Memo;
 use ripplecast_sim::loss::GrowingJob;
@@ -10,21 +11,23 @@ use ripplecast_tile::Phase;
 use ripplecast_trace::ChunkHash;
 
 use super::ceiling::Ceilings;
-use super::{Flights, LinkBounds};
+use super::owners::{ListName, Listed, Lists};
+use super::{Flights, Limits, LinkBounds};
 use crate::answer::Interval;
 use crate::run::TableOf;
-use crate::{Result, Run};
+use crate::{Cache, Result, Run};
 
 const FLIGHTS_BYTES: usize = 32 << 20;
 const CEILINGS_BYTES: usize = 4 << 20;
-/// Enough for a job of 65,536 ranks with twenty paths each.
-const LASTING_BYTES: usize = 256 << 20;
+const LASTING_BYTES: usize = 4 << 20;
+/// Enough for all lists of a job of 65,536 ranks with twenty paths each.
+const LISTS_BYTES: usize = 128 << 20;
 
 /// The bounds in a running job's first windows, which its later snapshots have too.
 struct Lasting {
-    windows: u32,
     hash: ChunkHash,
-    bounds: LinkBounds,
+    bounds: Lists,
+    unlinked: Vec<u32>,
 }
 
 /// For `coalesce`, of ranges that ascend by their starts.
@@ -45,6 +48,8 @@ pub(crate) struct FlightCache {
     pub(super) ceilings: Memo<TableOf, Arc<Ceilings>>,
     /// By job.
     lasting: Memo<u64, Arc<Lasting>>,
+    /// Packed. Other servers may want them at any time, so only their age drops them.
+    pub(super) lists: Memo<ListName, Bytes>,
 }
 
 impl Default for FlightCache {
@@ -53,6 +58,7 @@ impl Default for FlightCache {
             whole: Memo::new(FLIGHTS_BYTES),
             ceilings: Memo::new(CEILINGS_BYTES),
             lasting: Memo::new(LASTING_BYTES),
+            lists: Memo::new(LISTS_BYTES),
         }
     }
 }
@@ -61,6 +67,13 @@ impl FlightCache {
     pub fn retain(&self, is_kept: impl Fn(&TableOf) -> bool) {
         self.whole.retain(&is_kept);
         self.ceilings.retain(is_kept);
+    }
+}
+
+impl Cache {
+    /// One of the lists that servers fetch from each other while they measure flights.
+    pub fn list(&self, name: &ListName) -> Option<Bytes> {
+        self.flights.lists.peek(name)
     }
 }
 
@@ -108,35 +121,46 @@ impl Run {
         Ok(run)
     }
 
-    /// The bounds of every path's flights. This reads all single events, but for those of a job's earlier snapshots.
+    /// The bounds of every path's flights, read on this server.
     pub fn flight_bounds(&self) -> Result<LinkBounds> {
+        self.flight_bounds_here(&self.parts_of(self.all_windows()))
+    }
+
+    /// The first pass. It reads all windows but those of a job's earlier snapshots.
+    fn list_all_bounds(&self) -> Result<Listed> {
         let Some(job) = self.growing_job() else { return self.gather_bounds(self.all_windows()) };
         let known = self.cache.flights.lasting.peek(&job.id);
-        let known = known.filter(|known| hash_of(&job, known.windows) == Some(known.hash));
-        let (mut next, mut bounds) =
-            known.map(|known| (known.windows, known.bounds.clone())).unwrap_or_default();
+        let known =
+            known.filter(|known| hash_of(&job, known.bounds.windows.end) == Some(known.hash));
+        let (mut all, mut next) = (Listed::default(), 0);
+        if let Some(Lasting { bounds, unlinked, .. }) = known.as_deref() {
+            (all.read, all.unlinked, next) =
+                (vec![bounds.clone()], unlinked.clone(), bounds.windows.end);
+        }
         let windows = job.lasting_windows;
         if let Some(hash) = hash_of(&job, windows).filter(|_| next < windows) {
-            bounds.merge(self.gather_bounds(next..windows)?);
-            let lasting = Lasting { windows, hash, bounds: bounds.clone() };
-            self.cache.flights.lasting.insert(&job.id, Arc::new(lasting), bounds.bytes());
-            next = windows;
+            all.merge(self.gather_bounds(next..windows)?);
+            let bounds = self.sum_lists(std::mem::take(&mut all.read))?.0;
+            let bytes = bounds.bytes() + size_of_val(&*all.unlinked);
+            let lasting = Lasting { hash, bounds: bounds.clone(), unlinked: all.unlinked.clone() };
+            self.cache.flights.lasting.insert(&job.id, Arc::new(lasting), bytes);
+            (all.read, next) = (vec![bounds], windows);
         }
-        bounds.merge(self.gather_bounds(next..self.all_windows().end)?);
-        Ok(bounds)
+        all.merge(self.gather_bounds(next..self.all_windows().end)?);
+        Ok(all)
     }
 
     /// Takes ascending windows. The sums are whole for the phases that lie within those.
     fn measure_flights(&self, windows: impl Iterator<Item = Range<u32>>) -> Result<Flights> {
-        let (plan, bounds) = (&self.summary.plan, self.flight_bounds()?);
-        let (limits, mut windows) = (bounds.limits(plan), Vec::from_iter(windows));
-        if limits.is_empty() {
+        let Listed { read, unlinked, .. } = self.list_all_bounds()?;
+        let (limits, mut windows) = (self.find_limits(read)?, Vec::from_iter(windows));
+        if limits.lists.is_empty() {
             // Only calls without flights are left to sum.
-            let wanted =
-                bounds.unlinked.iter().filter(|at| windows.iter().any(|it| it.contains(at)));
+            let wanted = unlinked.iter().filter(|at| windows.iter().any(|it| it.contains(at)));
             windows = Vec::from_iter(wanted.map(|&at| at..at + 1).coalesce(joined));
         }
-        Ok(self.gather_held(Arc::new(limits), &windows)?.finish(plan))
+        let held = self.gather_held(Limits::Of(limits, unlinked.into()), &windows)?;
+        Ok(held.finish(&self.summary.plan))
     }
 
     /// Those of the whole run, if any question has needed them.

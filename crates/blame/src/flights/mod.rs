@@ -6,6 +6,7 @@
 //! exceeds the upper bounds of like messages: those on the same path at other times, or those on like paths.
 //!
 //! One pass finds each path's [`bounds`], and a second sums the time that calls were [`held`] beyond them.
+//! Between the two, each shard's paths are with one of their [`owners`].
 //! journal/flights.md has the measurements.
 
 mod bounds;
@@ -14,6 +15,7 @@ mod closing;
 mod gathering;
 mod held;
 mod kept;
+mod owners;
 mod packing;
 mod passes;
 mod paths;
@@ -25,12 +27,13 @@ use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::bounds::Limits;
 pub use self::bounds::{Bounds, LinkBounds};
 pub use self::closing::{Class, FlightKind, Path};
-pub(crate) use self::held::Held;
+pub(crate) use self::held::{Held, Limits};
 pub(crate) use self::kept::FlightCache;
-pub(crate) use self::passes::{pass_bytes, paths_bytes};
+pub use self::owners::ListName;
+pub(crate) use self::owners::{Listed, Owning};
+pub(crate) use self::passes::{owning_bytes, pass_bytes};
 use crate::{Result, Run};
 
 /// Goes up whenever the same run would give other [`Flights`], or those get another layout.

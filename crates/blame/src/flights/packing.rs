@@ -1,15 +1,13 @@
 //! Lists of paths as they travel between servers: figure by figure, in about 20 bytes a path. A job may have a million.
 
-use std::sync::OnceLock;
-
 use bytes::Bytes;
 use itertools::Itertools;
+use ripplecast_sim::SimError;
 use ripplecast_tile::packed::{PADDING, push_all, take_all};
 use ripplecast_tile::{compress_lightly, decompress_lightly};
 use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
-use serde::de::Error;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use super::closing::{Class, Path};
 
@@ -20,55 +18,22 @@ pub(super) trait Figures: Sized {
     fn of(figure: impl Fn(usize) -> i64) -> Self;
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Packed {
+#[derive(Serialize, Deserialize)]
+struct Packed<'a> {
     classes: Vec<Class>,
     /// For each path: how far its rank is from the one before, and its peer from its rank, and its class.
     /// The ranks of a grid repeat those, so they are compressed.
-    keys: Bytes,
-    figures: Bytes,
+    #[serde(serialize_with = "as_bytes")]
+    keys: &'a [u8],
+    #[serde(serialize_with = "as_bytes")]
+    figures: &'a [u8],
 }
 
-/// A list that goes to many servers. It is packed once, and passed on as it came.
-#[derive(Clone, Debug)]
-pub(crate) struct Handout<T> {
-    pub(super) all: Vec<(Path, T)>,
-    packed: OnceLock<Packed>,
+fn as_bytes<S: serde::Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
+    to.serialize_bytes(bytes)
 }
 
-impl<T> FromIterator<(Path, T)> for Handout<T> {
-    fn from_iter<I: IntoIterator<Item = (Path, T)>>(all: I) -> Self {
-        Self { all: Vec::from_iter(all), packed: OnceLock::new() }
-    }
-}
-
-impl<T: Figures> Serialize for Handout<T> {
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        self.packed.get_or_init(|| pack(&self.all)).serialize(to)
-    }
-}
-
-impl<'a, T: Figures> Deserialize<'a> for Handout<T> {
-    fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
-        let packed = Packed::deserialize(from)?;
-        Ok(Self { all: unpack(&packed)?, packed: packed.into() })
-    }
-}
-
-pub(super) fn serialize<T: Figures, S: Serializer>(
-    all: &[(Path, T)],
-    to: S,
-) -> Result<S::Ok, S::Error> {
-    pack(all).serialize(to)
-}
-
-pub(super) fn deserialize<'a, T: Figures, D: Deserializer<'a>>(
-    from: D,
-) -> Result<Vec<(Path, T)>, D::Error> {
-    unpack(&Packed::deserialize(from)?)
-}
-
-fn pack<T: Figures>(all: &[(Path, T)]) -> Packed {
+pub(super) fn pack<T: Figures>(all: &[(Path, T)]) -> Bytes {
     let (mut places, mut before) = (FxHashMap::<Class, usize>::default(), 0);
     let keys = Vec::from_iter(all.iter().map(|(Path { rank, peer, class }, _)| {
         let (next, step) = (places.len(), rank.0 - std::mem::replace(&mut before, rank.0));
@@ -83,18 +48,19 @@ fn pack<T: Figures>(all: &[(Path, T)]) -> Packed {
         push_all(&Vec::from_iter(folded), &mut figures);
     }
     figures.extend(PADDING);
-    Packed { classes, keys: packed_keys.into(), figures: figures.into() }
+    let packed = Packed { classes, keys: &packed_keys, figures: &figures };
+    postcard::to_stdvec(&packed).expect("it is plain data").into()
 }
 
-fn unpack<T: Figures, E: Error>(packed: &Packed) -> Result<Vec<(Path, T)>, E> {
-    let Packed { classes, keys, figures } = packed;
-    let keys = decompress_lightly(&mut &keys[..]).map_err(Error::custom)?;
+pub(super) fn unpack<T: Figures>(packed: &[u8]) -> Result<Vec<(Path, T)>, SimError> {
+    const DAMAGED: SimError = SimError::Inconsistent("a list of paths is damaged");
+    let Packed { classes, mut keys, figures } = postcard::from_bytes(packed).or(Err(DAMAGED))?;
     let keys: Vec<(u32, Option<i32>, usize)> =
-        postcard::from_bytes(&keys).map_err(Error::custom)?;
-    let (mut stream, mut rank) = (&figures[..], RankId(0));
+        postcard::from_bytes(&decompress_lightly(&mut keys)?).or(Err(DAMAGED))?;
+    let (mut stream, mut rank) = (figures, RankId(0));
     let figures = Vec::from_iter((0..T::COUNT).map(|_| take_all(&mut stream, keys.len())));
     if stream != PADDING || keys.iter().any(|key| key.2 >= classes.len()) {
-        return Err(Error::custom("a list of paths is damaged"));
+        return Err(DAMAGED);
     }
     let path = |(place, (step, peer, class)): (usize, (u32, Option<i32>, usize))| {
         rank.0 += step;

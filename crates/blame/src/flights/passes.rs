@@ -6,10 +6,10 @@ use rayon::prelude::*;
 use ripplecast_sim::{Alone, DETAIL_BYTES_PER_EVENT, Read, RecordedCalls, Walk};
 use ripplecast_tile::{Decoder, GraphPlan, Part, ShardId, WindowId};
 
-use super::bounds::{Limits, LinkBounds};
+use super::bounds::LinkBounds;
 use super::closing::{Reader, Sum};
 use super::gathering::Gathering;
-use super::held::{Held, Holding};
+use super::held::{Held, Holding, Limits};
 use crate::run::LOG_BYTES_PER_EVENT;
 use crate::{Result, Run};
 
@@ -18,13 +18,21 @@ const MOST_AT_ONCE: usize = 16;
 /// Memory is reserved for so many paths a rank, and each takes so much as it is gathered and sent.
 const RANK_PATHS: u64 = 20;
 const PATH_BYTES: u64 = 360;
+const PACKED_BYTES: u64 = 32;
 
 fn parts_at_once(plan: &GraphPlan, threads: usize) -> usize {
     threads.div_ceil(plan.shards.len()).min(MOST_AT_ONCE)
 }
 
-/// About the most memory that gathering all paths takes, or merging two lists of them.
-pub(crate) fn paths_bytes(plan: &GraphPlan) -> u64 {
+/// About the most memory that an owner takes, if so many servers have read the paths of so many shards at once.
+pub(crate) fn owning_bytes(plan: &GraphPlan, readers: usize, shards: usize) -> u64 {
+    paths_bytes(plan) * shards as u64 / plan.shards.len() as u64
+        * (PATH_BYTES + readers as u64 * PACKED_BYTES)
+        / PATH_BYTES
+}
+
+/// About the most memory that gathering all paths takes.
+fn paths_bytes(plan: &GraphPlan) -> u64 {
     (u64::from(plan.ranks()) * RANK_PATHS).min(plan.events()) * PATH_BYTES
 }
 
@@ -50,15 +58,25 @@ impl Run {
     }
 
     pub(crate) fn flight_bounds_here(&self, parts: &[Range<u32>]) -> Result<LinkBounds> {
+        Ok(LinkBounds::of(self.read_bounds(parts, 0..self.summary.plan.shards.len() as u32)?.0))
+    }
+
+    /// Those of each of some shards, and the windows in which any has a long call without flights.
+    pub(super) fn read_bounds(
+        &self,
+        parts: &[Range<u32>],
+        shards: Range<u32>,
+    ) -> Result<(Vec<LinkBounds>, Vec<u32>)> {
         let (plan, recorded) = (&self.summary.plan, &RecordedCalls::default());
+        let planned = &plan.shards[shards.start as usize..shards.end as usize];
         let of_parts = |parts| {
             let mut all = Vec::from_iter(
-                plan.shards.iter().map(|_| Reader::new(Gathering::default(), plan.ranks())),
+                planned.iter().map(|_| Reader::new(Gathering::default(), plan.ranks())),
             );
             let mut unlinked = Vec::new();
             self.read_calls(
                 (parts, recorded),
-                &mut all,
+                (shards.start, &mut all),
                 |_, _| true,
                 |window, all| {
                     let each =
@@ -67,26 +85,35 @@ impl Run {
                         .extend((each.filter(|&has_any| has_any).count() > 0).then_some(window.0));
                 },
             )?;
-            let shards =
-                all.into_par_iter().zip(&plan.shards).map(|(own, shard)| own.finish(&shard.ranks));
-            Ok(LinkBounds::of(shards.collect(), unlinked))
+            let each = all.into_par_iter().zip(planned);
+            Ok((
+                each.map(|(own, shard)| LinkBounds { paths: own.finish(&shard.ranks) }).collect(),
+                unlinked,
+            ))
         };
-        self.in_chunks(parts).map(of_parts).try_reduce(LinkBounds::default, |mut all, later| {
-            all.merge(later);
+        let none = || (vec![LinkBounds::default(); planned.len()], Vec::new());
+        self.in_chunks(parts).map(of_parts).try_reduce(none, |mut all, later: (Vec<_>, _)| {
+            all.0.iter_mut().zip(later.0).for_each(|(own, later)| own.merge(later));
+            all.1.extend(later.1);
             Ok(all)
         })
     }
 
     pub(crate) fn held_here(&self, parts: &[Range<u32>], limits: &Limits) -> Result<Held> {
         let (plan, recorded) = (&self.summary.plan, &RecordedCalls::default());
+        let by_shard = match limits {
+            Limits::Of(kept, _) => Some(self.fetch_limits(kept)?),
+            Limits::Lowest => None,
+        };
         let of_parts = |parts| {
-            let mut all = Vec::from_iter(
-                plan.shards.iter().map(|it| Reader::new(Holding::new(it, limits), plan.ranks())),
-            );
+            let mut all = Vec::from_iter(plan.shards.iter().enumerate().map(|(at, shard)| {
+                let own = by_shard.as_ref().map(|all| &all[at][..]);
+                Reader::new(Holding::new(shard, own), plan.ranks())
+            }));
             let mut held = Held::default();
             let is_wanted =
                 |shard: &Holding, window| limits.concern_all(window) || shard.has_limits();
-            self.read_calls((parts, recorded), &mut all, is_wanted, |window, all| {
+            self.read_calls((parts, recorded), (0, &mut all), is_wanted, |window, all| {
                 held.merge(Held::of_window(&self.summary, window, all));
             })?;
             Ok(held)
@@ -101,7 +128,7 @@ impl Run {
     fn read_calls<S: Sum>(
         &self,
         (parts, recorded): (&[Range<u32>], &RecordedCalls),
-        readers: &mut [Reader<S>],
+        (first_shard, readers): (u32, &mut [Reader<S>]),
         is_wanted: impl Fn(&S, WindowId) -> bool + Sync,
         mut after_window: impl FnMut(WindowId, &mut [Reader<S>]),
     ) -> Result<()> {
@@ -114,20 +141,25 @@ impl Run {
                 let walk = walk.insert(near.map_or_else(|| self.replayer.walk(window), Ok)?);
                 detail = self.step(walk, true)?.detail;
             }
-            let read = Read { window, shards: 0..readers.len() as u32, part: Part::Detail };
-            let each = readers.par_iter_mut().zip(self.replayer.source().read(&read)?).enumerate();
+            let shards = first_shard..first_shard + readers.len() as u32;
+            let tiles = self.replayer.source().read(&Read {
+                window,
+                shards: shards.clone(),
+                part: Part::Detail,
+            })?;
+            let each = shards.into_par_iter().zip(readers.par_iter_mut().zip(tiles));
             each.filter(|(_, (reader, _))| is_wanted(&reader.sum, window)).try_for_each_init(
                 || (Decoder::default(), None),
                 |(decoder, alone), (at, (reader, tile))| -> Result<()> {
                     let Some(detail) = &detail else {
                         return Ok(recorded.read(
                             (decoder, &tile),
-                            &plan.shards[at].ranks,
+                            &plan.shards[at as usize].ranks,
                             reader,
                         )?);
                     };
                     let (shard, alone) =
-                        (ShardId(at as u32), alone.get_or_insert_with(|| Alone::new(plan)));
+                        (ShardId(at), alone.get_or_insert_with(|| Alone::new(plan)));
                     let times = detail.expand_once((shard, &tile), alone)?;
                     times.calls(reader);
                     Ok(())

@@ -19,6 +19,7 @@ mod changed;
 mod chunks;
 mod copies;
 mod desk;
+mod exchange;
 mod export;
 pub(crate) mod hang;
 mod inside;

@@ -61,8 +61,7 @@ pub(super) fn of_holders(graph: &Graph, task: &Task) -> Vec<Share> {
     };
     let parts = Vec::from_iter(task.parts().iter().enumerate().map(part));
     let count = if task.has_large_outcomes() { LARGE_SHARES_A_HOLDER } else { SHARES_A_HOLDER };
-    let (count, mut shares) =
-        (if task.has_huge_outcomes() { 1 } else { count }, Vec::<Share>::new());
+    let (count, mut shares) = (if task.has_huge_shares() { 1 } else { count }, Vec::<Share>::new());
     for held in parts.chunk_by(have_one_holder) {
         let size = held.iter().map(|own| own.events).sum::<u64>().div_ceil(count);
         let (size, first) = (size.clamp(PART_EVENTS.start, MOST_SHARE_EVENTS), shares.len());

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use ripplecast_api::{ApiError, ErrorKind, RunId};
+use ripplecast_blame::flights::ListName;
 use ripplecast_blame::{Cluster, Outcome, Pending, Task};
 use ripplecast_net::{Lane, Payload, Request, claim};
 use ripplecast_schedule::{Scheduler, Sizes, Spread, Window, WorkerGroup};
@@ -23,14 +24,14 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::desk::Work;
+use super::desk::{Desk, Work};
+use super::exchange::{self, Kept};
 use super::opened::Opened;
 use super::shares::{self, Share};
 use super::{cells, copies, route};
 use crate::Server;
 use crate::calls::NO_TIMEOUT;
 use crate::dispatch::Dispatcher;
-use crate::memory::{self, User};
 use crate::run::{source_failure, stopping};
 
 /// Each of the scheduler's tasks is one share.
@@ -66,7 +67,21 @@ impl Request for Perform {
     }
 }
 
+/// The lists that measuring flights leaves on each server.
+#[derive(Clone, Serialize, Deserialize)]
+struct PathLists;
+
+impl Kept for PathLists {
+    const NAME: &'static str = "flights.get-lists";
+    type Name = ListName;
+
+    fn here(&self, server: &Server, name: &ListName) -> Option<Vec<Bytes>> {
+        Some(vec![Desk::of(server).cache.list(name)?])
+    }
+}
+
 pub(super) fn register(server: &Arc<Server>) {
+    exchange::serve::<PathLists>(server);
     server.handle(
         |server, _, Perform { run, version, task, as_leader, is_of_table, mender }| async move {
             let mut opened = match is_of_table {
@@ -117,6 +132,12 @@ impl Cluster for Holders {
     fn cells(&self, key: CellsKey, bands: &[&Band], cohort: &Cohort) -> Vec<Option<PackedCells>> {
         let Opened { server, run, runtime, .. } = &*self.0;
         stopping::wait(runtime, cells::fetch((server, &run.graph), key, (bands, cohort)))
+    }
+
+    fn lists(&self, wanted: Vec<(ListName, ServerId)>) -> Vec<Option<Bytes>> {
+        let Opened { server, run, runtime, .. } = &*self.0;
+        let all = stopping::wait(runtime, exchange::fetch((server, &run.graph), PathLists, wanted));
+        all.into_iter().map(|chunks| chunks?.pop()).collect()
     }
 
     fn save_cells(&self, name: [u8; 16], all: CohortCells) {
@@ -221,9 +242,6 @@ impl Gathering {
                 servers.retain(|id| *id == first || ready.contains(id));
             }
         }
-        // It cannot wait for memory, which the shares that it hands out may hold.
-        let _merging =
-            task.merging_bytes(plan).map(|it| memory::reserve_now(server, User::Other, it));
         let mut order = Vec::from_iter(0..shares.len());
         order.sort_by_key(|&at| shares[at].servers[0]);
         let sorted = Vec::from_iter(order.iter().map(|&at| &shares[at]));
