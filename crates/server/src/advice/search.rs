@@ -40,7 +40,10 @@ impl Question for SurveyCalls {
 
     async fn answer(self, opened: Opened) -> Result<Proposals, ApiError> {
         let events = opened.summary.events_in(opened.summary.surveyed_windows());
-        opened.ask(&self, Work::Detail { events }, move |_, run| run?.call_proposals()).await
+        let survey = |opened: Opened| {
+            opened.ask(&self, Work::Detail { events }, move |_, run| run?.call_proposals())
+        };
+        opened.stored(&self, survey).await
     }
 }
 

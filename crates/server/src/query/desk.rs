@@ -137,6 +137,14 @@ impl Desk {
         };
         server.state::<OnceLock<Arc<Self>>>().get_or_init(new).clone()
     }
+
+    pub fn known_answer<T: Clone + 'static>(&self, key: &Key) -> Option<T> {
+        self.answers.peek(key)?.downcast_ref().cloned()
+    }
+
+    pub fn keep_answer(&self, key: &Key, answer: impl Any + Send + Sync, bytes: usize) {
+        self.answers.insert(key, Arc::new(answer), bytes);
+    }
 }
 
 /// Tells the work to stop when whoever waits for it leaves.

@@ -32,6 +32,7 @@ pub(crate) mod route;
 mod shares;
 mod spread;
 mod stalls;
+mod stored;
 mod tables;
 mod tiles;
 

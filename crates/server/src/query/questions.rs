@@ -85,7 +85,7 @@ impl Question for DiagnosisQuery {
                 super::hang::lead(opened, diagnosis)
             }
         };
-        opened.ask(&self, work, answer).await
+        opened.stored(&self, |opened| opened.ask(&self, work, answer)).await
     }
 }
 
@@ -258,7 +258,7 @@ impl Question for TimelinesQuery {
 }
 
 /// What tells a question from all others about its run.
-fn key_of<Q: Question>(question: &Q) -> blake3::Hash {
+pub(super) fn key_of<Q: Question>(question: &Q) -> blake3::Hash {
     blake3::hash(&postcard::to_stdvec(&(Q::NAME, question)).expect("a question is plain data"))
 }
 

@@ -33,20 +33,21 @@ impl Question for StallsQuery {
     }
 
     async fn answer(self, opened: Opened) -> Result<Stalls, ApiError> {
-        let opened = opened.of_group(self.group, 0..0)?;
-        let known = explain_at_holders(&opened, self).await?;
-        let answer = move |opened: &Opened, run: MaybeRun| {
-            let mut stalls = match &opened.detail {
-                Ok(()) => run?.stalls_knowing(&self, &known)?,
-                Err(refusal) => {
-                    opened.summary.stalls(&self, &format!("Not explained: {refusal}."))?
-                }
-            };
-            stalls.notes.extend(opened.summary.group_note());
-            Ok(stalls)
-        };
-        opened.ask(&self, Work::Path { events: 0 }, answer).await
+        opened.of_group(self.group, 0..0)?.stored(&self, |opened| find_stalls(opened, self)).await
     }
+}
+
+async fn find_stalls(opened: Opened, query: StallsQuery) -> Result<Stalls, ApiError> {
+    let known = explain_at_holders(&opened, query).await?;
+    let answer = move |opened: &Opened, run: MaybeRun| {
+        let mut stalls = match &opened.detail {
+            Ok(()) => run?.stalls_knowing(&query, &known)?,
+            Err(refusal) => opened.summary.stalls(&query, &format!("Not explained: {refusal}."))?,
+        };
+        stalls.notes.extend(opened.summary.group_note());
+        Ok(stalls)
+    };
+    opened.ask(&query, Work::Path { events: 0 }, answer).await
 }
 
 /// Leaves out those that no holder explains, and all if their tiles are quicker to fetch.

@@ -25,6 +25,8 @@ use crate::build::Graph;
 const KIND: u32 = u32::from_be_bytes(*b"loss");
 /// Tells the version of some flights from any table's.
 const OF_FLIGHTS: u32 = 1 << 31;
+/// The same for an answer, whose name has the release.
+const OF_ANSWER: u32 = 1 << 30;
 /// The next keeper is asked after so long, and one whose disk hangs is given up after so long.
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
 const KEEPER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -162,6 +164,23 @@ impl Keepers {
 
     pub async fn save_flights(&self, flights: Arc<Flights>) {
         self.of_flights().keep(|| flights, HEDGE_DELAY).await;
+    }
+
+    /// Those of one answer about their owner.
+    #[must_use]
+    pub fn of_answer(mut self, name: blake3::Hash) -> Self {
+        self.place.graph ^=
+            u64::from_le_bytes(*name.as_bytes().first_chunk().expect("a hash is longer"));
+        self.place.versions = [OF_ANSWER, MODEL_VERSION];
+        self
+    }
+
+    pub async fn load_answer(&self) -> Option<String> {
+        self.fetch().await
+    }
+
+    pub async fn save_answer(&self, json: Arc<String>) {
+        self.keep(|| json, HEDGE_DELAY).await;
     }
 
     fn for_mends(&self) -> Self {

@@ -1,0 +1,59 @@
+//! Keeps the answers that read all of a run beside its loss table, on a few servers' disks.
+//!
+//! They then outlast a server's memory, and each command in an embedded home. One that is lost is worked out again.
+
+use std::sync::{Arc, LazyLock};
+
+use ripplecast_api::ApiError;
+use ripplecast_store::Owner;
+use serde::de::DeserializeOwned;
+
+use super::opened::Opened;
+use super::questions::{Question, key_of};
+use crate::run::Keepers;
+
+/// An answer about fewer events is worked out about as soon as it is fetched.
+const LEAST_EVENTS: u64 = 500_000;
+
+/// Builds between two releases have the same number, and may answer differently.
+static BINARY_BYTES: LazyLock<u64> =
+    LazyLock::new(|| std::fs::metadata("/proc/self/exe").map_or(0, |file| file.len()));
+
+impl Opened {
+    /// What `work_out` gives, unless any server of this release has stored that.
+    pub(crate) async fn stored<Q, F>(
+        self,
+        question: &Q,
+        work_out: impl FnOnce(Self) -> F,
+    ) -> Result<Q::Answer, ApiError>
+    where
+        Q: Question<Answer: DeserializeOwned + Clone + Sync>,
+        F: Future<Output = Result<Q::Answer, ApiError>>,
+    {
+        let (key, desk) = ((self.run.key, key_of(question)), self.desk.clone());
+        let is_worth_it = self.summary.plan.events() >= LEAST_EVENTS
+            && self.detail.is_ok()
+            && !self.trace.is_temporary();
+        if !is_worth_it {
+            return work_out(self).await;
+        } else if let Some(known) = desk.known_answer(&key) {
+            return Ok(known);
+        }
+        let name = (key.1.as_bytes(), &self.server.config.release, *BINARY_BYTES);
+        let name = blake3::hash(&postcard::to_stdvec(&name).expect("it is plain data"));
+        let keepers =
+            Keepers::new(&self.server, &self.run.graph, Owner::Run(self.run.key)).of_answer(name);
+        // JSON is an answer's only encoding.
+        if let Some(json) = keepers.load_answer().await
+            && let Ok(answer) = serde_json::from_str::<Q::Answer>(&json)
+        {
+            desk.keep_answer(&key, answer.clone(), json.len());
+            return Ok(answer);
+        }
+        let answer = work_out(self).await?;
+        keepers
+            .save_answer(Arc::new(serde_json::to_string(&answer).map_err(ApiError::internal)?))
+            .await;
+        Ok(answer)
+    }
+}
