@@ -27,6 +27,13 @@ impl Run {
         })
     }
 
+    /// A sheet past the cache, for a sweep that would empty it.
+    pub(crate) fn read_sheet(&self, window: WindowId, shard: ShardId) -> Result<Sheet> {
+        self.go_on()?;
+        let tile = self.replayer.tile(window, shard)?;
+        Ok(Sheet { priced: self.replayer.priced((window, shard), &tile)?, tile })
+    }
+
     /// Hands over a shard's sheets in some windows, in order. It may leave out those that have no region that is wanted.
     pub(crate) fn each_sheet(
         &self,
