@@ -49,7 +49,7 @@ impl Run {
         self.own_table(false)
     }
 
-    fn homes(&self) -> Homes {
+    pub(crate) fn homes(&self) -> Homes {
         self.cluster.as_ref().map(|cluster| cluster.homes()).unwrap_or_default()
     }
 

@@ -8,7 +8,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use ripplecast_sim::loss::thresholds::PAUSE_NS;
-use ripplecast_sim::loss::{Column, TimeKind};
+use ripplecast_sim::loss::{Column, Homes, TimeKind};
 use ripplecast_tile::{Phase, RegionId, ShardId, Tile, WindowId, WorkKind};
 use ripplecast_trace::{Op, RankId};
 use serde::{Deserialize, Serialize};
@@ -17,8 +17,8 @@ use crate::answer::WaitKind;
 use crate::view::{Call, Need, Place, Source, View, track_rows};
 use crate::{Result, Run, Summary};
 
-/// Legs go to other servers if that can spare this one so many events.
-const SPREAD_EVENTS: u64 = 12_000_000;
+/// Legs go to other servers if that can spare this one so many times the [least work](Homes::least_events) for any.
+const SPREAD_TIMES: u64 = 6;
 
 /// A call of one rank that could not end until another rank had started one. Its piece starts then.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -385,8 +385,9 @@ impl Run {
 impl Run {
     /// The pieces of consecutive legs, from the last. The holders of their windows follow many side by side.
     pub(crate) fn pieces_on(&self, legs: &[Leg]) -> Result<Vec<Piece>> {
-        match self.summary.spread_legs(legs) {
-            Some(parts) => self.gather_pieces(legs, parts),
+        let homes = if legs.len() > 1 { self.homes() } else { Homes::default() };
+        match self.summary.spread_legs(legs, &homes) {
+            Some(parts) => self.keep_pieces(legs, || self.gather_pieces(legs, parts)),
             None => self.pieces_here(legs),
         }
     }
@@ -403,19 +404,21 @@ impl Summary {
     /// lies in the leg with its longest wait.
     pub fn windows_to_explain(&self, phase: Phase) -> Range<u32> {
         let longest = self.outline.phases[phase.index()].longest;
-        let parts = self.spread_legs(&Leg::of_phases(self, &(phase..=phase))).unwrap_or_default();
+        let parts = self
+            .spread_legs(&Leg::of_phases(self, &(phase..=phase)), &Homes::default())
+            .unwrap_or_default();
         let own = parts.into_iter().find(|own| own.contains(&longest.window.0));
         own.unwrap_or_else(|| self.windows_of(&(phase..=phase)))
     }
 
     /// The windows of each leg, if they are worth several servers.
-    fn spread_legs(&self, legs: &[Leg]) -> Option<Vec<Range<u32>>> {
+    fn spread_legs(&self, legs: &[Leg], homes: &Homes) -> Option<Vec<Range<u32>>> {
         let windows =
             |leg: &Leg| self.window_at(leg.span_ns.start + 1)..self.window_at(leg.span_ns.end) + 1;
         let parts = Vec::from_iter(legs.iter().map(windows));
         let events = parts.iter().map(|own| self.events_in(own.clone()));
         let spared = events.clone().sum::<u64>() - events.max().unwrap_or(0);
-        (spared >= SPREAD_EVENTS).then_some(parts)
+        (spared >= SPREAD_TIMES * homes.least_events).then_some(parts)
     }
 
     /// The first window that reaches a time.

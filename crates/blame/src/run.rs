@@ -20,6 +20,7 @@ use rustc_hash::FxHashMap;
 use crate::bounds::Bounds;
 use crate::flights::{FlightCache, Flights};
 use crate::mend_tables::MendTables;
+use crate::path::{Leg, Piece};
 use crate::sheets::Sheet;
 use crate::view::View;
 use crate::{BlameError, Chunks, Cluster, Mend, Removal, Result, Summary};
@@ -52,6 +53,8 @@ enum Part {
     /// With what was taken out of it.
     View(Vec<Removal>),
     Sheet(ShardId),
+    /// Those that other servers have found on some legs.
+    Pieces(Vec<Leg>),
     /// What each phase of the whole run lost.
     Lost,
     /// Those of a step group.
@@ -363,6 +366,16 @@ impl Run {
     /// Simulates windows again without their detail, and hands over their totals in parts.
     pub(crate) fn rerun(&self, reruns: &[Rerun], take: impl Fn(Totals) + Sync) -> Result<()> {
         self.replayer.rerun(reruns, |totals| self.go_on().map(|()| take(totals)))
+    }
+
+    pub(crate) fn keep_pieces(
+        &self,
+        legs: &[Leg],
+        follow: impl FnOnce() -> Result<Vec<Piece>>,
+    ) -> Result<Vec<Piece>> {
+        let sized =
+            || follow().map(|all| (size_of_val(&*all), all)).map(|(bytes, all)| (all, bytes));
+        Ok(Arc::unwrap_or_clone(self.kept(WindowId(0), Part::Pieces(legs.to_vec()), sized)?))
     }
 
     pub(crate) fn known_sheet(&self, window: WindowId, shard: ShardId) -> Option<Arc<Sheet>> {

@@ -33,6 +33,7 @@ mod shapes;
 mod sizes;
 mod sketches;
 mod snapshot_flights;
+mod spread;
 mod stages;
 mod start_up;
 mod statements;

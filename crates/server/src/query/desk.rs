@@ -142,6 +142,11 @@ impl Desk {
         self.answers.peek(key)?.downcast_ref().cloned()
     }
 
+    #[cfg(test)]
+    pub fn forget_answers(&self) {
+        self.answers.retain(|_| false);
+    }
+
     pub fn keep_answer(&self, key: &Key, answer: impl Any + Send + Sync, bytes: usize) {
         self.answers.insert(key, Arc::new(answer), bytes);
     }

@@ -57,3 +57,31 @@ impl Opened {
         Ok(answer)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ripplecast_api::queries::{DiagnosisQuery, Interval};
+    use ripplecast_synth::{Pattern, Spec};
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_diagnosis_outlasts_the_memory_of_its_server_and_answers_no_other_question() {
+        let (folder, spec) = (tempfile::tempdir().unwrap(), Spec::new(Pattern::Ocean, 256, 30, 1));
+        let (server, trace) = crate::testing::server_with(folder.path(), &spec).await;
+        let summary =
+            |all: &Arc<ripplecast_control::Catalogue>| all.traces[&trace.id].summary.clone();
+        server.control.until(summary).await;
+        let (run, whole) = (trace.recorded_run.unwrap(), DiagnosisQuery::default());
+        let first = crate::query::ask(&server, run, whole).await.unwrap().body;
+        let from_disk = async |query: &DiagnosisQuery| {
+            let opened = Opened::new(&server, run).await.unwrap();
+            opened.desk.forget_answers();
+            opened.stored(query, async |_| Err(ApiError::internal("it is not stored"))).await.ok()
+        };
+        assert_eq!(from_disk(&whole).await, Some(first));
+        let steps = Some(Interval { first: 3, last: 9 });
+        assert_eq!(from_disk(&DiagnosisQuery { steps, ..whole }).await, None);
+        server.stop().await;
+    }
+}
