@@ -14,5 +14,5 @@
 
 **Cost.** Repeating noise on hundreds of ranks takes as long as with `--noise-clock exact`, and gets its digest. On 200 million events of `ocean`, that took about a quarter more CPU time.
 `diagnose` of such a run on 8,192 ranks took 3.1 s for 1.3, once, on a busy machine.
-A large cluster loses far more, since one [relay](../crates/sim/RELAY.md#limits) sets the pace: by its rates, 12 to 40 s for the hour that took 0.7 s on 300 machines. That was not measured.
+A large cluster loses far more, since one [relay](relay.md) sets the pace: by its rates, 12 to 40 s for the hour that took 0.7 s on 300 machines. That was not measured.
 Such a run of 0.3.0 [keeps only its summaries](bug-upgrade-loses-detail.md).

@@ -62,9 +62,7 @@ impl Verdict {
             (_, Reply::Answer { .. }) => "answers",
             (
                 Call::AwaitRun { run },
-                Reply::Run {
-                    state: RunState::Published, attempt, servers, spared, relayed, ..
-                },
+                Reply::Run { state: RunState::Published, attempt, servers, spared, swept, .. },
             ) if facts.first_await[run] == entry.begin_us => {
                 self.add("runs that lost their leader", usize::from(*attempt > 1));
                 self.add("runs on several servers", usize::from(*servers > 1));
@@ -79,7 +77,7 @@ impl Verdict {
                     (", ordered with several seeds", ordered && has("seeds")),
                     (", with model costs", has("costs")),
                     (", that skipped events", *spared),
-                    (", relayed", *relayed),
+                    (", swept", *swept),
                 ] {
                     self.add(&format!("runs hit by a fault{kind}"), usize::from(hit && is));
                 }

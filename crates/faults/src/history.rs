@@ -127,7 +127,7 @@ pub enum Reply {
         servers: u32,
         /// Whether it simulated fewer events than its timelines have.
         spared: bool,
-        relayed: bool,
+        swept: bool,
         result: Option<String>,
     },
     Runs(Vec<RunId>),

@@ -18,7 +18,7 @@ pub enum Size {
     Medium,
     /// Up to 16,384 ranks, for servers on machines of their own.
     Large,
-    /// Up to 1,024 ranks and 80 steps, so that segments, relays and questions span servers.
+    /// Up to 1,024 ranks and 80 steps, so that segments, sweeps and questions span servers.
     Long,
 }
 
@@ -28,7 +28,7 @@ const LONG_STEPS: u32 = 64;
 type Flags = &'static [(&'static str, &'static str)];
 
 const PERIODIC: (&str, &str) = ("jitter", "share=2%,pattern=periodic");
-/// Each is one segment, which may be relayed.
+/// Each is one segment, which may be swept.
 const ONE_CLOCK: [Flags; 2] = [
     &[PERIODIC, ("noise-clock", "exact")],
     &[PERIODIC, ("noise-clock", "exact"), ("slow-comm", "by=13%"), ("seeds", "3")],

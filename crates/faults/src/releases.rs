@@ -134,15 +134,7 @@ mod tests {
 
     fn published(result: &str) -> Reply {
         let (state, result) = (RunState::Published, Some(result.into()));
-        Reply::Run {
-            run: RUN,
-            state,
-            attempt: 1,
-            servers: 1,
-            spared: false,
-            relayed: false,
-            result,
-        }
+        Reply::Run { run: RUN, state, attempt: 1, servers: 1, spared: false, swept: false, result }
     }
 
     /// A run is made with a result, and one more call gets a reply. The work moves between 100 and 200.

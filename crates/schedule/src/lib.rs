@@ -9,7 +9,6 @@ mod fair;
 mod health;
 mod queue;
 mod ration;
-mod relay;
 mod scheduler;
 mod workers;
 
@@ -19,6 +18,5 @@ pub use fair::{Capacity, Claim, Cost, Line, Place, Shares, Urgency};
 pub use health::{Health, Limits, Link, PING_TICK, Ping};
 pub use queue::{Sizes, Window};
 pub use ration::Ration;
-pub use relay::{Relay, RelayAction, Slab, Sweep};
 pub use scheduler::{Action, Scheduler, Spread, Task, WorkerGroup};
 pub use workers::Workers;

@@ -1,6 +1,6 @@
 //! The work queue: the windows that no task has, in the smallest pieces that a task may take.
 //!
-//! A piece can start at a segment's start, or once its checkpoint has come of a relay or of the
+//! A piece can start at a segment's start, or once its checkpoint has come of the
 //! piece before it. Each piece is waiting, ready, taken or done, and is done once unless it is undone.
 
 use std::collections::BTreeSet;
@@ -31,6 +31,8 @@ pub(crate) struct Piece {
     /// Whether it has yet to get the checkpoint at the end of the piece before it.
     follows: bool,
     is_done: bool,
+    /// Whether it has been undone.
+    pub is_repeated: bool,
     pub failures: u32,
 }
 
@@ -43,12 +45,12 @@ pub(crate) struct WorkQueue {
 }
 
 impl WorkQueue {
-    /// Also cuts at each of `edges` that starts a segment, and at each of `relayed`.
+    /// Also cuts at each of `edges` that starts a segment, and at each of `bounds`.
     pub fn new(
         windows: &[Window],
         done: &[Range<u32>],
         sizes: Sizes,
-        [edges, relayed]: [&BTreeSet<u32>; 2],
+        [edges, bounds]: [&BTreeSet<u32>; 2],
     ) -> Self {
         let mut is_wanted = vec![true; windows.len()];
         done.iter().for_each(|done| is_wanted[done.start as usize..done.end as usize].fill(false));
@@ -65,7 +67,7 @@ impl WorkQueue {
             let is_full = events >= sizes.least || is_chained || edges.contains(&(next as u32));
             let is_at_cut = windows.get(next).is_none_or(|next| next.starts_segment);
             let is_last = is_wanted.get(next) != Some(&true);
-            let is_long = events >= sizes.longest_segment || relayed.contains(&(next as u32));
+            let is_long = events >= sizes.longest_segment || bounds.contains(&(next as u32));
             if is_last || is_long || is_full && is_at_cut {
                 pieces.push(Piece {
                     windows: first as u32..next as u32,
@@ -73,6 +75,7 @@ impl WorkQueue {
                     is_whole_segments: !is_chained && is_at_cut,
                     follows: is_chained && first > 0 && is_wanted[first - 1],
                     is_done: false,
+                    is_repeated: false,
                     failures: 0,
                 });
                 (first, events) = (next, 0);
@@ -165,18 +168,26 @@ impl WorkQueue {
         self.free(pieces.end);
     }
 
+    /// It is done without a task.
+    pub fn skip(&mut self, at: usize) {
+        self.free(at);
+        self.take(at..at + 1);
+        self.finish(at..at + 1);
+    }
+
     /// Makes a piece ready again if it was done, and says whether it was.
     pub fn undo(&mut self, at: usize) -> bool {
         let was_done = std::mem::take(&mut self.pieces[at].is_done);
         if was_done {
             self.undone += 1;
+            self.pieces[at].is_repeated = true;
             self.put_back(at..at + 1);
         }
         was_done
     }
 
     /// The checkpoint that a piece follows is there.
-    pub fn free(&mut self, at: usize) {
+    fn free(&mut self, at: usize) {
         if self.pieces.get_mut(at).is_some_and(|piece| std::mem::take(&mut piece.follows)) {
             self.ready.insert(at);
         }

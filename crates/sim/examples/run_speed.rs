@@ -105,7 +105,7 @@ fn timetable(model: &Arc<Model>, graph: &MemoryGraph) -> Result<(), Box<dyn Erro
     Ok(())
 }
 
-/// Times the sweep of a slab of the longest segment, plainly and then in strips or pruned.
+/// Times the sweep of a slab of the longest segment, plainly and then pruned.
 fn sweep(model: &Arc<Model>, graph: &MemoryGraph) -> Result<(), Box<dyn Error>> {
     let segment = model.segments().max_by_key(|windows| windows.len()).unwrap_or_default();
     if segment.len() < 3 || !Unpacker::suits(model) {
@@ -114,7 +114,7 @@ fn sweep(model: &Arc<Model>, graph: &MemoryGraph) -> Result<(), Box<dyn Error>> 
     let slab_windows = std::env::var("SLAB_WINDOWS").map_or(Ok(SLAB_WINDOWS), |own| own.parse())?;
     let scratch = Arc::default();
     let unpack = |windows: Range<u32>| {
-        let mut own = Unpacker::new((model, Arc::clone(&scratch)), WindowId(windows.start), None)?;
+        let mut own = Unpacker::new(model, Arc::clone(&scratch), WindowId(windows.start));
         for window in windows.map(WindowId) {
             let reads = Unpacker::reads(model, window);
             let tiles = reads.iter().map(|read| graph.read(read)).collect::<Result<Vec<_>, _>>()?;
@@ -123,36 +123,30 @@ fn sweep(model: &Arc<Model>, graph: &MemoryGraph) -> Result<(), Box<dyn Error>> 
         Ok::<_, Box<dyn Error>>(own)
     };
     let windows = segment.start + 1..(segment.end - 1).min(segment.start + 1 + slab_windows);
-    let start: Checkpoint =
-        unpack(segment.start..windows.start)?.finish(None).poll_part()?.ok_or("no start")?;
+    let start = unpack(segment.start..windows.start)?.finish(None).sweep(None)?;
     let events: f64 = windows.clone().map(|at| graph.plan.windows[at as usize].events as f64).sum();
     for urgent in [[None; REPEATS], [Some(Pruning::Cores(300)); REPEATS]].concat() {
         let began = cpu_time::ThreadTime::now();
         let (unpacker, unpacked) = (unpack(windows.clone())?, began.elapsed());
         let mut slab = unpacker.finish(urgent);
-        slab.scout(&|| false);
-        slab.handle_start(start.clone());
-        let (bytes, lag, pruned) = (slab.bytes() as f64 / events, slab.lag(), began.elapsed());
-        let mut parts = Vec::new();
-        while let Some(part) = slab.poll_part()? {
-            parts.push(part);
-        }
+        let (bytes, pruned) = (slab.bytes() as f64 / events, began.elapsed());
+        let end = slab.sweep(Some(&start))?;
         let [unpack_ns, prune_ns, sweep_ns] =
             [unpacked, pruned - unpacked, began.elapsed() - pruned]
                 .map(|took| took.as_nanos() as f64 / events);
         println!(
             "    an event takes {bytes:.2} bytes, and {unpack_ns:.2} ns to unpack, {prune_ns:.2} to prepare \
-             and {sweep_ns:.4} to sweep, with a lag of {lag:.2}, {} cuts passed over and {} windows followed",
+             and {sweep_ns:.4} to sweep, with {} cuts passed over and {} windows followed",
             slab.cuts_passed_over(),
             slab.windows_followed()
         );
-        let (swept, baton) = (began.elapsed(), postcard::to_stdvec(&parts)?);
-        postcard::from_bytes::<Vec<Checkpoint>>(&baton)?;
+        let (swept, state) = (began.elapsed(), postcard::to_stdvec(&end)?);
+        postcard::from_bytes::<Checkpoint>(&state)?;
         println!(
-            "        in all {:.1?}, and {:.1?} for a baton of {} kB",
+            "        in all {:.1?}, and {:.1?} for a state of {} kB",
             swept - pruned,
             began.elapsed() - swept,
-            baton.len() / 1000
+            state.len() / 1000
         );
         slab.recycle(&scratch, u64::MAX);
     }

@@ -142,6 +142,13 @@ impl Tally {
         self.phases.retain(|&(window, _), _| is_kept(window));
     }
 
+    /// As it would be from a start that is later for all ranks alike. An end of zero stands for none.
+    pub fn delay(&mut self, by: Nanos) {
+        let windows = self.windows.values_mut().map(|own| &mut own.end);
+        let ends = windows.chain(self.phases.values_mut().map(|own| &mut own.end));
+        ends.filter(|end| **end != Nanos::ZERO).for_each(|end| *end += by);
+    }
+
     /// Adds one tile's part.
     pub(crate) fn add_part(
         &mut self,

@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::plans::{self, run_as_planned};
-use crate::relay::was_relayed;
+use crate::rounds::was_swept;
 use crate::support::{Site, int};
 
 /// An event table in which each rank's rows follow each other without gaps.
@@ -121,26 +121,25 @@ fn questions_answer_for_a_what_if_that_looks_like_a_task_farm() {
 }
 
 #[test]
-fn a_relayed_balance_does_not_panic_over_ranks_that_never_wait() {
+fn a_swept_balance_does_not_panic_over_ranks_that_never_wait() {
     let mut table = Table::new(8);
     for step in 0..200_000 {
         table.step = step;
         (0..8).for_each(|rank| table.compute(rank, 10_000_000 + 1000 * rank as i64));
         (0..4).for_each(|rank| table.message(rank, (rank + 1) % 4));
     }
-    // A relay pays from 20 cores on, and rounds take its place from 24.
-    let [relayed, in_rounds] = [(11, true), (16, false)].map(|(threads, is_relayed)| {
+    // Slabs are swept in turn, and from 24 cores on from guesses too.
+    let [in_turn, guessed] = [11, 16].map(|threads| {
         let site = plans::cluster(&format!("--servers 2 --threads {threads}"), 0);
         table.import(&site, "t");
-        let is_as_planned = |run: &_| was_relayed(run) == is_relayed;
-        let run = run_as_planned(&site, "run t --balance region=work", is_as_planned);
+        let run = run_as_planned(&site, "run t --balance region=work", was_swept);
         for server in site.cluster.as_ref().unwrap()["servers"].as_array().unwrap() {
             let log = std::fs::read_to_string(server["log"].as_str().unwrap()).unwrap();
             assert!(!log.contains("panicked"));
         }
         run
     });
-    assert_eq!(relayed["variants"], in_rounds["variants"]);
+    assert_eq!(in_turn["variants"], guessed["variants"]);
 }
 
 #[test]

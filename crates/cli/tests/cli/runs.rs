@@ -34,8 +34,8 @@ fn a_cluster_gives_the_oracles_digest() {
 fn the_default_plan_of_a_large_job_uses_several_groups_and_goes_on_without_a_paused_member() {
     let site = plans::cluster("--servers 8 --threads 4", 0);
     site.json("generate ocean --name t --ranks 8192 --steps 12");
-    // The noise keeps one clock here, so whether it gets one group or a relay depends on the round trip.
-    let plans = [("--slow-comm by=9%", 5), ("--jitter share=2%", 4)];
+    // The noise keeps one clock here, so whether it gets one group or trials depends on the round trip.
+    let plans = [("--slow-comm by=9%", 5), ("--jitter share=2% --noise-clock exact", 4)];
     let runs = plans.map(|(flags, servers)| {
         let run = format!("run t {flags}");
         let planned = run_as_planned(&site, &run, |run| {

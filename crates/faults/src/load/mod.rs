@@ -57,7 +57,7 @@ impl Load {
         }
         if size == Size::Long {
             let split = workloads[1].clone();
-            spawn(Box::new(move |user| runs::keep_relaying(user, &split)));
+            spawn(Box::new(move |user| runs::keep_sweeping(user, &split)));
         }
         let smallest = if size == Size::Tiny { size } else { Size::Small };
         let (lasting, passing) = (workloads[0].derived(), Workload::all(smallest).swap_remove(0));

@@ -45,8 +45,8 @@ pub(super) fn keep_running(mut user: User, workloads: &[Workload]) {
     }
 }
 
-/// Keeps a run that may be relayed under way, which the mix of the other clients seldom does.
-pub(super) fn keep_relaying(mut user: User, workload: &Workload) {
+/// Keeps a run that may be swept under way, which the mix of the other clients seldom does.
+pub(super) fn keep_sweeping(mut user: User, workload: &Workload) {
     let Some(trace) = user.import(workload) else { return };
     while user.goes_on(100) {
         let job = Job::draw_with_one_clock(workload.clone(), &mut user.rng);

@@ -289,15 +289,15 @@ impl User {
             let spared = summary.as_ref().is_some_and(|it| {
                 it.simulated_events < it.events && it.variants.len() == 1 && attempt == 1
             });
-            // Tasks of one partition send no frames, so those are a relay's.
-            let relayed =
+            // Tasks of one partition send no frames, so those are the ends of sweeps.
+            let swept =
                 summary.as_ref().is_some_and(|it| it.partitions == 1 && it.effort.frames > 1);
             let result = summary.map(|it| {
                 let result = json!([it.digest, it.total_ns, it.events, it.variants]).to_string();
                 history.keep(result.as_bytes())
             });
             let result = result.or(error.map(|error| error.to_string()));
-            Ok(Reply::Run { run, state, attempt, servers, spared, relayed, result })
+            Ok(Reply::Run { run, state, attempt, servers, spared, swept, result })
         })
     }
 

@@ -138,12 +138,12 @@ impl Scheduler {
         sizes: Sizes,
         groups: Vec<WorkerGroup>,
     ) -> Self {
-        Self::relayed((windows, &BTreeSet::new()), done, sizes, groups)
+        Self::with_bounds((windows, &BTreeSet::new()), done, sizes, groups)
     }
 
-    /// The same if a relay will find the states at some `starts`.
-    pub fn relayed(
-        (windows, starts): (&[Window], &BTreeSet<u32>),
+    /// The same with some `bounds`, at which a task can end.
+    pub fn with_bounds(
+        (windows, bounds): (&[Window], &BTreeSet<u32>),
         done: &[Range<u32>],
         sizes: Sizes,
         groups: Vec<WorkerGroup>,
@@ -151,7 +151,7 @@ impl Scheduler {
         let copies = groups.iter().flat_map(|group| &group.copies);
         let edges = groups.iter().map(|it| &it.home).chain(copies).map(|own| own.start).collect();
         let mut scheduler = Self {
-            queue: WorkQueue::new(windows, done, sizes, [&edges, starts]),
+            queue: WorkQueue::new(windows, done, sizes, [&edges, bounds]),
             all_events: windows.iter().map(|window| window.events).sum(),
             least_events: sizes.least,
             most_events: sizes.most.max(1),
@@ -196,12 +196,6 @@ impl Scheduler {
         (self.groups, self.has_news) = (groups, true);
     }
 
-    /// The state at one of the relay's starts is known, so a task may begin there.
-    pub fn handle_start(&mut self, window: u32) {
-        self.queue.within(&(window..window + 1)).for_each(|at| self.queue.free(at));
-        self.has_news = true;
-    }
-
     /// So many other jobs share the servers, so a group with no task of this one is seldom idle.
     pub fn handle_company(&mut self, others: u32) {
         self.patience = (others + 1).min(MOST_PATIENCE);
@@ -236,10 +230,18 @@ impl Scheduler {
             left.into_iter().for_each(|pieces| self.queue.put_back(pieces));
         }
         let pace = (now - task.since).as_secs_f64() / task.events.max(1) as f64;
-        self.paces.insert(self.paces.partition_point(|&other| other < pace), pace);
+        // Much of a repeat's work may have been there already.
+        if self.paces.is_empty() || !self.queue.pieces[task.pieces.start].is_repeated {
+            self.paces.insert(self.paces.partition_point(|&other| other < pace), pace);
+        }
         self.records.entry(task.head).or_default().events += task.events;
         self.queue.finish(task.pieces);
         true
+    }
+
+    /// Before any task: these windows need none, unless they are [lost](Self::handle_loss).
+    pub fn handle_done(&mut self, windows: Range<u32>) {
+        self.queue.within(&windows).for_each(|at| self.queue.skip(at));
     }
 
     /// What tasks made of these windows is gone, so they are done again. Says whether it had done any.

@@ -2,7 +2,6 @@
 
 mod copies;
 mod moves;
-mod relay;
 mod world;
 
 use std::time::Duration;

@@ -3,7 +3,7 @@
 //! A row is a range of windows between cuts. A cell is a range of its shards, for one server, with a
 //! second copy on another machine. Where cuts abound a row has one cell, and a server has a few rows
 //! side by side, each with its copy on another server of its team. Otherwise servers share a row,
-//! and one of them has copies of all its cells, for a relay to read whole windows there. So the team
+//! and one of them has copies of all its cells, for a trial to read whole windows there. So the team
 //! that is given a row has it both ways.
 
 use std::collections::BTreeSet;

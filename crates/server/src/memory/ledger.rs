@@ -31,7 +31,7 @@ pub(crate) enum User {
     Models,
     /// A server's part of a run's task.
     Task,
-    /// A slab of a relay. Tasks give way to it, so it cannot wait for them.
+    /// Work that takes only what is spare, and so waits in no line.
     Sweep,
     /// A build or a question.
     Other,

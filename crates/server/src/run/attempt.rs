@@ -109,8 +109,11 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     };
     let events = done.iter().map(|(stretch, _)| leader.events(stretch.windows.clone())).sum();
     let results = Results::known(done, events);
-    let trials = resume::saved_trials(&server, &attempt).await;
-    leader.shared = Mutex::new(Shared { results, trials, ..Shared::default() });
+    let mut shared = Shared { results, ..Shared::default() };
+    for trial in resume::saved_trials(&server, &attempt).await {
+        shared.chains.entry(trial.stretch.pass).or_default().handle_trial(trial);
+    }
+    leader.shared = Mutex::new(shared);
     if is_recorded {
         earlier::simulate_shared(&mut leader, &attempt, &passes[0]).await?;
     }
@@ -124,12 +127,14 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     }
     let recorded = recorded.as_ref().map_or(&[][..], |recorded| &recorded.stretches);
     let has_baselines = recorded.iter().all(|own| own.baseline.is_some());
-    let simulate = |pass: u32| {
+    let simulate = async |pass: u32| {
         let model = &passes[pass as usize];
         let done = done.iter().filter(|stretch| stretch.pass == pass).cloned().collect();
         let recorded =
             if has_baselines && model.is_local() { recorded.to_vec() } else { Vec::new() };
-        starts::simulate(&leader, model, Work { pass, done, recorded, ..all.clone() })
+        starts::simulate(&leader, model, Work { pass, done, recorded, ..all.clone() }).await?;
+        leader.shared.lock().chains.remove(&pass);
+        Ok::<_, ApiError>(())
     };
     leader.report("simulating".into());
     let simulating =

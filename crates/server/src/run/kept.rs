@@ -43,7 +43,7 @@ struct Shelf {
     shape: (GraphKey, Vec<u32>),
     /// Each with its partition.
     workspaces: Vec<(u32, Instant, Workspace)>,
-    /// For relays, of one graph.
+    /// For sweeps, of one graph.
     scratch: Option<(Weak<Graph>, Instant, Arc<Scratch>)>,
     is_swept: bool,
 }

@@ -11,14 +11,16 @@ use ripplecast_control::{Attempt, Job, JobId, Member};
 use ripplecast_schedule::Workers;
 use ripplecast_sim::Model;
 use ripplecast_trace::ServerId;
+use tokio::sync::watch;
 
 use super::Spec;
 use super::messages::Terms;
 use super::planner::{Planner, Shape, check_room};
 use super::record::TaskId;
 use super::results::Results;
-use super::rounds::Trial;
+use super::rounds::Chain;
 use super::speeds::Speeds;
+use super::work::Work;
 use crate::Server;
 use crate::build::{Graph, Placement};
 use crate::memory::room_bytes;
@@ -49,9 +51,23 @@ pub(super) struct Shared {
     pub results: Results,
     pub tasks: u32,
     pub speeds: Speeds,
-    /// By pass, each slab's last trial, and whether they have changed since they were saved for the next attempt.
-    pub trials: BTreeMap<u32, Vec<Trial>>,
-    pub has_new_trials: bool,
+    /// By pass.
+    pub chains: BTreeMap<u32, Chain>,
+    /// Tells when one of those has changed.
+    pub changes: watch::Sender<()>,
+}
+
+impl Shared {
+    pub fn merge(&mut self, results: Results) {
+        for trial in &results.trials {
+            self.chains.entry(trial.stretch.pass).or_default().handle_trial(trial.clone());
+        }
+        for &(pass, window) in &results.lost_states {
+            self.chains.entry(pass).or_default().handle_loss(window);
+        }
+        self.results.merge(results);
+        self.changes.send_replace(());
+    }
 }
 
 fn no_server() -> ApiError {
@@ -73,7 +89,23 @@ impl Leader<'_> {
 
     pub fn report(&self, doing: String) {
         if let Role::Run(attempt, total) = self.role {
-            attempt.report(Progress { doing, done: self.shared.lock().results.events, total });
+            let shared = self.shared.lock();
+            let kept = shared.chains.values().flat_map(Chain::trials);
+            let kept = kept.filter(|own| !own.tallies.is_empty());
+            let tried: u64 = kept.map(|own| self.events(own.windows().clone())).sum();
+            let done = (shared.results.events + tried).min(total);
+            attempt.report(Progress { doing, done, total });
+        }
+    }
+
+    pub fn chain<T>(&self, pass: u32, with: impl FnOnce(&mut Chain) -> T) -> T {
+        with(self.shared.lock().chains.entry(pass).or_default())
+    }
+
+    pub fn has_done(&self, work: &Work) -> bool {
+        match work.goal.is_trials() {
+            true => self.chain(work.pass, |own| own.due(&work.slabs, &work.windows).is_empty()),
+            false => work.is_done(),
         }
     }
 

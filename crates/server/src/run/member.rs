@@ -20,8 +20,8 @@ use ripplecast_sim::{Baseline, Checkpoint, Frame, Keeps, MODEL_VERSION, Model, O
 use ripplecast_sim::{Tally, Task, stop};
 use ripplecast_store::{BlobRef, CacheKey, Owner};
 use ripplecast_tile::WindowId;
-use ripplecast_trace::ServerId;
-use tokio::sync::{OnceCell, oneshot};
+use ripplecast_trace::{Nanos, ServerId};
+use tokio::sync::{OnceCell, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::Spec;
@@ -30,8 +30,7 @@ use super::messages::{Address, Assignment, Blame, Failure, GiveUp, Message, Repo
 use super::partition::{Driver, Mail};
 use super::planner::share_bytes;
 use super::record::{self, Stretch, Sums, TaskId};
-use super::relay::Batons;
-use super::rounds::{Shelf, Unpacked};
+use super::rounds::{Shelf, Trial, Unpacked};
 use super::state::{State, cache_key};
 use super::stopping::given_up;
 use super::tallies::Packed;
@@ -53,6 +52,8 @@ type Inbox = (Sender<Mail>, Receiver<Mail>);
 pub(super) struct Mailboxes {
     inboxes: Mutex<BTreeMap<u32, Inbox>>,
     pub over: CancellationToken,
+    /// If it is a team's work: the latest trial that ends where that begins.
+    pub before: watch::Sender<Option<Trial>>,
 }
 
 impl Mailboxes {
@@ -74,7 +75,6 @@ impl Mailboxes {
 pub(super) struct AttemptState {
     prepared: OnceCell<Prepared>,
     mailboxes: Mutex<BTreeMap<TaskId, Arc<Mailboxes>>>,
-    pub batons: Arc<Batons>,
     unpacked: Arc<Shelf>,
 }
 
@@ -218,6 +218,7 @@ async fn head(server: &Arc<Server>, assignment: Assignment) -> Result<Report, Fa
         end: end.transpose()?,
         servers,
         task: id,
+        offset: Nanos::ZERO,
         owner,
     };
     let Output { tallies, timetables, marks, traffic, spared_events, .. } = output;
@@ -242,7 +243,6 @@ pub(super) struct Shared {
     pub model: Arc<Model>,
     pub task: Arc<Task>,
     pub assignment: Assignment,
-    pub batons: Arc<Batons>,
     /// If it is a trial that is swept.
     pub unpacked: Option<Arc<Unpacked>>,
 }
@@ -317,7 +317,6 @@ async fn simulate(
             model,
             task,
             assignment,
-            batons: attempt.batons.clone(),
             unpacked: None,
         };
         let own = (0..).zip(&shared.assignment.servers).filter(|(_, to)| **to == server.id);
@@ -327,9 +326,9 @@ async fn simulate(
         let all_bytes = with_rebuild.min(memory::room_bytes(server.config.memory_bytes)).max(bytes);
         let mut held = reserve(server, &shared.assignment, all_bytes).await?;
         held.lend_beyond(bytes);
-        if shared.assignment.is_swept {
-            let pass = (shared.assignment.pass, shared.model.variants());
-            shared.unpacked = attempt.unpacked.get((server, graph), pass, &shared.task.windows);
+        if shared.assignment.sweeping.is_some() {
+            let variants = shared.model.variants();
+            shared.unpacked = attempt.unpacked.get((server, graph), &shared.assignment, variants);
         }
         let mut outlets = BTreeMap::new();
         for peer in shared.assignment.members().into_iter().filter(|&peer| peer != server.id) {
@@ -448,6 +447,7 @@ async fn run_partitions(
         Some(state) => Some(state.load(&server).await?.ok_or_else(lost)?),
         // The task before it had lost its own.
         None if assignment.task.keeps != Keeps::Timetables
+            && assignment.shapes.is_none()
             && assignment.recorded.is_empty()
             && shared.model.segment_of(first).start < first.0 =>
         {

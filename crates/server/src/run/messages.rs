@@ -13,6 +13,7 @@ use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
 use super::record::{Stretch, TaskId};
+use super::rounds::Sweeping;
 use super::state::{Keeping, State};
 use super::tallies::Packed;
 use crate::Server;
@@ -61,9 +62,9 @@ pub(super) struct Assignment {
     /// What becomes of its end.
     pub keeping: Keeping,
     /// If it is a trial: the states at which it stops.
-    pub shapes: Vec<(u32, Shape)>,
-    /// Whether that trial should be swept.
-    pub is_swept: bool,
+    pub shapes: Option<Vec<(u32, Shape)>>,
+    /// If that trial should be swept.
+    pub sweeping: Option<Sweeping>,
     /// If only what differs is to be simulated: the baselines of the recorded stretches
     /// that hold its windows.
     pub recorded: Vec<BlobRef>,

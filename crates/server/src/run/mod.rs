@@ -4,7 +4,7 @@
 //! ranges of windows. On a large cluster, the heads of `teams` each drive one. A group's head has
 //! every `member` simulate its partitions of the ranks, and reports a **stretch**. Doing a task twice
 //! gives the same result. Only the leader's fenced commit publishes anything. Where segments are few
-//! and long, `timetables`, `rounds` or a `relay` find the tasks' starts ahead of them.
+//! and long, `timetables` or `rounds` of trials find the tasks' starts ahead of them.
 
 mod ahead;
 mod attempt;
@@ -25,7 +25,6 @@ mod pass;
 mod planner;
 mod published;
 mod record;
-mod relay;
 mod removals;
 mod renew;
 mod results;
@@ -69,7 +68,6 @@ pub(crate) fn register(server: &Arc<Server>) {
     member::register(server);
     published::register(server);
     gather::register(server);
-    relay::register(server);
     removals::register(server);
     state::register(server);
     sums::register(server);

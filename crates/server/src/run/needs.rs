@@ -36,6 +36,7 @@ fn blobs(manifest: &[u8], is_simulated: bool) -> Result<Vec<BlobRef>, ApiError> 
             pass: _,
             servers: _,
             task: _,
+            offset: _,
             owner: _,
         } = stretch;
         blobs.push(match totals {

@@ -73,7 +73,7 @@ impl Driver<'_> {
         start: Option<&Checkpoint>,
         recorded: Option<(Tally, Baseline)>,
     ) -> Result<(Output, Effort), Failure> {
-        let Shared { assignment, model, task, server, graph, batons, unpacked } = self.shared;
+        let Shared { assignment, model, task, server, graph, unpacked } = self.shared;
         let (mut effort, mut laps) = (Effort::default(), Laps(Instant::now()));
         let (mut manners, is_alone) = (Manners::new(), task.partitions() == 1);
         if is_alone && !assignment.terms.is_small {
@@ -82,14 +82,18 @@ impl Driver<'_> {
         let mut turn = Some((self.take_turn(), Instant::now()));
         laps.book(&mut effort.queued_ns);
         let mut partition = match recorded {
-            _ if task.keeps == Keeps::Marks => {
+            _ if let Some(shapes) = assignment.shapes.clone() => {
                 let means = match (recorded, unpacked) {
                     (Some((tally, baseline)), _) => Means::Difference(tally, baseline),
                     (None, Some(own)) => Means::Sweep(own.slab.clone()),
                     (None, None) => Means::Engine,
                 };
-                let shapes = assignment.shapes.clone();
-                ripplecast_sim::trial(model, (task.windows.clone(), start), means, shapes)?
+                ripplecast_sim::trial(
+                    model,
+                    (task.windows.clone(), start),
+                    (means, task.keeps),
+                    shapes,
+                )?
             }
             Some(recorded) => {
                 ripplecast_sim::difference(model, (task.windows.clone(), start), recorded, RARITY)?
@@ -104,10 +108,6 @@ impl Driver<'_> {
         partition.swap_workspace(&mut workspace);
         let (mut ahead, longest_turn) = (BTreeMap::new(), if is_alone { LONE_TURN } else { TURN });
         loop {
-            if batons.fill(server.config.threads) {
-                turn = None;
-                stopping::wait(&self.runtime, batons.give_way(server.config.threads));
-            }
             if turn.as_ref().is_none_or(|(_, since)| since.elapsed() > longest_turn) {
                 drop(turn.take());
                 manners.step_back_if_busy(&effort);
@@ -164,6 +164,7 @@ impl Driver<'_> {
                         true => partition.finish(),
                         false => partition.finish_without_totals(),
                     };
+                    effort.frames += u64::from(unpacked.is_some() && output.end.is_some());
                     laps.book(&mut effort.work_ns);
                     return Ok((output, effort));
                 }

@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future::{Fuse, FusedFuture, FutureExt, OptionFuture};
+use futures::future::{Fuse, FusedFuture, FutureExt};
 use ripplecast_api::ApiError;
 use ripplecast_schedule::{Scheduler, Spread, Workers};
 use ripplecast_sim::{Keeps, Model, Task, Timetable};
@@ -20,8 +20,9 @@ use super::member::dispatch;
 use super::messages::{Assignment, Blame, Failure, GiveUp, Report};
 use super::planner::{GroupPlan, Shape};
 use super::record::{Stretch, Sums};
-use super::relay::{self, RelayPlan, Sweeps};
+use super::results::Results;
 use super::resume::until_saving_works;
+use super::rounds::{Start, Sweeping, Trial};
 use super::state::{Keeping, State};
 use super::timetables::Allowance;
 use super::work::{Goal, Work, gaps};
@@ -50,7 +51,7 @@ pub(super) async fn simulate(
     mut work: Work,
 ) -> Result<(), ApiError> {
     follow_difference(leader, model, &mut work).await?;
-    if !work.is_done() {
+    if !leader.has_done(&work) {
         Pass::new(leader, model, &work).await?.run().await?;
     }
     Ok(())
@@ -65,10 +66,7 @@ pub(super) async fn follow_difference(
     // A difference's states can be compared with a baton only after a cut.
     let is_at_cut = |at: u32| model.fresh_start(WindowId(at)).0 == at;
     let mut batons = work.done.iter().filter(|stretch| stretch.baton.is_some());
-    if !work.recorded.is_empty()
-        && batons.all(|stretch| is_at_cut(stretch.windows.start))
-        && !relay::beats_a_difference(leader, model, work)?
-    {
+    if !work.recorded.is_empty() && batons.all(|stretch| is_at_cut(stretch.windows.start)) {
         work.done = Pass::new(leader, model, work).await?.run().await?;
     }
     work.recorded.clear();
@@ -77,8 +75,10 @@ pub(super) async fn follow_difference(
 
 struct Sent {
     assignment: Arc<Assignment>,
-    /// Its start, if that came of a sweep or a timetable.
+    /// Its start, if that came of a trial or a timetable.
     baton: Option<State>,
+    /// If it is a trial.
+    tried: Option<Start>,
     events: u64,
     failures: u32,
     since: Instant,
@@ -101,7 +101,6 @@ struct Pass<'a> {
     shape: Shape,
     allowance: Allowance,
     tasks: Dispatcher<'static, Sent, Result<Report, Failure>>,
-    sweeps: Option<Sweeps<'a>>,
     workers: Workers,
     groups: Vec<GroupPlan>,
     /// Whether the groups were planned with all that is known of speeds.
@@ -116,27 +115,25 @@ impl<'a> Pass<'a> {
         model: &'a Model,
         work: &'a Work,
     ) -> Result<Self, ApiError> {
-        let Work { pass, windows, done, recorded, starts, .. } = work;
-        let mut shape = Shape::of(model, leader.spec, work, !recorded.is_empty());
+        let Work { pass, windows, done, recorded, .. } = work;
+        let shape = Shape::of(model, leader.spec, work, !recorded.is_empty());
         let workers = leader.workers(&shape)?;
-        let mut groups = leader.planning(model, &shape, &workers, |planner| planner.groups())?;
+        let groups = leader.planning(model, &shape, &workers, |planner| planner.groups())?;
         let mut unwanted = vec![0..windows.start, windows.end..shape.windows.len() as u32];
         unwanted.extend(done.iter().map(|stretch| stretch.windows.clone()));
-        let relay = relay::plan(leader, (model, &shape), (&groups, &unwanted)).await;
-        if relay.is_some() {
-            shape.is_relayed = true;
-            groups = leader.planning(model, &shape, &workers, |planner| planner.groups())?;
-        }
-        let scheduler = Scheduler::relayed(
-            (&shape.windows, &relay.as_ref().map(RelayPlan::starts).unwrap_or_default()),
+        let tried = leader.chain(*pass, |chain| {
+            let tried = chain.trials().filter(|_| work.goal.is_trials());
+            Vec::from_iter(tried.map(|own| own.windows().clone()))
+        });
+        let mut bounds = work.slabs.bounds.clone();
+        bounds.extend(tried.iter().flat_map(|own| [own.start, own.end]));
+        let mut scheduler = Scheduler::with_bounds(
+            (&shape.windows, &bounds),
             &unwanted,
             shape.task_sizes(&groups),
             groups.iter().map(GroupPlan::group).collect(),
         );
-        let ends =
-            done.iter().filter_map(|stretch| Some((stretch.windows.end, stretch.end.clone()?)));
-        let known = || starts.clone().into_iter().chain(ends).collect();
-        let sweeps = relay.map(|plan| Sweeps::new((leader, *pass), plan, known(), &workers));
+        tried.into_iter().for_each(|own| scheduler.handle_done(own));
         let done = done.iter().map(|stretch| (stretch.windows.start, stretch.clone())).collect();
         Ok(Self {
             leader,
@@ -145,7 +142,6 @@ impl<'a> Pass<'a> {
             shape,
             allowance: Allowance::new(leader, windows),
             tasks: Dispatcher::new(scheduler),
-            sweeps,
             workers,
             groups,
             knows_speeds: true,
@@ -160,11 +156,17 @@ impl<'a> Pass<'a> {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut unsaveable = pin!(Fuse::terminated());
         let began = Instant::now();
+        let mut changes = self.leader.shared.lock().changes.subscribe();
+        let first = self.work.windows.start;
         self.set_patience();
-        while !self.tasks.scheduler.is_finished() && !self.allowance.is_spent() {
+        self.repeat_trials(self.work.windows.clone());
+        loop {
             let may_start = unsaveable.is_terminated();
-            if may_start {
+            if may_start && !self.allowance.is_spent() {
                 self.act()?;
+            }
+            if self.tasks.scheduler.is_finished() || self.allowance.is_spent() {
+                break;
             }
             let tasks = &mut self.tasks;
             let reply = async {
@@ -177,7 +179,7 @@ impl<'a> Pass<'a> {
                     Some((_, Err(Failure { blame: Blame::TooWide, .. }))) => break,
                     Some((id, Err(Failure { blame: Blame::LostStart, .. }))) => {
                         if let Some(sent) = self.tasks.succeed(id) {
-                            self.leave_for_later(sent.assignment.task.windows.clone());
+                            self.leave_for_later(&sent.assignment);
                         }
                     }
                     Some((id, Err(failure))) => {
@@ -189,9 +191,8 @@ impl<'a> Pass<'a> {
                         self.fail(id, failure)?;
                     }
                 },
-                Some(start) = OptionFuture::from(self.sweeps.as_mut().map(Sweeps::next)) => {
-                    self.tasks.scheduler.handle_start(start?);
-                }
+                // The team before this one may have another end.
+                _ = changes.changed() => self.repeat_trials(first..first + 1),
                 () = &mut unsaveable, if !may_start => {}
                 _ = ticks.tick(), if may_start => {
                     self.replan()?;
@@ -203,8 +204,8 @@ impl<'a> Pass<'a> {
         let Work { pass, windows, goal, recorded, .. } = self.work;
         let (run, tasks, is_whole) =
             (self.leader.terms.run, self.done.len(), self.tasks.scheduler.is_finished());
-        let (is_difference, is_relayed) = (!recorded.is_empty(), self.sweeps.is_some());
-        tracing::debug!(%run, pass, ?windows, ?goal, is_difference, is_relayed, is_whole, tasks, took = ?began.elapsed(), "tasks were scheduled");
+        let is_difference = !recorded.is_empty();
+        tracing::debug!(%run, pass, ?windows, ?goal, is_difference, is_whole, tasks, took = ?began.elapsed(), "tasks were scheduled");
         if *goal == Goal::Timetables {
             self.leave_unknown();
         }
@@ -219,10 +220,26 @@ impl<'a> Pass<'a> {
     }
 
     /// Whoever found their start must find it again.
-    fn leave_for_later(&mut self, windows: Range<u32>) {
+    fn leave_for_later(&mut self, assignment: &Assignment) {
+        let (pass, windows) = (self.work.pass, assignment.task.windows.clone());
+        if self.work.goal.is_trials() {
+            self.leader.shared.lock().results.lost_states.push((pass, windows.start));
+            let lost = self.leader.chain(pass, |own| own.handle_loss(windows.start));
+            self.leader.shared.lock().changes.send_replace(());
+            return self.repeat_trials(lost.map_or(windows.start, |own| own.start)..windows.end);
+        }
         self.leader.shared.lock().results.lost.push((self.work.pass, windows.clone()));
         let stretch = Stretch::unsimulated(windows, self.leader.terms.owner, Sums::Simulated);
         self.done.insert(stretch.windows.start, stretch);
+    }
+
+    /// Has those of some windows tried again that need it.
+    fn repeat_trials(&mut self, windows: Range<u32>) {
+        let Work { pass, goal, slabs, .. } = self.work;
+        if goal.is_trials() {
+            let due = self.leader.chain(*pass, |own| own.due(slabs, &windows));
+            due.into_iter().for_each(|own| _ = self.tasks.scheduler.handle_loss(own));
+        }
     }
 
     fn act(&mut self) -> Result<(), ApiError> {
@@ -259,10 +276,8 @@ impl<'a> Pass<'a> {
                 .leader
                 .planning(self.model, &self.shape, &workers, |planner| planner.groups())?;
             self.tasks.scheduler.handle_groups(self.groups.iter().map(GroupPlan::group).collect());
-            self.sweeps.iter_mut().for_each(|sweeps| sweeps.handle_workers(&workers));
             (self.workers, self.knows_speeds) = (workers, true);
         }
-        self.sweeps.iter_mut().for_each(|sweeps| sweeps.share_memory(&self.workers));
         Ok(())
     }
 
@@ -285,34 +300,51 @@ impl<'a> Pass<'a> {
             .iter()
             .filter(|own| own.windows.start < windows.end && windows.start < own.windows.end);
         let recorded = Vec::from_iter(holding.filter_map(|own| own.baseline));
-        let before = self.done.range(..windows.start).next_back().map(|(_, before)| before);
-        // A trial's end is no true start.
-        let before = before.filter(|_| self.work.goal == Goal::Results);
-        let start =
-            before.filter(|it| it.windows.end == windows.start).and_then(|it| it.end.clone());
-        let swept = self.sweeps.as_ref().and_then(|sweeps| sweeps.start_of(windows.start));
-        let found = swept.or_else(|| self.work.starts.get(&windows.start).cloned());
-        // One that has been found again may lie on other servers.
-        let start = start.filter(|own| !own.is_only_cached() || found.is_none());
-        let baton = found.filter(|_| start.is_none());
-        let start = start.or(baton.clone());
-        // Later runs build on the states of the one as recorded.
-        let may_be_lost =
-            matches!(leader.terms.owner, Owner::Run(_)) && !self.work.lost.contains(&windows.end);
-        let keeping = match self.work.starts.get(&windows.end).and_then(|own| own.rest.clone()) {
-            Some(found) if self.work.goal == Goal::Results => Keeping::Found(found),
-            _ if self.work.goal.is_trials() && may_be_lost => Keeping::Cached,
-            _ => Keeping::Stored,
+        let Work { pass, goal, slabs, .. } = self.work;
+        let is_timeline = *pass == 0 && matches!(goal, Goal::Results | Goal::KeptTrials);
+        let (mut tried, mut shapes, mut baton) = (None, None, None);
+        let (start, keeping) = if goal.is_trials() {
+            let (start, known, is_lost) = leader.chain(*pass, |own| {
+                (
+                    own.start_of(slabs, windows.start),
+                    own.shapes(&windows),
+                    own.has_lost(windows.end),
+                )
+            });
+            let Some(start) = start.or_else(|| slabs.guess(self.model, windows.start)) else {
+                // It is due again once the slab before it has had its trial.
+                self.tasks.succeed(number);
+                return Ok(());
+            };
+            let keeping = match leader.terms.owner {
+                // Later runs build on the states of the one as recorded.
+                Owner::Run(_) if !is_lost && is_timeline => Keeping::Later,
+                Owner::Run(_) if !is_lost => Keeping::Cached,
+                _ => Keeping::Stored,
+            };
+            shapes = Some(known);
+            (tried.insert(start).state.clone(), keeping)
+        } else {
+            let before = self.done.range(..windows.start).next_back().map(|(_, before)| before);
+            let start =
+                before.filter(|it| it.windows.end == windows.start).and_then(|it| it.end.clone());
+            let found = self.work.starts.get(&windows.start).cloned();
+            // One that has been found again may lie on other servers.
+            let start = start.filter(|own| !own.is_only_cached() || found.is_none());
+            baton = found.filter(|_| start.is_none());
+            let end = self.work.starts.get(&windows.end).and_then(|own| own.rest.clone());
+            (start.or(baton.clone()), end.map_or(Keeping::Stored, Keeping::Found))
         };
         // Totals add up to half to a dense task, and most questions are about the run as recorded.
         // A difference has them for next to nothing, and would need a dense task to make them again.
         let is_cheap = self.workers.together.len() == 1
             || events >= TOTALS_RANK_EVENTS * u64::from(self.model.plan().ranks());
-        let is_timeline = self.work.pass == 0 && self.work.goal == Goal::Results;
         let has_totals = is_timeline
+            && self.work.goal == Goal::Results
             && (matches!(leader.terms.owner, Owner::Trace(_)) || is_cheap && !recorded.is_empty());
         let keeps = match leader.terms.keeps {
             _ if self.work.goal == Goal::Timetables => Keeps::Timetables,
+            _ if self.work.goal == Goal::KeptTrials => Keeps::Tallies,
             _ if self.work.goal.is_trials() => Keeps::Marks,
             Keeps::Summaries if !has_totals => Keeps::Tallies,
             keeps => keeps,
@@ -325,8 +357,11 @@ impl<'a> Pass<'a> {
             pass: self.work.pass,
             start,
             keeping,
-            is_swept: self.work.goal == Goal::SweptTrials,
-            shapes: self.work.shapes_in(&windows).collect(),
+            sweeping: (*goal == Goal::SweptTrials).then_some(Sweeping {
+                is_once: slabs.is_in_turn,
+                waiting_cores: slabs.waiting_cores,
+            }),
+            shapes,
             task: Task { windows, bounds, protocol: leader.spec.protocol(), in_flight, keeps },
             recorded,
             servers,
@@ -337,21 +372,20 @@ impl<'a> Pass<'a> {
         let call = async move { dispatch(&server, &sent).await };
         self.tasks.send(
             number,
-            Sent { assignment, baton, events, failures, since: Instant::now() },
+            Sent { assignment, baton, tried, events, failures, since: Instant::now() },
             call,
         );
         Ok(())
     }
 
     fn finish(&mut self, id: u32, mut report: Report) -> Result<(), ApiError> {
-        let Some(Sent { assignment, baton, events, since, .. }) = self.tasks.succeed(id) else {
+        let Some(Sent { assignment, baton, tried, events, since, .. }) = self.tasks.succeed(id)
+        else {
             return Ok(());
         };
-        if let Some((sweeps, end)) = self.sweeps.as_mut().zip(report.stretch.end.clone()) {
-            if sweeps.is_awaited(report.stretch.windows.end) {
-                self.leader.log_race("a task overtook its sweep");
-            }
-            sweeps.handle_start(report.stretch.windows.end, end)?;
+        if let Some(start) = tried {
+            self.finish_trial(start, report, events);
+            return Ok(());
         }
         if self.tasks.scheduler.is_finished() {
             let (run, windows) = (self.leader.terms.run, &assignment.task.windows);
@@ -369,6 +403,32 @@ impl<'a> Pass<'a> {
         self.done.insert(report.stretch.windows.start, report.stretch.clone());
         shared.results.add(self.work.goal, report, events);
         Ok(())
+    }
+
+    fn finish_trial(&mut self, start: Start, report: Report, events: u64) {
+        let Report { mut stretch, tallies, marks, efforts, spared_events, .. } = report;
+        let windows = stretch.windows.clone();
+        stretch.windows.end = marks.last().map_or(windows.end, |own| own.window);
+        let repeated_events =
+            match self.leader.chain(stretch.pass, |it| it.has_tried(windows.start)) {
+                true => start.repeated_events + self.leader.events(stretch.windows.clone()),
+                false => 0,
+            };
+        let (is_true, spared) = (start.is_true, spared_events as f32 / events.max(1) as f32);
+        let start = start.mark;
+        let mut results = Results::default();
+        results.trials.push(Trial {
+            stretch,
+            start,
+            marks,
+            repeated_events,
+            is_true,
+            tallies,
+            spared,
+        });
+        efforts.into_iter().for_each(|(server, effort)| results.add_effort(server, effort));
+        self.leader.shared.lock().merge(results);
+        self.repeat_trials(windows.start..windows.end + 1);
     }
 
     fn fail(&mut self, id: u32, Failure { error, blame }: Failure) -> Result<(), ApiError> {

@@ -30,13 +30,11 @@ const RANK_EVENTS: u64 = 400;
 const TASK_CORES: u32 = 16;
 /// Tasks that a group in a cluster takes beyond those that fill its cores.
 const SPARE_SLOTS: u64 = 1;
-/// The same in a relay. All of a server's slabs get their starts at about the same time, and one that it
-/// had no slot for would go to a server that must fetch the tiles.
-const RELAYED_SLOTS: usize = 6;
+/// The same where only one server holds each window whole. A task that it had no slot for would go to a
+/// server that must fetch the tiles.
+const LONE_SLOTS: usize = 6;
 /// With so many segments for each core, tasks of one partition end at about the same time.
 const CORE_SEGMENTS: usize = 2;
-/// A team can relay its own segments if each takes no more servers than this.
-const RELAY_SERVERS: usize = 8;
 /// What one run may hold in open windows on one server, or for each core if that is more.
 const SERVER_BYTES: u64 = 560 << 20;
 const CORE_BYTES: u64 = 32 << 20;
@@ -57,6 +55,10 @@ const MAX_EVENTS: Range<u64> = 150_000_000..400_000_000;
 /// Where hand-overs set the pace, events say little about a task's time. Such a run still has
 /// this many tasks, since a fault loses those that are not finished.
 const PACED_TASKS: u64 = 16;
+/// A prediction and the two ends of its range.
+const RANGE_VARIANTS: u64 = 3;
+/// A trial's first windows may be simulated twice, so it has at least this part of the usual task.
+const TRIAL_PART: u64 = 3;
 
 /// Roughly the memory of the largest window while it is open, in one variant.
 pub(super) fn window_bytes(plan: &GraphPlan, by_timestamp: bool) -> u64 {
@@ -124,12 +126,12 @@ pub(super) struct Shape {
     goal: Goal,
     /// Whether tasks within a segment have had their starts found.
     has_starts: bool,
+    /// Whether each task is one slab.
+    has_slabs: bool,
     is_as_recorded: bool,
-    /// Whether a window hands on more values than any has events. A relay's slabs and routes keep
+    /// Whether a window hands on more values than any has events. A sweep's slabs and routes keep
     /// those for each window, and their memory is reckoned by events.
     mostly_carries: bool,
-    /// Whether a relay finds the starts of tasks within a segment, so that no group is needed.
-    pub is_relayed: bool,
     /// If the user chose them.
     partitions: Option<u32>,
     /// Whoever asks for null messages wants to see them pass between servers.
@@ -163,11 +165,11 @@ impl Shape {
             variants: model.variants() as u64,
             is_difference,
             goal: work.goal,
-            has_starts: !work.starts.is_empty(),
+            has_starts: !work.starts.is_empty() || work.goal.is_trials(),
+            has_slabs: work.goal.is_trials() && !work.slabs.bounds.is_empty(),
             is_as_recorded: spec.scenario.is_as_recorded(),
             mostly_carries: plan.windows.iter().map(|it| it.carried).max()
                 > plan.windows.iter().map(|it| it.events).max(),
-            is_relayed: false,
             partitions: spec.partitions,
             least_servers: if spec.protocol() == Protocol::Ordered { CREW_SERVERS } else { 1 },
         }
@@ -175,17 +177,16 @@ impl Shape {
 
     /// Whether so many servers can work in small groups that have nothing to do with each other.
     pub fn keeps_busy(&self, servers: usize) -> bool {
-        let each = if self.may_be_relayed() { RELAY_SERVERS } else { CREW_SERVERS };
-        self.partitions.is_none() && self.parallel_segments * each >= servers
+        self.partitions.is_none() && self.parallel_segments * CREW_SERVERS >= servers
     }
 
     /// Whether simulating a window takes far longer than sending its tiles to another server.
     pub fn outweighs_fetching(&self) -> bool {
-        self.by_timestamp || self.variants > 1
+        self.by_timestamp || self.variants > RANGE_VARIANTS
     }
 
     /// Whoever chooses partitions or a protocol wants to see them work.
-    pub fn may_be_relayed(&self) -> bool {
+    pub fn may_have_trials(&self) -> bool {
         self.partitions.is_none()
             && !self.by_timestamp
             && !self.is_difference
@@ -202,14 +203,19 @@ impl Shape {
         let (sizes, slots) = (self.usual_sizes(groups), groups.iter().map(|it| it.slots as u64));
         // Starts have been found so that every slot gets a task, however small.
         let share = self.events_in_scope / slots.sum::<u64>().max(1) / 2;
-        Sizes { least: if self.has_starts { sizes.least.min(share) } else { sizes.least }, ..sizes }
+        let least = match self.goal {
+            Goal::KeptTrials if !self.has_slabs => sizes.least.max(share / TRIAL_PART).min(share),
+            _ if self.has_starts => sizes.least.min(share),
+            _ => sizes.least,
+        };
+        Sizes { least, ..sizes }
     }
 
     fn usual_sizes(&self, groups: &[GroupPlan]) -> Sizes {
-        if self.goal.is_trials() {
+        if self.has_slabs {
             return Sizes { least: 0, most: 0, longest_segment: u64::MAX };
         }
-        let unsplit = (self.goal == Goal::Timetables).then_some(u64::MAX);
+        let unsplit = (self.goal != Goal::Results).then_some(u64::MAX);
         let GroupPlan { servers, cores, .. } = &groups[0];
         let is_one_server = groups.iter().flat_map(|it| &it.servers).all(|it| *it == servers[0]);
         if self.is_difference {
@@ -311,10 +317,10 @@ impl Planner<'_> {
         let has_crews = self.rows.iter().any(|row| row.cells.len() > 1);
         match self.shape.partitions {
             _ if self.shape.is_single() => self.singles(),
-            _ if self.shape.is_relayed || self.shape.has_starts && has_crews => self.lone_servers(),
+            _ if self.shape.has_starts && has_crews => self.lone_servers(),
             None if has_crews
                 && self.has_late_copies
-                && self.shape.may_be_relayed()
+                && self.shape.may_have_trials()
                 && self.shape.parallel_segments >= 2 * cores =>
             {
                 self.lone_servers()
@@ -322,6 +328,11 @@ impl Planner<'_> {
             // Partitions would have no other segment to turn to while they wait for each other.
             _ if self.shape.has_starts && self.shape.parallel_segments >= CORE_SEGMENTS * cores => {
                 self.singles()
+            }
+            _ if self.shape.has_starts
+                && self.shape.parallel_segments * 2 >= self.workers.len() =>
+            {
+                self.lone_servers()
             }
             Some(partitions) => vec![self.fixed(partitions)],
             None => self.by_rows(),
@@ -380,7 +391,7 @@ impl Planner<'_> {
     /// Every worker by itself, with the windows that it holds whole.
     fn lone_servers(&self) -> Vec<GroupPlan> {
         let groups = self.each_alone(|member| self.mixed(&[member], 0..0), Row::whole_holders);
-        let spare = if groups.len() > 1 { RELAYED_SLOTS } else { 0 };
+        let spare = if groups.len() > 1 { LONE_SLOTS } else { 0 };
         groups.into_iter().map(|own| GroupPlan { slots: own.slots + spare, ..own }).collect()
     }
 

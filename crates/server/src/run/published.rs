@@ -240,7 +240,7 @@ impl ClusterSource {
     async fn checkpoint_parts(&self, window: WindowId) -> Option<Vec<Checkpoint>> {
         let stretches = &self.run.stretches;
         let at = stretches.partition_point(|stretch| stretch.windows.end < window.0);
-        let Stretch { windows, end, servers, task, owner, .. } = stretches.get(at)?;
+        let Stretch { windows, end, servers, task, offset, owner, .. } = stretches.get(at)?;
         if windows.end == window.0 {
             return Some(vec![end.as_ref()?.load_published(&self.server).await?]);
         }
@@ -263,7 +263,9 @@ impl ClusterSource {
                 .inspect_err(|_| net.check_on(holder))
         };
         let parts = try_join_all(holders.into_iter().map(ask)).await.ok()?;
-        parts.into_iter().flatten().map(|Payload(bytes)| record::decode(&bytes).ok()).collect()
+        let part =
+            |Payload(bytes)| Some(record::decode::<Checkpoint>(&bytes).ok()?.later(&[*offset]));
+        parts.into_iter().flatten().map(part).collect()
     }
 }
 

@@ -32,6 +32,23 @@ const CHANGED_RANGE_HOLDS: &str = "Of predictions for another program or placeme
     within 10% or in their range in fresh test programs, and of merges 92%. That was not measured \
     together with another network.";
 
+pub(super) fn disagreement(window: u32) -> ApiError {
+    let cause = format!("the engine did not reach the state that was found for window {window}");
+    ApiError::internal(cause).cure("run it with --partitions N")
+}
+
+/// Checks that the engine reached every start that was found ahead of it, whichever attempts and
+/// teams the two stretches come from.
+pub(super) fn check_starts<'a>(
+    all: impl Iterator<Item = &'a Stretch> + Clone,
+) -> Result<(), ApiError> {
+    let ends = BTreeMap::from_iter(all.clone().map(|own| ((own.pass, own.windows.end), &own.end)));
+    let is_unreached = |own: &&Stretch| {
+        own.baton.is_some() && ends.get(&(own.pass, own.windows.start)) != Some(&&own.baton)
+    };
+    all.into_iter().find(is_unreached).map_or(Ok(()), |own| Err(disagreement(own.windows.start)))
+}
+
 /// Of some tasks. Results merge in any order.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Results {
@@ -41,7 +58,10 @@ pub(super) struct Results {
     pub events: u64,
     /// Each with its pass.
     pub timetables: Vec<(u32, Timetable)>,
-    pub trials: Vec<(u32, Trial)>,
+    /// Those that have yet to be sent on or saved, in the order in which they ended.
+    pub trials: Vec<Trial>,
+    /// The windows before which a trial could not have its start.
+    pub lost_states: Vec<(u32, u32)>,
     /// The windows of the tasks whose starts were lost.
     pub lost: Vec<(u32, Range<u32>)>,
     traffic: Traffic,
@@ -56,20 +76,19 @@ impl Results {
     }
 
     pub fn add(&mut self, goal: Goal, report: Report, events: u64) {
-        let Report { stretch, tallies, timetables, marks, traffic, efforts, spared_events } =
-            report;
+        let Report { stretch, tallies, timetables, traffic, efforts, spared_events, .. } = report;
         efforts.into_iter().for_each(|(server, effort)| self.add_effort(server, effort));
-        if goal.is_trials() {
-            let (server, is_difference) = (stretch.holder(), spared_events > 0);
-            let Stretch { pass, windows, baton: start, end, .. } = stretch;
-            return self
-                .trials
-                .push((pass, Trial { windows, start, marks, end, server, is_difference }));
-        } else if goal == Goal::Timetables {
+        if goal == Goal::Timetables {
             return self.timetables.extend(timetables.into_iter().map(|own| (stretch.pass, own)));
         }
-        let (finished, simulated_events) = (vec![(stretch, tallies)], events - spared_events);
-        self.merge(Self { finished, events, traffic, simulated_events, ..Self::default() });
+        self.traffic += traffic;
+        self.add_stretch((stretch, tallies), events, spared_events);
+    }
+
+    pub fn add_stretch(&mut self, finished: Finished, events: u64, spared_events: u64) {
+        self.finished.push(finished);
+        self.events += events;
+        self.simulated_events += events.saturating_sub(spared_events);
     }
 
     /// Those of a pass, in order.
@@ -80,10 +99,6 @@ impl Results {
         all
     }
 
-    pub fn take_trials(&mut self, pass: u32) -> Vec<Trial> {
-        self.trials.extract_if(.., |own| own.0 == pass).map(|own| own.1).collect()
-    }
-
     pub fn take_lost(&mut self, pass: u32) -> Vec<Range<u32>> {
         self.lost.extract_if(.., |own| own.0 == pass).map(|own| own.1).collect()
     }
@@ -91,8 +106,7 @@ impl Results {
     /// Those of the tasks that have ended, and left no stretch.
     pub fn other_windows(&self) -> impl Iterator<Item = Range<u32>> {
         let timetables = self.timetables.iter().map(|own| &own.1.windows);
-        let trials = self.trials.iter().map(|own| &own.1.windows);
-        timetables.chain(trials).chain(self.lost.iter().map(|own| &own.1)).cloned()
+        timetables.chain(self.lost.iter().map(|own| &own.1)).cloned()
     }
 
     /// That of all servers, and the busiest one's.
@@ -106,6 +120,7 @@ impl Results {
         self.timetables.extend(other.timetables);
         self.trials.extend(other.trials);
         self.lost.extend(other.lost);
+        self.lost_states.extend(other.lost_states);
         self.events += other.events;
         self.traffic += other.traffic;
         self.simulated_events += other.simulated_events;
@@ -130,7 +145,7 @@ impl Results {
         passes: &[Arc<Model>],
     ) -> Result<Bytes, ApiError> {
         self.finished.sort_unstable_by_key(|(stretch, _)| (stretch.pass, stretch.windows.start));
-        super::relay::check_batons(self.stretches())?;
+        check_starts(self.stretches())?;
         let (own, models) = (std::mem::take(&mut self.finished), passes.to_vec());
         let count = spec.scenario.variant_count();
         let joined = tokio::task::spawn_blocking(move || (Joined::of(&own, &models, count), own));

@@ -1,11 +1,10 @@
 //! Work that a run need not do: what its earlier attempts saved, and what the recording shows.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use ripplecast_api::{ApiError, Progress, RunId};
 use ripplecast_control::{Attempt, Catalogue};
 use ripplecast_sim::{MODEL_VERSION, Model, Scenario, Tally};
@@ -14,7 +13,7 @@ use ripplecast_tile::{Phase, WindowId};
 
 use super::leader::Leader;
 use super::record::{self, Finished, Saved, Stretch, Sums};
-use super::rounds::Trial;
+use super::rounds::{Chain, Trial};
 use super::tallies::Packed;
 use super::{PublishedRun, Spec};
 use crate::Server;
@@ -22,6 +21,8 @@ use crate::Server;
 /// Each save is a commit that every server hears of, and most runs end before the first.
 const FIRST_SAVE: Duration = Duration::from_millis(750);
 const SAVE_EVERY: Duration = Duration::from_millis(250);
+/// With so many lists of trials, one that has only those which still stand takes their place.
+const MOST_TRIAL_LISTS: usize = 16;
 
 /// A gap in a pass costs a task more, so none is made for less than this part of its events.
 const LEAST_SKIPPED_PART: u64 = 32;
@@ -39,10 +40,11 @@ pub(super) async fn saved(server: &Server, attempt: &Attempt) -> Result<Vec<Fini
     Ok(try_join_all(lists).await?.concat())
 }
 
-/// The trials that they saved. Without those the rounds only begin again.
-pub(super) async fn saved_trials(server: &Server, attempt: &Attempt) -> BTreeMap<u32, Vec<Trial>> {
-    let Some(blob) = saved_before(attempt).trials else { return BTreeMap::new() };
-    record::load(server, &blob).await.unwrap_or_default()
+/// The trials that they saved, in order. Any that cannot be had are only made again.
+pub(super) async fn saved_trials(server: &Server, attempt: &Attempt) -> Vec<Trial> {
+    let blobs = saved_before(attempt).trials;
+    let lists = join_all(blobs.iter().map(|blob| record::load::<Vec<Trial>>(server, blob))).await;
+    lists.into_iter().flatten().flatten().collect()
 }
 
 /// Waits until a majority answers and two machines are up, since work that cannot be saved is wasted.
@@ -81,10 +83,12 @@ pub(super) async fn keep_saving(
                 }
                 (first, record::encode(&&finished[first..]))
             });
-            (
-                list,
-                std::mem::take(&mut shared.has_new_trials).then(|| record::encode(&shared.trials)),
-            )
+            let mut new = std::mem::take(&mut shared.results.trials);
+            if !new.is_empty() && trials.len() >= MOST_TRIAL_LISTS {
+                trials.clear();
+                new = shared.chains.values().flat_map(Chain::trials).cloned().collect();
+            }
+            (list, (!new.is_empty()).then(|| record::encode(&new)))
         };
         if list.is_none() && new_trials.is_none() {
             continue;
@@ -97,9 +101,9 @@ pub(super) async fn keep_saving(
             stretches = lists.iter().map(|&(_, blob)| blob).collect();
         }
         if let Some(new) = new_trials {
-            trials = leader.server.store.put(owner, new).await.ok().or(trials);
+            trials.extend(leader.server.store.put(owner, new).await);
         }
-        let stretches = stretches.clone();
+        let (stretches, trials) = (stretches.clone(), trials.clone());
         let saved = record::encode(&Saved { model_version: MODEL_VERSION, stretches, trials });
         if let Err(error) = attempt.save(saved).await {
             return error;

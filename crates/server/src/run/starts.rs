@@ -30,8 +30,11 @@ pub(super) async fn simulate(
     let mut rounds = Rounds::plan(leader, model, &mut work).await?;
     for _ in 0..MOST_LOSSES {
         if let Some(rounds) = &mut rounds {
-            let rounds = rounds.find_starts(&mut work).await?;
-            tracing::debug!(%run, pass, starts = work.starts.len(), ?rounds, took = ?began.elapsed(), "starts were found");
+            rounds.simulate(&mut work).await?;
+            tracing::debug!(%run, pass, starts = work.starts.len(), took = ?began.elapsed(), "starts were found");
+            if work.is_done() {
+                return Ok(());
+            }
         }
         began = Instant::now();
         teams::simulate(leader, model, work.clone()).await?;
@@ -43,7 +46,7 @@ pub(super) async fn simulate(
         }
         tracing::warn!(%run, pass, ?lost, "the starts of some tasks were lost");
         work.done = results.stretches().filter(|own| own.pass == pass).cloned().collect();
-        rounds.iter_mut().for_each(|own| own.handle_losses(lost.iter().map(|it| it.start)));
+        rounds.iter_mut().for_each(|own| own.handle_losses(pass, lost.iter().map(|it| it.start)));
     }
     Err(ApiError::unavailable("servers keep losing the states that the run's tasks begin from"))
 }

@@ -6,8 +6,9 @@ use bytes::Bytes;
 use ripplecast_api::ApiError;
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_schedule::Limits;
-use ripplecast_sim::Checkpoint;
+use ripplecast_sim::{Checkpoint, Model};
 use ripplecast_store::{BlobRef, CacheKey, Owner};
+use ripplecast_tile::WindowId;
 use ripplecast_trace::{Nanos, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +57,8 @@ pub(super) enum Keeping {
     #[default]
     Stored,
     Cached,
+    /// The same, and stored once the run is over.
+    Later,
     /// It was found ahead as this one, and is stored at once only if it turns out another.
     Found(Rest),
 }
@@ -120,6 +123,17 @@ fn store_in_a_lull(server: &Arc<Server>, blob: BlobRef) {
 }
 
 impl State {
+    /// That of the recording before a window, which is within a segment.
+    pub fn as_recorded(model: &Model, window: u32) -> Self {
+        let (first, variants) = (WindowId(window), model.variants());
+        let (time, rest) = match model.fresh_start(first) == first {
+            true => (model.plan().window_start(first), None),
+            false => (Nanos::ZERO, Some(Checkpoint::recorded(Nanos::ZERO, variants))),
+        };
+        let rest = rest.map(|own| Rest::Inline(record::encode(&own)));
+        Self { times: vec![time - model.recorded_start(first); variants], rest }
+    }
+
     pub async fn save(
         server: &Arc<Server>,
         (owner, keeping): (Owner, Keeping),
@@ -145,6 +159,10 @@ impl State {
                 Rest::Cached(blob, holders)
             }
             Keeping::Cached if cache(server, blob, bytes.clone()).await => {
+                Rest::Cached(blob, vec![server.id])
+            }
+            Keeping::Later if cache(server, blob, bytes.clone()).await => {
+                store_in_a_lull(server, blob);
                 Rest::Cached(blob, vec![server.id])
             }
             _ => Rest::Stored(server.store.put(owner, bytes).await?),

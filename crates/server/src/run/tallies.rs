@@ -4,6 +4,7 @@
 //! since there may be hundreds of them.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use bytes::Bytes;
 use ripplecast_api::ApiError;
@@ -40,6 +41,25 @@ impl Packed {
         tallies.into_iter().enumerate().map(pack).collect()
     }
 
+    /// Those of some of their windows, from a start that is later by each variant's offset.
+    pub fn moved(
+        pass: u32,
+        all: Vec<Self>,
+        (windows, offsets): (&Range<u32>, &[Nanos]),
+    ) -> Result<Vec<Self>, ApiError> {
+        let moved = |(variant, own): (usize, Self)| {
+            let mut tally = match own {
+                Self::Whole(tally) => tally,
+                Self::Ends(_) => own.unpacked()?.into_owned(),
+            };
+            tally.retain(windows);
+            tally.delay(offsets.get(variant).copied().unwrap_or_default());
+            Ok(tally)
+        };
+        let tallies: Result<_, ApiError> = all.into_iter().enumerate().map(moved).collect();
+        Ok(Self::all(pass, tallies?))
+    }
+
     fn ends(mut tally: Tally) -> Self {
         let mut last = [0; 3];
         let advance = |((window, phase), outline): ((WindowId, Phase), PhaseOutline)| -> Advance {
@@ -69,13 +89,13 @@ impl Packed {
 }
 
 /// How many windows there are among these, and how many phases they have in all.
-fn entries(plan: &GraphPlan, windows: std::ops::Range<u32>) -> [u64; 2] {
+fn entries(plan: &GraphPlan, windows: Range<u32>) -> [u64; 2] {
     let held = windows.clone().flat_map(|at| &plan.windows[at as usize].phases);
     [windows.len() as u64, held.map(|own| u64::from(own.end().0 + 1 - own.start().0)).sum()]
 }
 
 /// What one variant's tally of some windows takes.
-pub(super) fn tally_bytes(plan: &GraphPlan, windows: std::ops::Range<u32>) -> u64 {
+pub(super) fn tally_bytes(plan: &GraphPlan, windows: Range<u32>) -> u64 {
     entries(plan, windows).iter().sum::<u64>() * ENTRY_BYTES
 }
 

@@ -5,28 +5,32 @@
 //! windows, and what an earlier one sends is ignored, so each window is accepted once.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, RunId};
-use ripplecast_net::Request;
+use ripplecast_net::{Frame, Request};
 use ripplecast_schedule::{Backoff, Limits, Link};
 use ripplecast_sim::Model;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::leader::{Leader, Role};
+use super::leader::{Leader, Role, Shared};
 use super::member;
-use super::messages::{Failure, Terms};
+use super::messages::{Address, Failure, Terms};
 use super::pass;
 use super::planner::Shape;
 use super::record::{Stretch, Sums, TaskId};
 use super::results::Results;
+use super::rounds::{Chain, Trial};
 use super::work::Work;
 use crate::Server;
 use crate::build::Placement;
@@ -48,6 +52,15 @@ struct Lead {
     placement: Placement,
     passes_at_once: usize,
     work: Work,
+    chain: Chain,
+}
+
+/// Tells a head of another trial that ends where its team's windows begin.
+#[derive(Serialize, Deserialize)]
+struct Before(Address, Trial);
+
+impl Frame for Before {
+    const NAME: &'static str = "run.trial_before";
 }
 
 impl Request for Lead {
@@ -81,6 +94,9 @@ impl Drop for Listening {
 
 pub(super) fn register(server: &Arc<Server>) {
     server.handle(|server, leader, lead: Lead| async move { head(&server, leader, lead).await });
+    server.on_frame(|server, _, Before(address, trial)| {
+        member::mailboxes(server, address).1.before.send_replace(Some(trial));
+    });
     server.handle(|server, _, News { of, results }| async move {
         let listeners = server.state::<Listeners>();
         listeners.0.lock().get(&of).is_some_and(|listener| listener.send(results).is_ok())
@@ -123,8 +139,22 @@ pub(super) async fn simulate(
         (start..=window.min(end)).rfind(can_begin).unwrap_or(start)
     };
     let teams = form(held, &fit, size, edge);
-    let each = teams.iter().map(|team| delegate(leader, &shape, team, work.within(&team.windows)));
-    try_join_all(each).await.map(drop)
+    let mut idle = Vec::from_iter(teams.iter().map(|team| (team, work.within(&team.windows))));
+    let (mut busy, mut changes) =
+        (FuturesUnordered::new(), leader.shared.lock().changes.subscribe());
+    loop {
+        for (team, work) in idle.extract_if(.., |(_, own)| !leader.has_done(own)) {
+            busy.push(delegate(leader, &shape, team, work).map_ok(move |work| (team, work)));
+        }
+        // A team's trials are due again if those of the team before it come to another end.
+        tokio::select! {
+            ended = busy.next() => match ended {
+                Some(team) => idle.push(team?),
+                None => return Ok(()),
+            },
+            _ = changes.changed(), if work.goal.is_trials() => {}
+        }
+    }
 }
 
 /// Moves the teams' edges to where tasks can begin. Servers that hold no tiles fill the teams up,
@@ -156,9 +186,9 @@ async fn delegate(
     shape: &Shape,
     team: &Team,
     mut work: Work,
-) -> Result<(), ApiError> {
+) -> Result<Work, ApiError> {
     let (server, mut failed) = (leader.server, Vec::new());
-    while !work.is_done() {
+    while !leader.has_done(&work) {
         let tries = failed.len() as u32;
         let servers = staff(leader, &leader.fit(shape)?, team, &failed);
         // A leader keeps to one head, whose connections are then open, and other leaders have others.
@@ -173,16 +203,26 @@ async fn delegate(
             placement: leader.placement.around(&work.windows),
             passes_at_once: leader.passes_at_once,
             work: work.clone(),
+            chain: match work.goal.is_trials() {
+                true => leader.chain(work.pass, |own| own.within(&work.windows)),
+                false => Chain::default(),
+            },
         };
         let take = |results: Results| {
             let stretch = |own| Stretch::unsimulated(own, leader.terms.owner, Sums::Simulated);
             work.done.extend(results.other_windows().map(stretch));
             work.done.extend(results.stretches().cloned());
-            leader.shared.lock().results.merge(results);
+            leader.shared.lock().merge(results);
             leader.report("simulating".into());
         };
-        match follow(server, head, &lead, Limits { leniency: tries }, take).await {
-            Ok(()) => assert!(work.is_done(), "a team ended with windows left"),
+        let outcome = tokio::select! {
+            outcome = follow(server, head, &lead, Limits { leniency: tries }, take) => outcome,
+            never = tell_of_trials_before(leader, head, &lead) => match never {},
+        };
+        match outcome {
+            Ok(()) => {
+                assert!(work.goal.is_trials() || work.is_done(), "a team ended with windows left")
+            }
             Err(Failure { error, .. }) if !error.may_pass_elsewhere() => return Err(error),
             Err(Failure { error, blame }) => {
                 tracing::warn!(run = %leader.terms.run, %head, %error, "a team's head failed");
@@ -192,7 +232,25 @@ async fn delegate(
             }
         }
     }
-    Ok(())
+    Ok(work)
+}
+
+/// A head that does not hear of one is given its windows again.
+async fn tell_of_trials_before(leader: &Leader<'_>, head: ServerId, lead: &Lead) -> Infallible {
+    let (Work { pass, windows, goal, .. }, address) = (&lead.work, lead.terms.address(lead.id));
+    let mut told = lead.chain.before(windows.start).map(|own| own.stretch.task);
+    let mut changes = leader.shared.lock().changes.subscribe();
+    while goal.is_trials() && changes.changed().await.is_ok() {
+        let before =
+            leader.chain(*pass, |own| own.before(windows.start).map(Trial::without_tallies));
+        if let Some(own) =
+            before.filter(|own| told.replace(own.stretch.task) != Some(own.stretch.task))
+        {
+            let outlet = leader.server.net.outlet(head);
+            outlet.and_then(|outlet| outlet.send(&Before(address, own))).ok();
+        }
+    }
+    std::future::pending().await
 }
 
 /// The team's servers that seem well. If that is under half of them, others make up the number.
@@ -241,12 +299,13 @@ async fn follow(
 }
 
 async fn head(server: &Arc<Server>, leader_id: ServerId, lead: Lead) -> Result<Results, Failure> {
-    let Lead { terms, id, servers, placement, passes_at_once, work } = lead;
+    let Lead { terms, id, servers, placement, passes_at_once, work, chain } = lead;
     let (attempt, mailboxes) = member::mailboxes(server, terms.address(id));
     let prepared = attempt.prepare(server, &terms).await?;
     let (spec, graph, model) =
         (&prepared.spec, &prepared.graphs.recorded, &prepared.passes[work.pass as usize]);
-    let (role, shared) = (Role::Team(id.number, &servers), Mutex::default());
+    let (role, pass, end) = (Role::Team(id.number, &servers), work.pass, work.windows.end);
+    let shared = Mutex::new(Shared { chains: [(pass, chain)].into(), ..Shared::default() });
     let leader =
         Leader { server, role, terms, spec, graph, placement: &placement, passes_at_once, shared };
     let (take, done) =
@@ -259,7 +318,11 @@ async fn head(server: &Arc<Server>, leader_id: ServerId, lead: Lead) -> Result<R
     };
     // A batch that is on its way is heard before the reply.
     let telling = async {
-        while done.run_until_cancelled(tokio::time::sleep(NEWS_EVERY)).await.is_some() {
+        while done
+            .run_until_cancelled(timeout(NEWS_EVERY, urgent_news(&leader, end)))
+            .await
+            .is_some()
+        {
             let news = News { of: (leader.terms.run, id), results: take() };
             let heard = server.net.call(leader_id, &news, NEWS_TIMEOUT).await;
             if !heard.map_err(ApiError::from)? {
@@ -268,8 +331,28 @@ async fn head(server: &Arc<Server>, leader_id: ServerId, lead: Lead) -> Result<R
         }
         Ok(())
     };
-    tokio::try_join!(simulating, telling)?;
+    let hearing = async {
+        let mut before = mailboxes.before.subscribe();
+        before.mark_changed();
+        while let Some(Ok(())) = done.run_until_cancelled(before.changed()).await {
+            if let Some(trial) = before.borrow_and_update().clone() {
+                leader.chain(pass, |own| own.handle_trial(trial));
+                leader.shared.lock().changes.send_replace(());
+            }
+        }
+        Ok(())
+    };
+    tokio::try_join!(simulating, telling, hearing)?;
     Ok(take())
+}
+
+/// Ends once a head has results that another team waits for: a trial up to its own `end`, or the loss of a state.
+async fn urgent_news(leader: &Leader<'_>, end: u32) {
+    let mut changes = leader.shared.lock().changes.subscribe();
+    let is_urgent = |Results { trials, lost_states, .. }: &Results| {
+        !lost_states.is_empty() || trials.iter().any(|own| own.windows().end == end)
+    };
+    while !is_urgent(&leader.shared.lock().results) && changes.changed().await.is_ok() {}
 }
 
 #[cfg(test)]

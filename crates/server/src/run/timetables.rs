@@ -2,9 +2,9 @@
 //!
 //! The servers first work out a [`Timetable`] for each interval between cuts, side by side. The leader
 //! looks those up in turn, and the pass is then simulated like one of many segments. An interval whose
-//! timetable lacks its start is simulated at once, and what follows too many of those is left to a relay.
+//! timetable lacks its start is simulated at once, and what follows too many of those is left to trials.
 //!
-//! Such a start counts as a baton: the engine must [reach it](super::relay::check_batons), or the run fails.
+//! The engine must [reach](super::results::check_starts) each such start, or the run fails.
 
 use std::ops::Range;
 use std::time::Instant;
@@ -24,9 +24,9 @@ use super::work::{Goal, Work};
 const LEAST_EVENTS: u64 = 2_000_000;
 /// Timetables about double a run's CPU time, so they must put this many times more cores to work.
 const LEAST_GAIN: usize = 3;
-/// One core simulates this part of a run in about the time that a relay takes for all of it.
+/// One core simulates this part of a run in about the time that sweeps take for all of it.
 const SERIAL_PART: f64 = 16.;
-/// With many cores a relay prunes its sweeps, and that part shrinks to one for so many of them, down to the least.
+/// With many cores sweeps are pruned, and that part shrinks to one for so many of them, down to the least.
 const CORES_A_PART: f64 = 3.;
 const LEAST_SERIAL_PART: f64 = 128.;
 /// A task that all others wait for takes as long as so many events, however few it has.
@@ -106,7 +106,7 @@ fn pay(
     let (events, shape) = (model.plan().events(), Shape::of(model, leader.spec, work, false));
     let serial = intervals(model, work.windows.clone()).filter(|own| !Timetable::fits(model, own));
     let serial: u64 = serial.map(|own| leader.events(own)).sum();
-    if !shape.may_be_relayed()
+    if !shape.may_have_trials()
         || events < LEAST_EVENTS
         || serial as f64 > events as f64 / SERIAL_PART
     {

@@ -1,13 +1,14 @@
 //! A part of a pass, as its leader or the head of a team is given it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ripplecast_sim::{Model, Shape};
+use ripplecast_sim::Model;
 use ripplecast_tile::WindowId;
 use serde::{Deserialize, Serialize};
 
 use super::record::Stretch;
+use super::rounds::Slabs;
 use super::state::State;
 
 /// What tasks are for.
@@ -19,21 +20,23 @@ pub(super) enum Goal {
     Timetables,
     /// See [`super::rounds`].
     Trials,
+    /// The same with tallies, which the run takes once they are proven.
+    KeptTrials,
     /// The same by sweeps, where a server has the room.
     SweptTrials,
 }
 
 impl Goal {
     pub fn is_trials(self) -> bool {
-        matches!(self, Self::Trials | Self::SweptTrials)
+        matches!(self, Self::Trials | Self::KeptTrials | Self::SweptTrials)
     }
 }
 
 /// The windows that lie in none of some ascending parts of them.
-pub(super) fn gaps(
-    parts: impl Iterator<Item = Range<u32>> + Clone,
+pub(super) fn gaps<P: Iterator<Item = Range<u32>> + Clone>(
+    parts: P,
     all: &Range<u32>,
-) -> impl Iterator<Item = Range<u32>> {
+) -> impl Iterator<Item = Range<u32>> + use<P> {
     let starts = [all.start].into_iter().chain(parts.clone().map(|own| own.end));
     let bounds = starts.zip(parts.map(|own| own.start).chain([all.end]));
     bounds.map(|(start, end)| start..end).filter(|gap| !gap.is_empty())
@@ -50,10 +53,8 @@ pub(super) struct Work {
     pub goal: Goal,
     /// By window, the states that have been found ahead of the tasks.
     pub starts: BTreeMap<u32, State>,
-    /// By window, those at which a trial stops.
-    pub shapes: BTreeMap<u32, Shape>,
-    /// The windows before which a trial's end has been lost once. It is then stored, and not only cached.
-    pub lost: BTreeSet<u32>,
+    /// If it is for trials.
+    pub slabs: Slabs,
 }
 
 impl Work {
@@ -61,9 +62,12 @@ impl Work {
     pub fn can_begin(&self, model: &Model, window: u32) -> bool {
         match self.goal {
             Goal::Timetables => model.fresh_start(WindowId(window)).0 == window,
-            Goal::Results | Goal::Trials | Goal::SweptTrials => {
+            Goal::Results => {
                 model.segment_of(WindowId(window)).start == window
                     || self.starts.contains_key(&window)
+            }
+            Goal::Trials | Goal::KeptTrials | Goal::SweptTrials => {
+                self.slabs.known.contains_key(&window) || self.slabs.guessed.contains(&window)
             }
         }
     }
@@ -83,20 +87,21 @@ impl Work {
                 .range(windows.start..=windows.end)
                 .map(|(&at, own)| (at, own.clone()))
                 .collect(),
-            shapes: self.shapes_in(windows).collect(),
-            lost: self.lost.clone(),
+            slabs: self.slabs.within(windows),
             ..*self
         }
-    }
-
-    /// Those after any of some windows.
-    pub fn shapes_in(&self, windows: &Range<u32>) -> impl Iterator<Item = (u32, Shape)> {
-        self.shapes.range(windows.start + 1..windows.end + 1).map(|(&at, &own)| (at, own))
     }
 
     /// By window, the states that the stretches which are done have left.
     pub fn ends(&self) -> BTreeMap<u32, State> {
         self.done.iter().filter_map(|own| Some((own.windows.end, own.end.clone()?))).collect()
+    }
+
+    /// In order.
+    pub fn done_windows(&self) -> Vec<Range<u32>> {
+        let mut all = Vec::from_iter(self.done.iter().map(|own| own.windows.clone()));
+        all.sort_unstable_by_key(|own| own.start);
+        all
     }
 
     pub fn is_done(&self) -> bool {

@@ -1,4 +1,4 @@
-//! How a shard's state is sent and stored. A relay waits for that at every hand-over, so its lists go in
+//! How a shard's state is sent and stored. A trial waits for that at every hand-over, so its lists go in
 //! columns of [packs](ripplecast_tile::packed).
 
 use bytes::Bytes;

@@ -187,17 +187,6 @@ impl Checkpoint {
         }
     }
 
-    /// Adds a part to what there is so far. One that is not of some shards is the whole.
-    pub fn merge_into(all: &mut Option<Self>, part: Self) -> &Self {
-        match (all, part) {
-            (Some(all @ Self::Shards(_)), part @ Self::Shards(_)) => {
-                all.merge(part);
-                all
-            }
-            (all, part) => all.insert(part),
-        }
-    }
-
     /// Takes one time off all those of each variant, so that states which differ only by such an offset
     /// become equal. [`Self::later`] undoes it.
     pub fn take_times(&mut self) -> Vec<Nanos> {
@@ -211,6 +200,28 @@ impl Checkpoint {
         };
         self.delay(&Vec::from_iter(times.iter().map(|&time| Nanos::ZERO - time)));
         times
+    }
+
+    /// For each variant, a time that no rank's clock is before.
+    pub(super) fn earliest(&self, plan: &GraphPlan, window: WindowId) -> Vec<Nanos> {
+        let first = |own: &ShardState| own.clocks.iter().copied().min();
+        match self {
+            Self::AfterCut(times) | Self::AfterNoisyCut(times, _) => times.clone(),
+            Self::Waves(waves) => {
+                let cut = (0..window.0).rfind(|&at| plan.windows[at as usize].cut);
+                let cut = cut.map(|at| plan.window_start(WindowId(at + 1)));
+                let recorded = cut.or(plan.rank_start.iter().copied().min()).unwrap_or_default();
+                let of_wave = |own: &Wave| {
+                    own.states.values().filter_map(first).fold(recorded + own.offset, Ord::min)
+                };
+                waves.iter().map(of_wave).collect()
+            }
+            Self::Shards(shards) => {
+                let of_variant = |at| shards.values().filter_map(|own| first(&own[at])).min();
+                let variants = 0..shards.values().next().map_or(0, Vec::len);
+                variants.map(|at| of_variant(at).unwrap_or_default()).collect()
+            }
+        }
     }
 
     /// By so much in each variant. It leaves the bookings of NICs alone.

@@ -112,6 +112,17 @@ impl Model {
         self.variants.iter().map(of_variant).collect()
     }
 
+    /// All that a variant's noise can tell of a state's offset, which is `time`. No rank's clock is before `earliest`.
+    pub(crate) fn clock(&self, variant: usize, time: Nanos, earliest: Nanos) -> Vec<i64> {
+        let of_source = |own: &Pattern| match own {
+            Pattern::Cycle(cycle) => time.0.rem_euclid(cycle.period_ns),
+            // Its first draws leave out what would start before the segment.
+            &Pattern::Random { from_waits: true, detour_ns, .. } => earliest.0.min(detour_ns),
+            Pattern::Random { .. } => time.0,
+        };
+        self.variants[variant].patterns.iter().map(of_source).collect()
+    }
+
     /// Whether a random source's detours may be under way as a segment begins.
     pub fn begins_within_detours(&self, source: usize) -> bool {
         matches!(self.variants[0].patterns[source], Pattern::Random { lead_ns: 1.., .. })

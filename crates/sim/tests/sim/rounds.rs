@@ -11,6 +11,7 @@ use ripplecast_synth::{Pattern, Spec};
 use ripplecast_tile::WindowId;
 use ripplecast_trace::Nanos;
 
+use crate::engine::{random_program, seeds};
 use crate::oracle::{self, Case};
 use crate::support::{generated, laid_out, scenario, timeline};
 
@@ -102,12 +103,13 @@ impl Job {
         known: Vec<(u32, Shape)>,
         means: Means,
     ) -> Result<Output, SimError> {
-        run_alone(trial(&self.model, (windows, Some(start)), means, known)?, &self.graph)
+        let keeps = if matches!(means, Means::Sweep(_)) { Keeps::Marks } else { Keeps::Tallies };
+        run_alone(trial(&self.model, (windows, Some(start)), (means, keeps), known)?, &self.graph)
     }
 }
 
 #[test]
-fn a_trial_from_the_true_start_meets_one_from_a_guess_which_then_gives_the_true_end() {
+fn a_trial_from_the_true_start_meets_one_from_a_guess_which_then_gives_the_true_tallies_and_end() {
     for (pattern, steps, flags, is_difference) in [
         (Pattern::Ocean, 40, "--jitter rank=9,share=30% --seeds 3", true),
         (Pattern::Ocean, 40, "--jitter share=9% --slow-compute by=7%", false),
@@ -136,16 +138,40 @@ fn a_trial_from_the_true_start_meets_one_from_a_guess_which_then_gives_the_true_
         let first = job.trial((slab.clone(), &guess), Vec::new(), means).unwrap();
         let known = Vec::from_iter(first.marks.iter().map(|own| (own.window, own.shape)));
         let second = job.trial((slab.clone(), &start), known, Means::Engine).unwrap();
-        assert!(
-            second.end.is_none() && second.marks.len() < first.marks.len(),
-            "{pattern} {flags}"
-        );
+        assert!(second.marks.len() < first.marks.len(), "{pattern} {flags}");
         let (met, earlier) = (second.marks.last().unwrap(), &first.marks[second.marks.len() - 1]);
         let by = Vec::from_iter(met.times.iter().zip(&earlier.times).map(|(&a, &b)| a - b));
         assert!(by.iter().all(|&own| own != Nanos::ZERO), "{pattern} {flags}");
+        let task = Task { keeps: Keeps::Tallies, ..Task::new(&job.model, slab.clone(), 1) };
+        let truth = run_task(&job.model, task, Some(&start), &job.graph).unwrap().0.tallies;
+        for (variant, mut rest) in first.tallies.into_iter().enumerate() {
+            rest.retain(&(met.window..slab.end));
+            rest.delay(by[variant]);
+            rest.merge(&second.tallies[variant]);
+            assert_eq!(rest, truth[variant], "{pattern} {flags}");
+        }
         let mut found = first.end.unwrap().later(&by);
         assert_eq!(found.take_times(), end.take_times(), "{pattern} {flags}");
         assert!(bytes(&found) == bytes(&end), "{pattern} {flags}");
+    }
+}
+
+#[test]
+fn one_window_from_the_recorded_start_ends_with_the_very_state_of_the_run_as_recorded() {
+    let patterns = Pattern::APPLICATIONS.map(|own| laid_out(&generated(own), Some(1_500), 23));
+    let programs = (0..seeds(24)).map(|seed| laid_out(&random_program(seed), Some(150), 3));
+    for (at, graph) in patterns.into_iter().chain(programs).enumerate() {
+        let model = Arc::new(Model::new(graph.plan.clone(), &scenario("")).unwrap());
+        let end = |window, start: Option<&Checkpoint>| {
+            run_task(&model, Task::new(&model, window..window + 1, 1), start, &graph).unwrap().0.end
+        };
+        let mut state = None;
+        for window in 0..graph.plan.windows.len() as u32 {
+            let guess = Checkpoint::recorded(model.recorded_start(WindowId(window)), 1);
+            state = end(window, state.as_ref());
+            let alone = end(window, Some(&guess));
+            assert!(alone.as_ref().map(bytes) == state.as_ref().map(bytes), "{at}, {window}");
+        }
     }
 }
 
@@ -172,7 +198,11 @@ fn a_kept_slab_is_swept_from_any_start_to_the_engines_end_and_shape() {
             later(1_050_000_000),
         ];
         for most_bytes in [u64::MAX, 0] {
-            let kept = Arc::new(KeptSlab::new(Arc::default(), most_bytes));
+            let kept = Arc::new(KeptSlab::new(Default::default(), most_bytes, None));
+            let ahead = (Means::Sweep(kept.clone()), Keeps::Marks);
+            let ahead = trial(&job.model, (slab.clone(), None), ahead, Vec::new()).unwrap();
+            assert!(run_alone(ahead, &job.graph).unwrap().marks.is_empty());
+            assert_eq!(kept.bytes().unwrap() > 0, most_bytes > 0, "{pattern} {flags}");
             let marks = starts.each_ref().map(|start| {
                 let [swept, run] = [Means::Sweep(kept.clone()), Means::Engine]
                     .map(|means| job.trial((slab.clone(), start), Vec::new(), means).unwrap());

@@ -1,6 +1,5 @@
 //! A sweep gives the very states that the engine ends with, and so the oracle's timeline.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ripplecast_sim::{Checkpoint, InstructionSet, LocalRun, MemoryGraph, Model, Outline, Output};
 use ripplecast_sim::{
-    Pruning, Read, Replayer, Scenario, Scratch, SimError, Slab, Source, Task, Unpacker, run_task,
+    Pruning, Read, Replayer, Scenario, Scratch, SimError, Source, Task, Unpacker, run_task,
 };
 use ripplecast_synth::{Pattern, Spec};
 use ripplecast_tile::WindowId;
@@ -31,78 +30,41 @@ impl Source for Relayed {
     }
 }
 
-/// How many slabs ended some shards before they had the start of all, and how many cuts were passed over.
+/// How many slabs were swept, and how many cuts were passed over.
 #[derive(Default)]
 struct Counts {
     slabs: usize,
-    overlapped: usize,
     passed: usize,
     /// How many more were passed over with pruning than without, in slabs that followed no delay graph.
     pruned: isize,
-    /// How many windows went by a delay graph or a scout.
+    /// How many windows went by a delay graph.
     followed: usize,
-    /// Each slab's scouts are stopped once they have asked so often.
-    scout_turns: usize,
     /// All slabs of one graph share it, whatever their scenario.
     scratch: Arc<Scratch>,
 }
 
-/// Gives a slab its start a shard at a time, and makes it go as far as it can after each.
-fn sweep(mut slab: Slab, start: Option<Checkpoint>, counts: &mut Counts) -> Checkpoint {
-    let turns = Cell::new(0);
-    slab.scout(&|| turns.replace(turns.get() + 1) >= counts.scout_turns);
-    let mut parts = match start {
-        Some(Checkpoint::Shards(all)) => {
-            Vec::from_iter(all.into_iter().map(|own| Checkpoint::Shards([own].into())))
-        }
-        whole => Vec::from_iter(whole),
-    };
-    match slab.windows().start % 3 {
-        0 => fastrand::Rng::with_seed(slab.windows().start.into()).shuffle(&mut parts),
-        1 => parts.reverse(),
-        _ => {}
-    }
-    let (mut end, mut overlaps, mut count) = (None, false, 0);
-    while !slab.is_over() {
-        match slab.poll_part().unwrap() {
-            Some(part) => {
-                (overlaps, count) = (overlaps || !parts.is_empty(), count + 1);
-                Checkpoint::merge_into(&mut end, part);
-            }
-            None => slab.handle_start(parts.pop().expect("it has all of its start")),
-        }
-    }
-    assert!(count <= Slab::PARTS);
-    counts.overlapped += usize::from(overlaps);
-    counts.passed += slab.cuts_passed_over();
-    counts.followed += slab.windows_followed();
-    slab.recycle(&counts.scratch, u64::MAX);
-    end.unwrap()
-}
-
-/// The state after some windows. They are unpacked with no knowledge of the start, if they can be.
+/// The state after some windows, unless they cannot be unpacked without their start. A second sweep must give it again.
 fn swept(
     (model, graph): (&Arc<Model>, &MemoryGraph),
-    (mut windows, in_strips): (Range<u32>, bool),
-    mut state: Option<Checkpoint>,
+    (windows, is_pruned): (Range<u32>, bool),
+    start: Option<&Checkpoint>,
     counts: &mut Counts,
-) -> Checkpoint {
-    let mut is_ahead = true;
+) -> Option<Checkpoint> {
     let model = &model.balanced_in(&windows, &|read| graph.read(read)).unwrap();
-    while !windows.is_empty() {
-        let known = state.as_ref().filter(|_| !std::mem::take(&mut is_ahead));
-        let mut unpacker =
-            Unpacker::new((model, counts.scratch.clone()), WindowId(windows.start), known).unwrap();
-        while !windows.is_empty() && unpacker.takes_more() {
-            unpacker.add(&read(graph, &Unpacker::reads(model, WindowId(windows.start)))).unwrap();
-            windows.start += 1;
-        }
-        if !unpacker.windows().is_empty() {
-            let pruning = Pruning::Hops([u32::MAX, 12, 60, 300][counts.slabs % 4]);
-            state = Some(sweep(unpacker.finish(in_strips.then_some(pruning)), state, counts));
-        }
+    let mut unpacker = Unpacker::new(model, counts.scratch.clone(), WindowId(windows.start));
+    for window in windows.map(WindowId) {
+        unpacker.takes_more().then_some(())?;
+        unpacker.add(&read(graph, &Unpacker::reads(model, window))).unwrap();
     }
-    state.unwrap()
+    let pruning = Pruning::Hops([u32::MAX, 12, 60, 300][counts.slabs % 4]);
+    let mut slab = unpacker.finish(is_pruned.then_some(pruning));
+    let end = slab.sweep(start).unwrap();
+    counts.passed += slab.cuts_passed_over();
+    counts.followed += slab.windows_followed();
+    let again = slab.sweep(start).unwrap();
+    assert!(postcard::to_stdvec(&again).unwrap() == postcard::to_stdvec(&end).unwrap());
+    slab.recycle(&counts.scratch, u64::MAX);
+    Some(end)
 }
 
 /// Runs each slab of so many windows from its swept start, and gives what all of them found.
@@ -121,20 +83,20 @@ fn relay(
             let (mut output, _) = run_task(model, task, start, graph).expect(place);
             if let Some(end) = output.end.take() {
                 let mut passed = 0;
-                let swept = [false, true].map(|in_strips| {
-                    let own = (windows.clone(), in_strips);
+                let swept = [false, true].map(|is_pruned| {
+                    let own = (windows.clone(), is_pruned);
                     let (before, followed) = (counts.passed, counts.followed);
-                    let swept = swept((model, graph), own, start.cloned(), counts);
+                    let swept = swept((model, graph), own, start, counts)?;
                     let own = (counts.passed - before) as isize;
                     let more = own - std::mem::replace(&mut passed, own);
                     counts.pruned +=
-                        if in_strips && counts.followed == followed { more } else { 0 };
+                        if is_pruned && counts.followed == followed { more } else { 0 };
                     let [own, engines] = [&swept, &end].map(|it| postcard::to_stdvec(it).unwrap());
-                    assert!(own == engines, "{place}, windows {windows:?}, {in_strips}");
-                    swept
+                    assert!(own == engines, "{place}, windows {windows:?}, {is_pruned}");
+                    Some(swept)
                 });
-                counts.slabs += 1;
-                starts.extend(swept.map(|swept| (windows.end, swept)));
+                counts.slabs += usize::from(swept[1].is_some());
+                starts.insert(windows.end, swept.into_iter().flatten().last().unwrap_or(end));
             }
             outputs.push(output);
         }
@@ -249,38 +211,14 @@ fn pruned_sections_match_the_oracle() {
 }
 
 /// Relays it in three slabs, and gives through how many windows they followed something.
-fn followed_in_long_slabs(
-    graph: &MemoryGraph,
-    case: &Case,
-    (seed, scout_turns): (u64, usize),
-) -> usize {
+fn followed_in_long_slabs(graph: &MemoryGraph, case: &Case, seed: u64) -> usize {
     let model = Arc::new(Model::new(graph.plan.clone(), &case.scenario()).unwrap());
-    let (place, mut counts) =
-        (format!("seed {seed}: {case:?}"), Counts { scout_turns, ..Counts::default() });
+    let (place, mut counts) = (format!("seed {seed}: {case:?}"), Counts::default());
     let size = graph.plan.windows.len() * 2 / 5 + 1;
     let tallies = relay(graph, &model, (size, &mut counts), &place).0.tallies;
     let digest = Outline::join(&model, &tallies[0]).unwrap().digest();
     assert_eq!(digest, oracle::replay(graph, case).digest, "{place}");
     counts.followed
-}
-
-#[test]
-fn sweeps_that_meet_a_scout_match_the_oracle() {
-    let mut followed = [0; 2];
-    for seed in 0..seeds(6) {
-        let (rng, kind) = (&mut fastrand::Rng::with_seed(seed), seed as usize % followed.len());
-        let (pattern, steps, most_us) =
-            [(Pattern::HotspotEven, 60, 30_000), (Pattern::Hotspot, 24, 2_000)][kind];
-        let trace = Spec { ranks_per_node: 8, ..Spec::new(pattern, 72, steps, seed) }.in_memory();
-        let graph = laid_out(&trace, Some(4_000), rng.usize(1..4));
-        let (share, detour) = (rng.u32(5..40), rng.u32(most_us / 4..most_us));
-        let jitter = vec![&*format!("share={share}%,detour={detour}us,pattern=periodic").leak()];
-        let case = Case { jitter, slow_compute: rng.bool().then_some((1, 13)), ..Case::default() };
-        let [without, with] = [0, rng.usize(50..500)]
-            .map(|turns| followed_in_long_slabs(&graph, &case, (seed, turns)));
-        followed[kind] += with - without;
-    }
-    assert!(followed.iter().all(|&windows| windows > 10), "{followed:?}");
 }
 
 #[test]
@@ -310,7 +248,7 @@ fn delay_graphs_match_the_oracle() {
             Case { jitter, slow_compute, exact_clock: true, ..Case::default() }
         };
         for case in Vec::from_iter((0..5).map(case)) {
-            followed[kind] += followed_in_long_slabs(&graph, &case, (seed, 0));
+            followed[kind] += followed_in_long_slabs(&graph, &case, seed);
         }
     }
     assert!(followed[..3].iter().all(|&windows| windows > 40), "{followed:?}");
@@ -340,12 +278,12 @@ fn line(ranks: u32, length_ns: i64, are_open: bool) -> MemoryTrace {
 }
 
 #[test]
-fn a_slab_ends_its_first_strips_before_it_has_the_start_of_its_last() {
+fn a_job_with_no_collective_matches_the_oracle() {
     let none = Case::default;
     let cases = [
         Case { jitter: vec!["share=9%,detour=70us"], exact_clock: true, ..none() },
         Case { slow_compute: Some((170, 13)), ..none() },
-        // Times outgrow narrow lanes in the middle of a slab, and strips start far apart.
+        // Times outgrow narrow lanes in the middle of a slab, and shards start far apart.
         Case {
             jitter: vec!["rank=300,detour=250ms,period=280ms"],
             slow_compute: Some((300, 900)),
@@ -356,7 +294,7 @@ fn a_slab_ends_its_first_strips_before_it_has_the_start_of_its_last() {
     for (length_ns, are_open) in [(100_000, false), (100_000, true), (30_000_000, false)] {
         let graph = laid_out(&line(1_024, length_ns, are_open), Some(12_000), 1);
         let counts = matches_the_oracle(&graph, &cases, &format!("{length_ns} {are_open}"));
-        assert!(counts.overlapped > 4, "{length_ns} {are_open}: {}", counts.overlapped);
+        assert!(counts.slabs > 4, "{length_ns} {are_open}: {}", counts.slabs);
     }
 }
 

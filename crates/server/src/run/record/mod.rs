@@ -10,7 +10,7 @@ use ripplecast_control::Run;
 use ripplecast_sim::{MODEL_VERSION, Outline, Scenario};
 use ripplecast_store::{BlobRef, CacheKey, Owner};
 use ripplecast_tile::WindowId;
-use ripplecast_trace::ServerId;
+use ripplecast_trace::{Nanos, ServerId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +76,8 @@ pub struct Stretch {
     /// Its checkpoints are in these servers' caches, one server for each partition.
     pub(super) servers: Vec<ServerId>,
     pub(super) task: TaskId,
+    /// What those checkpoints' times lack, if that task was a trial.
+    pub(super) offset: Nanos,
     pub(super) owner: Owner,
 }
 
@@ -83,8 +85,8 @@ impl Stretch {
     /// One that this release has not simulated, and that so has no checkpoints.
     pub(super) fn unsimulated(windows: Range<u32>, owner: Owner, totals: Sums) -> Self {
         let task = TaskId { run: 0, attempt: 0, team: 0, number: 0 };
-        let (pass, baseline, baton, end, servers) = Default::default();
-        Self { windows, pass, totals, baseline, baton, end, servers, task, owner }
+        let (pass, baseline, baton, end, servers, offset) = Default::default();
+        Self { windows, pass, totals, baseline, baton, end, servers, task, offset, owner }
     }
 
     /// Of the run as recorded, for another run.
@@ -108,8 +110,8 @@ pub(super) struct Saved {
     pub model_version: u32,
     /// Each a `Vec<Finished>`.
     pub stretches: Vec<BlobRef>,
-    /// By pass, the trials of its rounds so far.
-    pub trials: Option<BlobRef>,
+    /// Each a `Vec<Trial>`, in the order in which they were made.
+    pub trials: Vec<BlobRef>,
 }
 
 /// A published run's first variant.

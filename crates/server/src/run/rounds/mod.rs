@@ -1,75 +1,47 @@
-//! Finds the starts of a pass's tasks in *rounds*, unless it has random noise on the clock.
+//! Finds the starts of tasks within long segments, by [trials](ripplecast_sim::trial) of *slabs* of windows.
 //!
-//! A start that is later for all ranks alike then gives an end that is as much later, if that is by whole periods
-//! of any repeating noise. And most jobs soon forget
-//! how their ranks stood towards each other. So *slabs* of windows get [trial runs](ripplecast_sim::trial) side by
-//! side, first from the recorded start and then from the end of the slab before, until each has begun as that one
-//! ends but for an offset. Adding the offsets up then gives every true start.
+//! Unless noise lies on the clock, a start that is later for all ranks alike gives an end that is as much later. And most
+//! jobs soon forget how their ranks stood towards each other. So slabs get trials side by side, first from the recorded
+//! start, and then from the end of the slab before as soon as that has one that differs. Once each has begun as the one
+//! before it ends, but for an offset, adding the offsets up proves them all. Where guesses are of no use, only true
+//! starts are handed on, and the slabs are swept in turn.
 //!
-//! No result is taken from a trial, and the engine must [reach](super::relay::check_batons) each start, or the run fails.
+//! The run takes the tallies of proven trials. Where they have kept none, it is simulated from their starts.
 
 mod chain;
+mod estimate;
+mod plan;
 mod slabs;
 #[cfg(test)]
 mod tests;
 mod unpacked;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
-use futures::future::join_all;
 use ripplecast_api::ApiError;
-use ripplecast_sim::{Checkpoint, Model, Unpacker};
-use ripplecast_tile::{WindowId, Wiring};
-use ripplecast_trace::Nanos;
+use ripplecast_sim::Model;
 
-use self::chain::Chain;
-pub(super) use self::chain::Trial;
-pub(super) use self::unpacked::{Shelf, Unpacked};
-use super::leader::Leader;
-use super::planner::Shape;
+use self::chain::Proven;
+pub(super) use self::chain::{Chain, Start, Trial};
+use self::plan::{Plan, Way};
+pub(super) use self::slabs::Slabs;
+pub(super) use self::unpacked::{Shelf, Sweeping, Unpacked};
+use super::leader::{Leader, Shared};
 use super::record::{Stretch, Sums};
-use super::state::{Keeping, State};
+use super::tallies::Packed;
+use super::teams;
 use super::work::{Goal, Work, gaps};
-use super::{pass, relay, teams};
 
-/// With this many cores for each segment, rounds beat a relay, and groups that split the ranks.
-const MANY_CORES: usize = 24;
-/// With fewer, a relay's sweeps keep all cores busy. It is then as fast, and has results to save from the start.
-const RELAYED_CORES: usize = 8;
-/// Rounds and the run itself take a little over two passes, and must promise to be faster by a fifth.
-const PASSES: f64 = 2.5;
-/// A difference on one core takes about as long as dense rounds on so many.
-const DIFFERENCE_CORES: usize = 10;
-/// A round that leaves more than this share of the last one's slabs to the next shows no progress.
-const LEFT_SHARE: f64 = 0.9;
-/// A job that never forgets its start settles one slab in each round. Under random noise, or without collectives,
-/// so many rounds may show no progress, or one for every so many slabs.
-const PATIENCE: usize = 3;
-/// The same under repeating noise, whose phase a job may well remember for ever.
-const PERIODIC_PATIENCE: usize = 8;
-/// Jobs that forget that phase take up to a few thousand periods for it.
-const LOCKING_PERIODS: i64 = 20_000;
-/// Without random noise or collectives, a large grid takes up to half as many events for each rank to forget its start.
-const FORGETTING_EVENTS: u64 = 400_000;
-/// A relay cannot prune the paths of ranks that wait more often than this between two cuts.
-const PRUNED_STAGES: usize = 32;
-const SAMPLED_TILES: u32 = 8;
+/// Changes are followed so many times further while each time leaves no more than a share of the last time's
+/// unsettled trials, or few of all.
+const FURTHER: u64 = 4;
+const LEFT_SHARE: f64 = 0.7;
+const FEW_LEFT: f64 = 0.1;
 
 pub(super) struct Rounds<'a> {
     leader: &'a Leader<'a>,
     model: &'a Model,
-    chain: Chain,
-    /// How many slabs one core has.
-    stride: usize,
-    patience: usize,
-    /// If not, its trials are swept.
-    forgets_soon: bool,
-}
-
-fn follows_cut(model: &Model, window: u32) -> bool {
-    model.fresh_start(WindowId(window)).0 == window
+    plan: Plan,
 }
 
 impl<'a> Rounds<'a> {
@@ -79,231 +51,112 @@ impl<'a> Rounds<'a> {
         model: &'a Model,
         work: &mut Work,
     ) -> Result<Option<Self>, ApiError> {
-        let shape = Shape::of(model, leader.spec, work, false);
-        // Only a trial can make a cached state again.
-        let must = work.ends().values().any(State::is_only_cached);
-        let Some(periods_ns) = model.periods_ns().filter(|_| must || shape.may_be_relayed()) else {
-            return Ok(None);
+        let Some(plan) = plan::plan(leader, model, work, true).await? else { return Ok(None) };
+        // What an earlier attempt's trials showed still holds, but the slabs that it unpacked are gone.
+        let holds = |own: &Trial| {
+            !own.marks.is_empty() && plan.slabs.scope_in(own.windows()).eq([own.windows().clone()])
         };
-        let (cores, partitions) = leader.cores(model, &shape)?;
-        let (mut slabs, each) =
-            (slabs::divide(leader, model, work, cores), cores / shape.parallel_segments.max(1));
-        let at_cuts = slabs.iter().all(|own| follows_cut(model, own.end));
-        let longest_ns = periods_ns.iter().flatten().copied().max();
-        // Only after a cut does a difference end with the very state that all ranks together do.
-        let is_difference = at_cuts && !work.recorded.is_empty() && longest_ns.is_none();
-        let partitions = if is_difference { 1 } else { partitions };
-        let is_wide = slabs.len().min(cores) as f64 > PASSES * partitions as f64;
-        let has_many_cores = is_wide && each >= MANY_CORES;
-        let is_long = model.plan().events() >= FORGETTING_EVENTS * u64::from(model.plan().ranks());
-        let pays = match longest_ns {
-            _ if slabs.is_empty() => false,
-            Some(period_ns) => {
-                has_many_cores && is_long && may_lock(leader, model, &slabs, period_ns).await
-            }
-            None if has_many_cores || !model.has_noise() => has_many_cores,
-            None if is_difference => is_wide && each as f64 > PASSES,
-            None if each < RELAYED_CORES && Unpacker::suits(model) => false,
-            None => {
-                let idle = cores as f64 / (slabs.len() + 1).min(cores) as f64;
-                relay::passes_of_groups(leader, model, &shape).await? > PASSES * idle
-            }
-        };
-        if !pays && !must {
-            return Ok(None);
-        }
-        if !is_difference && !work.recorded.is_empty() {
-            let touched = work.windows.clone().filter(|&at| model.touches(at..at + 1)).count();
-            if !model.has_noise() || touched * each < DIFFERENCE_CORES * work.windows.len() {
-                pass::follow_difference(leader, model, work).await?;
-                slabs = slabs::divide(leader, model, work, cores);
-            }
-            work.recorded.clear();
-        }
-        // A grid with no collective remembers its start for long, and without noise for longer still.
-        let joins = |own: &Option<Arc<Wiring>>| own.as_ref().is_none_or(|it| it.joins > 0);
-        let forgets_soon =
-            longest_ns.is_none() && (at_cuts || sampled(leader, &slabs).await.iter().any(joins));
-        if !(forgets_soon || model.has_noise() || must || is_long && Unpacker::suits(model)) {
-            return Ok(None);
-        }
-        let stride = if at_cuts { 1 } else { ((slabs.len() + cores / 2) / cores).max(1) };
-        let patience = match longest_ns {
-            Some(_) => slabs.len() / PERIODIC_PATIENCE,
-            None if model.has_noise() || !forgets_soon => {
-                PATIENCE.max(slabs.len() / partitions / PATIENCE)
-            }
-            None => 1,
-        };
-        let mut chain = Chain { periods_ns, ..chain_of(model, work, slabs) };
-        // What an earlier attempt's trials showed still holds.
-        for trial in leader.shared.lock().trials.get(&work.pass).into_iter().flatten() {
-            if chain.slabs.contains(&trial.windows) {
-                chain.trials.entry(trial.windows.end).or_insert_with(|| trial.clone());
-            }
-        }
-        Ok(Some(Self {
-            leader,
-            model,
-            chain,
-            stride,
-            patience: patience + stride - 1,
-            forgets_soon,
-        }))
+        leader.chain(work.pass, |chain| chain.retain(holds));
+        Ok(Some(Self { leader, model, plan }))
     }
 
-    /// Adds those that it can prove to the work. Gives how many slabs each round had.
-    pub async fn find_starts(&mut self, work: &mut Work) -> Result<Vec<usize>, ApiError> {
-        let (mut rounds, mut fruitless) = (Vec::<usize>::new(), 0);
-        let mut due = self.guesses(work).await?;
-        // The guesses are then the true starts.
-        let is_recorded = !self.model.touches(work.windows.clone());
+    /// Adds the results and the starts that it can prove to the work.
+    pub async fn simulate(&mut self, work: &mut Work) -> Result<(), ApiError> {
+        let (leader, mut last_left) = (self.leader, 1.);
         loop {
-            due.extend(self.chain.due().filter(|_| !is_recorded || rounds.is_empty()));
-            due.sort_by_key(|own| own.0.start);
-            fruitless += usize::from(
-                rounds.last().is_some_and(|&last| due.len() as f64 > LEFT_SHARE * last as f64),
-            );
-            // Once few slabs are left, each round is short and may be the last.
-            let is_hopeless =
-                fruitless > self.patience && 2 * due.len() > rounds[0] - fruitless.min(rounds[0]);
-            if due.is_empty() || is_hopeless {
-                break;
+            self.make_trials(work).await?;
+            let Plan { way, goal, slabs, patience_events, .. } = &mut self.plan;
+            let left = leader.chain(work.pass, |own| own.unsettled_share(slabs));
+            let (run, pass) = (leader.terms.run, work.pass);
+            tracing::debug!(%run, pass, ?way, ?goal, left, slabs.reach_events, "trials were made");
+            if left == 0. || *patience_events == 0 {
+                return self.take_proven(work);
+            } else if left <= FEW_LEFT.max(LEFT_SHARE * std::mem::replace(&mut last_left, left)) {
+                slabs.reach_events = slabs.reach_events.saturating_mul(FURTHER);
+            } else if *goal == Goal::SweptTrials {
+                (slabs.reach_events, *patience_events) = (0, 0);
+            } else {
+                // The job does not forget its start, and the engine is too slow to go through it in turn.
+                let (mut rest, model) = (Work { recorded: Vec::new(), ..work.clone() }, self.model);
+                let proven = leader.chain(pass, |own| own.proven(slabs));
+                let proven = Vec::from_iter(proven.into_iter().map(|own| own.windows));
+                leader.chain(pass, |chain| chain.retain(|own| proven.contains(own.windows())));
+                match plan::plan(leader, model, &mut rest, false).await? {
+                    Some(plan) => self.plan = plan,
+                    None => return self.take_proven(work),
+                }
+                work.recorded.clear();
             }
-            self.forgets_soon &= rounds.len() <= self.stride || 2 * due.len() <= rounds[0];
-            rounds.push(due.len());
-            self.round(work, std::mem::take(&mut due)).await?;
-            let mut shared = self.leader.shared.lock();
-            shared.trials.insert(work.pass, self.chain.trials.values().cloned().collect());
-            shared.has_new_trials = true;
         }
-        let found: BTreeMap<_, _> = match is_recorded {
-            true => self
-                .chain
-                .trials
-                .iter()
-                .filter_map(|(&at, it)| Some((at, it.end.clone()?)))
-                .collect(),
-            false => self.chain.proven(),
-        };
-        work.starts.retain(|_, own| !own.is_only_cached());
-        work.starts.extend(found);
-        Ok(rounds)
     }
 
-    /// Tasks could not have the states before these windows. Without them the run cannot end.
-    pub fn handle_losses(&mut self, windows: impl Iterator<Item = u32>) {
-        windows.for_each(|window| self.chain.handle_loss(window));
-        self.patience = usize::MAX;
-    }
-
-    /// The slabs of the first round that have no known start, each with the recorded one.
-    async fn guesses(&self, work: &Work) -> Result<Vec<(Range<u32>, Option<State>)>, ApiError> {
-        let Self { leader, model, ref chain, stride, .. } = *self;
-        let recorded = Checkpoint::recorded(Nanos::ZERO, model.variants());
-        let keeping = (leader.terms.owner, Keeping::Stored);
-        let recorded = State::save(leader.server, keeping, recorded).await?.rest;
-        let stride = if model.touches(work.windows.clone()) { stride } else { 1 };
-        let guess = |slab: Range<u32>| {
-            let first = WindowId(slab.start);
-            let (time, rest) = match follows_cut(model, slab.start) {
-                true => (model.plan().window_start(first), None),
-                false => (Nanos::ZERO, recorded.clone()),
-            };
-            let times = vec![time - model.recorded_start(first); model.variants()];
-            (slab, Some(State { times, rest }))
-        };
-        let is_untried = |slab: &Range<u32>| {
-            !chain.known.contains_key(&slab.start)
-                && [slab.start, slab.end].iter().all(|at| !chain.trials.contains_key(at))
-        };
-        let slabs = slabs::guessed(leader, &chain.slabs, stride);
-        Ok(slabs.into_iter().filter(is_untried).map(guess).collect())
-    }
-
-    async fn round(
-        &mut self,
-        work: &mut Work,
-        due: Vec<(Range<u32>, Option<State>)>,
-    ) -> Result<(), ApiError> {
-        let Self { leader, model, .. } = *self;
-        let is_swept = !self.forgets_soon && work.recorded.is_empty() && Unpacker::suits(model);
-        let slabs = due.iter().map(|own| own.0.clone());
+    /// All that are due.
+    async fn make_trials(&self, work: &Work) -> Result<(), ApiError> {
+        let (Self { leader, model, plan }, pass) = (self, work.pass);
         let unwanted = |own| Stretch::unsimulated(own, leader.terms.owner, Sums::Simulated);
-        let round = Work {
-            pass: work.pass,
+        let all = Work {
+            pass,
             windows: work.windows.clone(),
-            goal: if is_swept { Goal::SweptTrials } else { Goal::Trials },
-            done: gaps(slabs.clone(), &work.windows).map(unwanted).collect(),
+            goal: plan.goal,
+            done: gaps(plan.slabs.scope.iter().cloned(), &work.windows).map(unwanted).collect(),
             recorded: work.recorded.clone(),
-            lost: self.chain.lost.clone(),
-            shapes: slabs.flat_map(|own| self.chain.shapes(&own)).collect(),
-            starts: due.into_iter().filter_map(|(slab, own)| Some((slab.start, own?))).collect(),
+            slabs: plan.slabs.clone(),
+            ..Work::default()
         };
-        teams::simulate(leader, model, round).await?;
-        let (trials, lost) = {
-            let results = &mut leader.shared.lock().results;
-            (results.take_trials(work.pass), results.take_lost(work.pass))
-        };
-        if 2 * trials.iter().filter(|own| own.is_difference).count() < trials.len() {
-            work.recorded.clear();
-        }
-        // A slab that has just had another trial may have left another state.
-        let renewed =
-            Vec::from_iter(trials.iter().filter(|it| it.end.is_some()).map(|it| it.windows.end));
-        trials.into_iter().for_each(|own| self.chain.handle_trial(own));
-        for slab in lost.into_iter().filter(|own| !renewed.contains(&own.start)) {
-            self.chain.handle_loss(slab.start);
+        let mut first = work.windows.start;
+        while first < work.windows.end {
+            let is_full = |&end: &u32| leader.events(first..end) >= plan.batch_events;
+            let ends =
+                plan.slabs.bounds.range(first + 1..).filter(|_| plan.batch_events < u64::MAX);
+            let end = ends.copied().find(is_full).unwrap_or(work.windows.end);
+            let batch = all.within(&(std::mem::replace(&mut first, end)..end));
+            loop {
+                leader.chain(pass, |own| own.mark_true(&plan.slabs));
+                if leader.has_done(&batch) {
+                    break;
+                }
+                teams::simulate(leader, model, batch.clone()).await?;
+            }
         }
         Ok(())
     }
-}
 
-/// A stretch that is done, and whose end may be lost, counts as a slab that has had its trial.
-fn chain_of(model: &Model, work: &Work, slabs: Vec<Range<u32>>) -> Chain {
-    let (mut chain, ends) = (Chain { slabs, ..Chain::default() }, work.ends());
-    chain.known.extend(model.segments().map(|own| (own.start, None)));
-    chain.known.extend(work.starts.iter().map(|(&at, own)| (at, Some(own.clone()))));
-    for Stretch { windows, baton, end, .. } in work.done.iter().cloned() {
-        if let Some(end) = end.clone().filter(|own| !own.is_only_cached()) {
-            chain.known.insert(windows.end, Some(end));
-        } else if end.is_some() {
-            let segment = model.segment_of(WindowId(windows.end - 1));
-            let start = baton.or(ends.get(&windows.start).cloned());
-            let start = start.filter(|_| segment.start < windows.start);
-            let windows = windows.start.max(segment.start)..windows.end;
-            let (marks, server, is_difference) = Default::default();
-            chain.slabs.push(windows.clone());
-            chain
-                .trials
-                .insert(windows.end, Trial { windows, start, marks, end, server, is_difference });
+    /// Tasks could not have the states before these windows. Without them the run cannot end.
+    pub fn handle_losses(&mut self, pass: u32, windows: impl Iterator<Item = u32>) {
+        self.leader.chain(pass, |own| windows.for_each(|at| _ = own.handle_loss(at)));
+        if self.plan.patience_events > 0 {
+            self.plan.slabs.reach_events = u64::MAX;
         }
     }
-    chain.slabs.sort_unstable_by_key(|own| own.start);
-    chain
-}
 
-/// The wiring of a few tiles of the middle slab, as far as they can be had at once.
-async fn sampled(leader: &Leader<'_>, slabs: &[Range<u32>]) -> Vec<Option<Arc<Wiring>>> {
-    let shards = leader.graph.plan.shards.len() as u32;
-    let windows = slabs.get(slabs.len() / 2).cloned().unwrap_or_default().cycle();
-    let tile = |(at, window)| relay::wiring(leader, WindowId(window), at * shards / SAMPLED_TILES);
-    join_all((0..SAMPLED_TILES).zip(windows).map(tile)).await
-}
-
-/// Whether rounds may beat a relay under repeating noise: the job is long enough to lock on to the noise
-/// many times over, and a relay could not prune its sweeps.
-async fn may_lock(
-    leader: &Leader<'_>,
-    model: &Model,
-    slabs: &[Range<u32>],
-    period_ns: i64,
-) -> bool {
-    let start = |window| model.plan().window_start(WindowId(window));
-    let length_ns: i64 = slabs.iter().map(|own| (start(own.end) - start(own.start)).0).sum();
-    let is_deep = |own: &Arc<Wiring>| own.stages.len() > PRUNED_STAGES * own.cuts.len().max(1);
-    Unpacker::suits(model)
-        && length_ns / period_ns >= LOCKING_PERIODS
-        && (!model.is_mostly_passed_over()
-            || sampled(leader, slabs).await.iter().flatten().any(is_deep))
+    fn take_proven(&self, work: &mut Work) -> Result<(), ApiError> {
+        let Shared { chains, results, .. } = &mut *self.leader.shared.lock();
+        let (chain, mut taken_until) = (chains.entry(work.pass).or_default(), None);
+        work.starts.retain(|_, own| !own.is_only_cached());
+        if self.plan.way == Way::Recorded {
+            let ends = chain.trials().map(|own| (own.windows().end, own.stretch.end.clone()));
+            work.starts.extend(ends.filter_map(|(at, own)| Some((at, own?))));
+            return Ok(());
+        }
+        let earlier = Vec::from_iter(work.done.iter().map(|own| own.windows.clone()));
+        for Proven { windows, offsets, start, end } in chain.proven(&self.plan.slabs) {
+            work.starts.extend(end.clone().map(|own| (windows.end, own)));
+            let trial = chain.trial_mut(windows.start);
+            let meets = |own: &Range<u32>| own.start < windows.end && windows.start < own.end;
+            if trial.tallies.is_empty() || earlier.iter().any(meets) {
+                continue;
+            }
+            let tallies = std::mem::take(&mut trial.tallies);
+            let tallies = Packed::moved(work.pass, tallies, (&windows, &offsets))?;
+            let baton = start.filter(|_| taken_until != Some(windows.start));
+            let offset = offsets.first().copied().unwrap_or_default();
+            let stretch = Stretch { baton, end, offset, ..trial.stretch.clone() };
+            let events = self.leader.events(windows.clone());
+            let spared_events = (events as f64 * f64::from(trial.spared)) as u64;
+            work.done.push(stretch.clone());
+            results.add_stretch((stretch, tallies), events, spared_events);
+            taken_until = Some(windows.end);
+        }
+        Ok(())
+    }
 }

@@ -1,5 +1,6 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
 
 use ripplecast_api::RunRequest;
 use ripplecast_control::{Caller, Catalogue, JobId};
@@ -7,7 +8,9 @@ use ripplecast_sim::Scenario;
 use ripplecast_store::Owner;
 use ripplecast_synth::{Pattern, Spec};
 
-use crate::run::state::{STATE_KIND, State};
+use crate::run::record::{self, Finished};
+use crate::run::results::{Results, check_starts, disagreement};
+use crate::run::state::{Rest, STATE_KIND, State};
 use crate::run::{self, summary};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -25,7 +28,7 @@ async fn a_run_whose_cached_starts_keep_vanishing_finds_them_again() {
         };
         let digest = summary(&*server.control.until(ended).await).unwrap().digest;
         let stretches = run::open(&server, id).await.unwrap().stretches.clone();
-        (digest, Vec::from_iter(stretches.into_iter().filter_map(|own| own.baton)))
+        (digest, Vec::from_iter(stretches.into_iter().filter_map(|own| own.end)))
     };
     let ((expected, _), (digest, starts)) = (run(Some(1)).await, run(None).await);
     assert_eq!(digest, expected);
@@ -53,5 +56,38 @@ async fn a_run_whose_cached_starts_keep_vanishing_finds_them_again() {
     is_over.store(true, Relaxed);
     thief.join().unwrap();
     assert!(has_lost);
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_saved_slab_that_began_from_a_wrong_start_is_never_published() {
+    let folder = tempfile::tempdir().unwrap();
+    let spec = Spec::new(Pattern::Split, 96, 70, 5);
+    let (server, trace) = crate::testing::server_with(folder.path(), &spec).await;
+    let mut scenario = Scenario::default();
+    scenario.add_flag("jitter", "share=2%,pattern=periodic").unwrap();
+    scenario.add_flag("noise-clock", "exact").unwrap();
+    let request = RunRequest { scenario, fresh: true, ..RunRequest::default() };
+    let id = run::submit(&server, Caller::admin(), &trace, request).await.unwrap();
+    let ended = |all: &Arc<Catalogue>| {
+        all.runs.get(&id).filter(|_| !all.jobs.contains_key(&JobId::Run(id)))
+    };
+    let spec = run::Spec::of(&*server.control.until(ended).await).unwrap();
+    let published = run::open(&server, id).await.unwrap();
+    check_starts(published.stretches.iter()).unwrap();
+    let mut stretches = published.stretches.clone();
+
+    // The later slabs were saved by one attempt, and a team's head sends the rest to the next.
+    let at = stretches.iter().position(|own| own.baton.is_some()).expect("it was swept");
+    let (window, owner) = (stretches[at].windows.start, stretches[at].owner);
+    let rest = Some(Rest::Inline("another state".into()));
+    stretches[at].baton = Some(State { rest, ..stretches[at].baton.clone().unwrap() });
+    let mut finished = Vec::from_iter(stretches.into_iter().map(|own| (own, Vec::new())));
+    let saved: Vec<Finished> = record::decode(&record::encode(&finished.split_off(at))).unwrap();
+    let mut results = Results::known(saved, 0);
+    results.merge(record::decode(&record::encode(&Results::known(finished, 0))).unwrap());
+    let passes = spec.passes(&(&published.graph.plan).into()).unwrap();
+    let outcome = results.publish(&server, (owner, Instant::now()), (&spec, None), &passes).await;
+    assert_eq!(outcome, Err(disagreement(window)));
     server.stop().await;
 }

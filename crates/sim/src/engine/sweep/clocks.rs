@@ -100,43 +100,6 @@ impl<W: Word> Memory<W> {
         course.take_end(shard, bundles.iter().flat_map(|own| own.clock.0.map(on_clock)), &values)
     }
 
-    /// Puts every rank, and so many carried values, at a time on the segment's clock.
-    #[inline(always)]
-    pub fn start_at<V: Vector<Word = W>>(&mut self, time_ns: i64, carried: usize) {
-        self.move_zero::<V>(time_ns - FIRST_NS - self.zero_ns);
-        self.meet::<V>(time_ns);
-        self.carried = vec![W::cut(FIRST_NS); carried];
-    }
-
-    /// After a window that ends at a cut, that cut's time on the segment's clock.
-    pub fn cut_ns(&self) -> i64 {
-        self.zero_ns.wrapping_add(self.carried[0].into())
-    }
-
-    /// Runs all of it. `None` if a time outgrows the lanes.
-    #[inline(always)]
-    pub fn sweep_window<V: Vector<Word = W>>(
-        &mut self,
-        (window @ Window { route, .. }, lanes): (&Window, &[Mask]),
-        patterns: &[Pattern],
-    ) -> Option<()> {
-        if W::BITS < 64 {
-            self.follow::<V>(lanes);
-        }
-        let Self { bundles, detours, ring, carried, zero_ns } = self;
-        let ring = &mut Ring::new(route.reach, kernel::aligned(ring));
-        ring.enter(0, carried);
-        let (all, noise) =
-            ((Default::default(), route.columns.len()), (patterns, &mut detours[..], *zero_ns));
-        V::apart(
-            #[inline(always)]
-            || section::<V>((window, &[]), all, (bundles, ring), noise),
-        )?;
-        carried.clear();
-        carried.extend(route.carry.iter().map(|&place| ring.get(place)));
-        Some(())
-    }
-
     /// The ranks' clocks and then the carried values, on the segment's clock.
     #[inline(always)]
     fn list_times(&self, lanes: &[Mask], all_ns: &mut Vec<i64>) {
@@ -306,12 +269,6 @@ impl Sweep<'_> {
                     memory.set_times::<V>(&course.lanes, &times_ns)?;
                     followed_until = end;
                 }
-            } else if may_follow
-                && window.follows_cut
-                && let Some((end, time_ns)) = course.scouts.follow(at, memory.cut_ns())
-            {
-                memory.start_at::<V>(time_ns, course.windows[end - 1].route.carry.len());
-                followed_until = end;
             }
             if at < followed_until {
                 (first, next) = (first + cuts.len(), next + cuts.len());

@@ -1,4 +1,4 @@
-//! Runs a window's columns for the clocks alone. This is all that a relay's servers do one after the other.
+//! Runs a window's columns for the clocks alone. This is all that servers may have to do one after the other.
 //!
 //! Waits end as [`causes`](crate::engine::causes) says and work as [`noise`] does, as in the engine.
 

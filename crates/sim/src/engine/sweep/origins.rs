@@ -123,11 +123,6 @@ impl Origins {
         size_of_val(&*self.carried) + size_of_val(&*self.inputs) + size_of_val(&*self.joins)
     }
 
-    /// Whether any value that is handed on comes of a join.
-    pub fn has_joins(&self) -> bool {
-        self.carried.iter().any(|own| matches!(own, Origin::Noted(_)))
-    }
-
     /// Takes how many times each window notes. Gives how many of the first need not.
     pub fn skip_unneeded(&mut self, noted: impl Iterator<Item = usize>) -> usize {
         let earliest = |all: &[Origin]| {

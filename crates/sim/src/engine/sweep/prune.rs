@@ -6,7 +6,6 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::ops::RangeInclusive;
 
 use ripplecast_tile::program::{LANES, Mask, lanes_of};
 
@@ -34,10 +33,6 @@ const OPERATIONS_A_HOP: usize = 200;
 /// A node takes about the time and the memory of an operation, and may add a quarter to the latter.
 const OPERATIONS_A_NODE: usize = 4;
 
-/// A sweep seldom meets fewer scouts than these. They may take a sixth of the time that the cores would wait.
-const SCOUT_SWEEPS: RangeInclusive<usize> = 12..=48;
-const CORES_A_SWEEP: usize = 6;
-
 /// How much of each section is kept. It never changes a result.
 #[derive(Clone, Copy, Debug)]
 pub enum Pruning {
@@ -52,15 +47,6 @@ impl Pruning {
         match self {
             Self::Hops(hops) => operations.saturating_mul(hops as usize) / HOPS_A_ROOT,
             Self::Cores(_) => operations / OPERATIONS_A_NODE,
-        }
-    }
-
-    /// How many sweeps of its slab the [scouts](super::scouts) may be worth.
-    pub(super) fn most_sweeps(self) -> usize {
-        match self {
-            Self::Hops(_) => *SCOUT_SWEEPS.end(),
-            Self::Cores(cores) if (cores as usize / CORES_A_SWEEP) < *SCOUT_SWEEPS.start() => 0,
-            Self::Cores(cores) => (cores as usize / CORES_A_SWEEP).min(*SCOUT_SWEEPS.end()),
         }
     }
 

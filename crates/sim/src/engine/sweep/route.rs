@@ -8,7 +8,7 @@
 //! names its causes by their places there. So a value that crosses shards is never copied. None is read
 //! from further back than the route's `reach`, so a ring of that size holds them.
 
-use ripplecast_tile::program::{LANES, Mask, lanes_of};
+use ripplecast_tile::program::{LANES, Mask};
 
 use super::origins::Origins;
 use crate::vector::Lanes;
@@ -64,25 +64,6 @@ impl Edge {
             [place, Self::ONE] => place,
             [at, Self::ANY] => places[at as usize].0[lane] as u32,
             starts => starts[usize::from(self.second >> lane & 1)] + lane as u32,
-        }
-    }
-
-    /// Names each row of values that it reads, some of them more than once.
-    #[inline(always)]
-    pub fn each_row(&self, places: &[Lanes<i32>], mut each: impl FnMut(usize)) {
-        let Self { mask, second, starts, .. } = *self;
-        let mut of = |place: u32| each(place as usize / LANES);
-        match starts {
-            [place, Self::ONE] => of(place),
-            [at, Self::ANY] => lanes_of(mask).for_each(|it| of(places[at as usize].0[it] as u32)),
-            _ => {
-                for (start, lanes) in [(starts[0], mask & !second), (starts[1], second)] {
-                    if lanes != 0 {
-                        of(start + lanes.trailing_zeros());
-                        of(start + lanes.ilog2());
-                    }
-                }
-            }
         }
     }
 }

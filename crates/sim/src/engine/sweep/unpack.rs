@@ -18,7 +18,6 @@ use super::pricing::Price;
 use super::rounding::Unrounded;
 use super::route::Route;
 use super::router::{KNOWN_ROUTES, Wired};
-use super::scouts::Scouts;
 use super::scratch::{Scratch, Tools};
 use super::skeleton::Skeleton;
 use crate::effects::Effects;
@@ -65,8 +64,7 @@ pub(super) struct Course {
     /// How many cuts its sweep has passed over.
     pub passed: usize,
     pub delays: DelayGraph,
-    pub scouts: Scouts,
-    /// Through how many windows its sweep has followed either.
+    /// Through how many windows its sweep has followed that.
     pub followed: usize,
     /// For a sweep in narrow lanes, which should not have to wait for the system to find it.
     pub memory: Clocks<i32>,
@@ -113,14 +111,13 @@ pub(super) struct Unpacking {
 }
 
 impl Unpacking {
-    /// Of the states that it begins with it needs only the fractions, and can do without.
-    pub fn new(model: &Model, turn: Turn, known: Option<Vec<ShardState>>) -> Self {
+    pub fn new(model: &Model, turn: Turn) -> Self {
         let (shards, rules) = (&model.plan().shards, &model.variants[turn.variant as usize]);
         let is_fresh = model.fresh_start(turn.window) == turn.window;
         let mut course = Course { is_narrow: true, ..Course::default() };
         for (at, shard) in shards.iter().enumerate() {
             let scales = || Effects::new(rules, ShardId(at as u32), &[]).scales;
-            let is_unrounded = known.is_none() && !is_fresh && scales();
+            let is_unrounded = !is_fresh && scales();
             let lanes = |own: &[RankId]| Mask::MAX >> (LANES - own.len());
             let lanes = shard.ranks.chunks(LANES).map(lanes);
             course.pieces.push(Vec::new());
@@ -128,7 +125,6 @@ impl Unpacking {
             course.unrounded.extend(lanes.map(|lanes| if is_unrounded { lanes } else { 0 }));
             course.states.push(ShardState {
                 clocks: vec![Nanos::ZERO; shard.ranks.len()],
-                fractions: known.as_ref().map_or(Vec::new(), |all| all[at].fractions.clone()),
                 ..ShardState::default()
             });
         }

@@ -1,8 +1,8 @@
-//! A trial run: some windows are simulated only for the state after them, from a start that may be a guess.
+//! A trial run: some windows are simulated from a start that may be a guess.
 //!
 //! A start that is later for all ranks alike gives an end that is as much later, if that offset is a multiple of
 //! [any noise's periods](Model::periods_ns). So a trial that reaches a state of an earlier one, but for such an offset, can
-//! stop there: it would end as that one did.
+//! stop there: it would go on as that one did, with the same tallies and the same end.
 
 mod swept;
 
@@ -23,8 +23,8 @@ use super::{Baseline, Checkpoint, Frame, Keeps, Output, Partition, Poll, RARITY,
 use super::{Task, Workspace};
 use crate::{Model, Probe, Tally};
 
-/// A hash that is the same for states that differ only by such an offset in each variant.
-pub type Shape = [u8; 16];
+/// The BLAKE3 hash of a whole state. It is the same for states that differ only by such an offset in each variant.
+pub type Shape = [u8; 32];
 
 /// The state that a trial had before a window.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,26 @@ pub struct Mark {
     pub shape: Shape,
     /// Its offset in each variant.
     pub times: Vec<Nanos>,
+}
+
+impl Mark {
+    /// Also gives the state back.
+    pub fn of(model: &Model, window: u32, mut state: Checkpoint) -> (Self, Checkpoint) {
+        let earliest = state.earliest(model.plan(), WindowId(window));
+        let times = state.take_times();
+        let clocks = (0..).zip(times.iter().zip(earliest));
+        let clocks =
+            clocks.map(|(variant, (&time, earliest))| model.clock(variant, time, earliest));
+        let bytes = postcard::to_extend(&(&state, Vec::from_iter(clocks)), Vec::new());
+        let hash = blake3::hash(&bytes.expect("a vector takes any state"));
+        let (shape, state) = (*hash.as_bytes(), state.later(&times));
+        (Self { window, shape, times }, state)
+    }
+
+    /// That of a segment's start or end, which have no state.
+    pub fn between_segments(window: u32) -> Self {
+        Self { window, shape: Shape::default(), times: Vec::new() }
+    }
 }
 
 /// How a trial is simulated. All give the same states.
@@ -44,36 +64,45 @@ pub enum Means {
     Sweep(Arc<KeptSlab>),
 }
 
-/// One partition with every shard. It leaves [`Mark`]s, and stops at the first whose window and shape are
-/// `known`. It then gives no end.
+/// One partition with every shard, within one segment. It leaves [`Mark`]s, and stops at the first whose window and shape
+/// are `known`. It `keeps` those alone, or else tallies and checkpoints too, which a sweep cannot.
 ///
-/// # Panics
-/// If the model has no [periods](Model::periods_ns).
+/// Without the start that it needs, it only unpacks its slab, and leaves no mark.
 pub fn trial(
     model: &Arc<Model>,
     (windows, start): (Range<u32>, Option<&Checkpoint>),
-    means: Means,
+    (means, keeps): (Means, Keeps),
     known: Vec<(u32, Shape)>,
 ) -> Result<Box<dyn Partition>, SimError> {
-    let (stops, periods_ns) =
-        (stops(model, &windows), model.periods_ns().expect("offsets keep ends"));
-    let model = Arc::new(Model::clone(model).probed(Some(Probe::blind())));
+    let stops = stops(model, &windows, known.iter().map(|own| own.0));
+    let model = match keeps {
+        Keeps::Marks => Arc::new(Model::clone(model).probed(Some(Probe::blind()))),
+        _ => model.clone(),
+    };
+    let has_start =
+        start.is_some() || model.segment_of(WindowId(windows.start)).start == windows.start;
     let stage = match means {
-        Means::Engine => dense(&model, windows.start..stops[0], start)?,
+        Means::Engine | Means::Difference(..) if !has_start => Stage::Over,
+        Means::Engine => dense((&model, keeps), windows.start..stops[0], start)?,
         Means::Difference(tally, baseline) => {
             let mut own = Difference::new(&model, (windows, start), (tally, baseline), RARITY)?;
             own.pause_at(WindowId(stops[0]));
             Stage::Difference(Box::new(own))
         }
-        Means::Sweep(kept) => Stage::Swept(Box::new(Swept::new(&model, (windows, start), kept)?)),
+        Means::Sweep(kept) => {
+            assert_eq!(keeps, Keeps::Marks, "a sweep has no tallies");
+            Stage::Swept(Box::new(Swept::new(&model, (windows, start), kept)))
+        }
     };
     let (output, workspace) = Default::default();
-    Ok(Box::new(Trial { model, periods_ns, stage, stops, known, workspace, output }))
+    Ok(Box::new(Trial { model, keeps, has_start, stage, stops, known, workspace, output }))
 }
 
-/// Where it leaves marks: ever further apart, since most runs forget their start soon, and at a cut if one is near.
-fn stops(model: &Model, windows: &Range<u32>) -> VecDeque<u32> {
-    let (mut all, mut length) = (VecDeque::new(), 1);
+/// Where it leaves marks: where an earlier trial has, or else ever further apart, since most runs forget their start
+/// soon, and at a cut if one is near.
+fn stops(model: &Model, windows: &Range<u32>, known: impl Iterator<Item = u32>) -> VecDeque<u32> {
+    let mut all = VecDeque::from_iter(known.filter(|&own| own < windows.end));
+    let mut length = all.back().map_or(1, |last| 2 * (last - windows.start));
     while length < windows.len() as u32 {
         let (least, cut) =
             (windows.start + length, model.fresh_end(WindowId(windows.start + length - 1)).0);
@@ -86,11 +115,11 @@ fn stops(model: &Model, windows: &Range<u32>) -> VecDeque<u32> {
 }
 
 fn dense(
-    model: &Arc<Model>,
+    (model, keeps): (&Arc<Model>, Keeps),
     windows: Range<u32>,
     start: Option<&Checkpoint>,
 ) -> Result<Stage, SimError> {
-    let task = Task { keeps: Keeps::Marks, in_flight: 1, ..Task::new(model, windows, 1) };
+    let task = Task { keeps, in_flight: 1, ..Task::new(model, windows, 1) };
     Ok(Stage::Dense(Box::new(Dense::new(model.clone(), Arc::new(task), 0, start)?)))
 }
 
@@ -105,7 +134,8 @@ enum Stage {
 
 struct Trial {
     model: Arc<Model>,
-    periods_ns: Vec<Vec<i64>>,
+    keeps: Keeps,
+    has_start: bool,
     stage: Stage,
     /// Those that are left.
     stops: VecDeque<u32>,
@@ -130,8 +160,15 @@ impl Trial {
         for stage in [&mut self.stage, &mut next].into_iter().filter_map(Stage::partition) {
             stage.swap_workspace(&mut self.workspace);
         }
-        if let Stage::Difference(own) = std::mem::replace(&mut self.stage, next) {
-            self.output.spared_events = own.finish_without_totals().spared_events;
+        let Output { tallies, spared_events, .. } = match std::mem::replace(&mut self.stage, next) {
+            Stage::Dense(own) => own.finish_without_totals(),
+            Stage::Difference(own) => own.finish_without_totals(),
+            Stage::Swept(_) | Stage::Over => return,
+        };
+        self.output.spared_events = spared_events;
+        if self.keeps != Keeps::Marks {
+            self.output.tallies.resize(tallies.len(), Tally::default());
+            self.output.tallies.iter_mut().zip(&tallies).for_each(|(all, own)| all.merge(own));
         }
     }
 
@@ -145,24 +182,25 @@ impl Trial {
             }
             Stage::Over => None,
         };
-        let (window, mut state) = (self.stops.pop_front().zip(state))
-            .ok_or(SimError::Inconsistent("a trial goes beyond its segment"))?;
-        let times = state.take_times();
-        let phases = times.iter().zip(&self.periods_ns);
-        let phases = phases.flat_map(|(time, all)| all.iter().map(|ns| time.0.rem_euclid(*ns)));
-        let bytes = postcard::to_extend(&(&state, Vec::from_iter(phases)), Vec::new());
-        let hash = blake3::hash(&bytes.expect("a vector takes any state"));
-        let (shape, state) =
-            (*hash.as_bytes().first_chunk().expect("it is longer"), state.later(&times));
-        self.output.marks.push(Mark { window, shape, times });
-        match (self.stops.front(), &mut self.stage) {
-            _ if self.known.contains(&(window, shape)) => self.go_on(Stage::Over),
+        let window = self.stops.pop_front().expect("it stops at its end");
+        let Some(state) = state else {
+            self.output.marks.push(Mark::between_segments(window));
+            self.go_on(Stage::Over);
+            return (self.stops.is_empty().then_some(()))
+                .ok_or(SimError::Inconsistent("a trial goes beyond its segment"));
+        };
+        let (mark, state) = Mark::of(&self.model, window, state);
+        let is_known = self.known.contains(&(window, mark.shape));
+        self.output.marks.push(mark);
+        match (self.stops.front().filter(|_| !is_known), &mut self.stage) {
             (None, _) => {
                 self.output.end = Some(state);
                 self.go_on(Stage::Over);
             }
             (Some(&next), Stage::Difference(own)) => own.pause_at(WindowId(next)),
-            (Some(&next), _) => self.go_on(dense(&self.model, window..next, Some(&state))?),
+            (Some(&next), _) => {
+                self.go_on(dense((&self.model, self.keeps), window..next, Some(&state))?)
+            }
         }
         Ok(())
     }
@@ -188,10 +226,14 @@ impl Partition for Trial {
             Stage::Dense(own) => own.advance()?,
             Stage::Difference(own) => own.advance()?,
             Stage::Swept(own) => match own.advance() {
+                None | Some(Poll::Done) if !self.has_start => {
+                    self.go_on(Stage::Over);
+                    Poll::Worked
+                }
                 Some(poll) => poll,
                 None => {
                     let windows = own.windows.start..self.stops[0];
-                    let engine = dense(&self.model, windows, own.start.as_ref())?;
+                    let engine = dense((&self.model, self.keeps), windows, own.start.as_ref())?;
                     self.go_on(engine);
                     Poll::Worked
                 }
@@ -209,7 +251,7 @@ impl Partition for Trial {
     }
 
     fn poll_checkpoint(&mut self) -> Option<(WindowId, Checkpoint)> {
-        None
+        self.stage.partition()?.poll_checkpoint()
     }
 
     fn swap_workspace(&mut self, other: &mut Workspace) {

@@ -9,19 +9,26 @@ use ripplecast_tile::{Decoder, Part, ShardId, WindowId};
 
 use crate::Model;
 use crate::engine::state::Wave;
-use crate::engine::{Checkpoint, Poll, Scratch, SimError, Slab, Unpacker};
+use crate::engine::{Checkpoint, Poll, Pruning, Scratch, SimError, Slab, Unpacker};
 
 /// Keeps a slab unpacked from one of its trials to the next.
 pub struct KeptSlab {
     scratch: Arc<Scratch>,
+    /// What it may leave to later slabs.
+    scratch_bytes: u64,
     most_bytes: u64,
+    pruning: Option<Pruning>,
     /// `Some(None)` once it is known that the slab cannot be unpacked, or not within those bytes.
     slab: Mutex<Option<Option<Slab>>>,
 }
 
 impl KeptSlab {
-    pub fn new(scratch: Arc<Scratch>, most_bytes: u64) -> Self {
-        Self { scratch, most_bytes, slab: Mutex::default() }
+    pub fn new(
+        (scratch, scratch_bytes): (Arc<Scratch>, u64),
+        most_bytes: u64,
+        pruning: Option<Pruning>,
+    ) -> Self {
+        Self { scratch, scratch_bytes, most_bytes, pruning, slab: Mutex::default() }
     }
 
     /// What it takes in memory, once that is known and no trial has it.
@@ -31,6 +38,14 @@ impl KeptSlab {
 
     fn replace(&self, slab: Option<Option<Slab>>) -> Option<Option<Slab>> {
         std::mem::replace(&mut self.slab.lock().expect("nothing panics with it"), slab)
+    }
+}
+
+impl Drop for KeptSlab {
+    fn drop(&mut self) {
+        if let Ok(Some(Some(slab))) = self.slab.get_mut().map(Option::take) {
+            slab.recycle(&self.scratch, self.scratch_bytes);
+        }
     }
 }
 
@@ -49,12 +64,11 @@ impl Swept {
         model: &Arc<Model>,
         (windows, start): (Range<u32>, Option<&Checkpoint>),
         kept: Arc<KeptSlab>,
-    ) -> Result<Self, SimError> {
+    ) -> Self {
         let (known, first) = (kept.replace(None), WindowId(windows.start));
-        let unpacker =
-            known.is_none().then(|| Unpacker::new((model, kept.scratch.clone()), first, None));
-        let (slab, unpacker) = (known.flatten(), unpacker.transpose()?);
-        Ok(Self { model: model.clone(), windows, start: start.cloned(), kept, slab, unpacker })
+        let unpacker = known.is_none().then(|| Unpacker::new(model, kept.scratch.clone(), first));
+        let (model, start, slab) = (model.clone(), start.cloned(), known.flatten());
+        Self { model, windows, start, kept, slab, unpacker }
     }
 
     fn waves(&self) -> Option<&[Wave]> {
@@ -70,7 +84,7 @@ impl Swept {
             .take_if(|own| next == self.windows.end || !fits(own) || !own.takes_more())
         {
             Some(own) if next == self.windows.end && fits(&own) => {
-                self.slab = Some(own.finish(None))
+                self.slab = Some(own.finish(self.kept.pruning))
             }
             None if self.unpacker.is_some() || self.slab.is_some() && self.waves().is_some() => {
                 let mut reads = Unpacker::reads(&self.model, WindowId(next));
@@ -105,9 +119,18 @@ impl Swept {
     }
 
     pub fn end(&mut self) -> Result<Checkpoint, SimError> {
-        let slab = self.slab.as_mut().expect("it is done");
-        let end = slab.sweep_from(self.start.take())?;
-        self.kept.replace(Some(self.slab.take()));
+        // One whose sweep is broken off is not kept.
+        let mut slab = self.slab.take().expect("it is done");
+        let end = slab.sweep(self.start.as_ref())?;
+        self.slab = Some(slab);
         Ok(end)
+    }
+}
+
+impl Drop for Swept {
+    fn drop(&mut self) {
+        if self.slab.is_some() {
+            self.kept.replace(Some(self.slab.take()));
+        }
     }
 }

@@ -75,10 +75,6 @@ impl Gate {
 }
 
 impl DelayGraph {
-    pub fn is_empty(&self) -> bool {
-        self.hauls.is_empty()
-    }
-
     pub fn bytes(&self) -> usize {
         let gates =
             self.gates.iter().map(|it| size_of_val(&*it.times_ns) + size_of_val(&*it.nodes));

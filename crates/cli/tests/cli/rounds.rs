@@ -1,4 +1,4 @@
-//! Runs whose one segment is relayed through real servers.
+//! Runs whose one segment real servers share, by trials or timetables.
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -8,13 +8,13 @@ use crate::support::{eventually, int};
 
 const ONE_CLOCK: &str = "--jitter share=2%,pattern=periodic --noise-clock exact";
 
-/// Tasks of one partition send no frames, so those are batons.
-pub fn was_relayed(run: &Value) -> bool {
+/// Tasks of one partition send no frames, so those are the ends of sweeps.
+pub fn was_swept(run: &Value) -> bool {
     run["partitions"] == 1 && int(&run["effort"]["frames"]) > 1
 }
 
 #[test]
-fn a_relay_gives_the_results_and_answers_of_one_partition() {
+fn sweeps_in_turn_give_the_results_and_answers_of_one_partition() {
     let site = plans::cluster("--servers 4", 0);
     site.json("generate split --name t --ranks 96 --steps 70 --seed 5");
     for flags in [
@@ -24,20 +24,20 @@ fn a_relay_gives_the_results_and_answers_of_one_partition() {
     ] {
         let run = format!("run t {flags}");
         let runs =
-            [run_as_planned(&site, &run, was_relayed), site.json(&format!("{run} --partitions 1"))];
-        assert!(!was_relayed(&runs[1]), "{}", runs[1]);
+            [run_as_planned(&site, &run, was_swept), site.json(&format!("{run} --partitions 1"))];
+        assert!(!was_swept(&runs[1]), "{}", runs[1]);
         assert_eq!(runs[0]["variants"], runs[1]["variants"], "{flags}");
         for (question, field) in [("steps {}", "steps"), ("waits {} --steps 11..17", "ranks")] {
-            let [relayed, alone] = (runs.each_ref())
+            let [swept, alone] = (runs.each_ref())
                 .map(|run| site.json(&question.replace("{}", run["run"].as_str().unwrap())));
             assert!(!alone[field].is_null());
-            assert_eq!(relayed[field], alone[field], "{question} after {flags}");
+            assert_eq!(swept[field], alone[field], "{question} after {flags}");
         }
     }
 }
 
 #[test]
-fn a_relay_goes_on_without_servers_that_are_paused_or_killed() {
+fn sweeps_in_turn_go_on_without_servers_that_are_paused_or_killed() {
     let site = plans::cluster("--servers 5", 0);
     site.json("generate split --name t --ranks 96 --steps 90 --seed 6");
     let alone = site.json(&format!("run t {ONE_CLOCK} --partitions 1"));
@@ -51,7 +51,7 @@ fn a_relay_goes_on_without_servers_that_are_paused_or_killed() {
         run
     };
     let without = make_as_planned(&site, &format!("run t {ONE_CLOCK}"), beside_pause, |run| {
-        was_relayed(run) && int(&run["servers"]) > 1
+        was_swept(run) && int(&run["servers"]) > 1
     });
     assert_eq!(without["digest"], alone["digest"]);
     for (server, signal) in [(3, Signal::STOP), (4, Signal::KILL)] {
@@ -63,7 +63,7 @@ fn a_relay_goes_on_without_servers_that_are_paused_or_killed() {
 }
 
 #[test]
-fn sweeps_that_overlap_give_the_same_digest_through_faults() {
+fn sweeps_under_random_noise_on_the_clock_give_the_same_digest_through_faults() {
     // With no delay the servers would split the ranks.
     let site = plans::cluster("--servers 10 --threads 1", 2000);
     site.json("generate split-uncut --name t --ranks 16384 --steps 1 --seed 7");
@@ -71,10 +71,7 @@ fn sweeps_that_overlap_give_the_same_digest_through_faults() {
     let alone = site.json(&format!("run t {flags} --partitions 1"));
     let submit = || site.json(&format!("run t {flags} --fresh --detach"));
     let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));
-    // It has at most a slab for each server, so their batons came in parts.
-    let whole = run_as_planned(&site, &format!("run t {flags}"), |run| {
-        was_relayed(run) && int(&run["effort"]["frames"]) > 20
-    });
+    let whole = run_as_planned(&site, &format!("run t {flags}"), was_swept);
     assert_eq!(whole["variants"], alone["variants"]);
     for (server, signal) in [(3, Signal::STOP), (4, Signal::KILL)] {
         let run = submit();
@@ -92,7 +89,7 @@ fn timetables_give_the_same_digest_through_faults() {
     let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));
     for (ranks, server, signal) in [("node=17,", 3, Signal::STOP), ("", 4, Signal::KILL)] {
         let run = format!("run t --jitter {ranks}share=2%,pattern=periodic");
-        // Several servers shared its one segment, and sent each other neither frames nor batons.
+        // Several servers shared its one segment, and neither swept nor sent each other frames.
         let shared = run_as_planned(&site, &run, |run| {
             int(&run["partitions"]) <= 4
                 && int(&run["servers"]) > 2
@@ -120,11 +117,11 @@ fn pruned_sweeps_give_the_same_digest_through_faults() {
     let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));
     for (ranks, server, signal) in [("node=17,", 3, Signal::STOP), ("", 4, Signal::KILL)] {
         let run = format!("run t --jitter {ranks}file=detours.csv,period=500s");
-        let relayed = run_as_planned(&site, &run, |run| {
+        let swept = run_as_planned(&site, &run, |run| {
             int(&run["partitions"]) <= 4 && int(&run["effort"]["frames"]) > 1
         });
         let alone = site.json(&format!("{run} --partitions 1"));
-        assert_eq!(relayed["digest"], alone["digest"]);
+        assert_eq!(swept["digest"], alone["digest"]);
         let again = site.json(&format!("{run} --fresh --detach"));
         site.signal(server, signal);
         assert_eq!(wait(again)["digest"], alone["digest"], "{signal:?}");
@@ -133,15 +130,14 @@ fn pruned_sweeps_give_the_same_digest_through_faults() {
 }
 
 #[test]
-fn scouts_give_the_same_digest_through_faults() {
-    // Only with so many cores are scouts sent.
+fn sweeps_that_cannot_be_pruned_give_the_same_digest_through_faults() {
     let site = plans::cluster("--servers 5 --threads 16", 2000);
     site.json("generate hotspot --name t --ranks 128 --steps 1000 --seed 10");
     let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));
     let run = "run t --jitter share=20%,pattern=periodic";
-    let relayed = run_as_planned(&site, run, was_relayed);
+    let swept = run_as_planned(&site, run, was_swept);
     let alone = site.json(&format!("{run} --partitions 1"));
-    assert_eq!(relayed["digest"], alone["digest"]);
+    assert_eq!(swept["digest"], alone["digest"]);
     for (server, signal) in [(3, Signal::STOP), (4, Signal::KILL)] {
         let again = site.json(&format!("{run} --fresh --detach"));
         site.signal(server, signal);
@@ -161,7 +157,7 @@ fn rounds_without_noise_give_the_same_results_through_faults() {
         ("--slow-compute node=2,by=7%", 4, Signal::KILL),
     ] {
         let run = format!("run t {flags}");
-        // Several servers shared its one segment, and sent each other neither frames nor batons.
+        // Several servers shared its one segment, and neither swept nor sent each other frames.
         let is_shared = |run: &Value| int(&run["servers"]) > 3 && run["effort"]["frames"] == 0;
         let runs =
             [run_as_planned(&site, &run, is_shared), site.json(&format!("{run} --partitions 1"))];
@@ -195,7 +191,7 @@ fn rounds_give_the_same_results_under_random_noise_and_through_faults() {
         ),
         ("run ocean --jitter share=20%", 5, Signal::KILL),
     ] {
-        // Several servers shared its one segment, and sent each other neither frames nor batons.
+        // Several servers shared its one segment, and neither swept nor sent each other frames.
         let is_shared = |run: &Value| int(&run["servers"]) > 3 && run["effort"]["frames"] == 0;
         let others = ["--partitions 1", "--protocol ordered"];
         let [alone, ordered] = others.map(|how| site.json(&format!("{run} {how}")));
