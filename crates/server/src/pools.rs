@@ -63,7 +63,7 @@ impl Pools {
     }
 
     fn new_pool(&self, priority: i32, urgency: Urgency) -> Result<Pool, ThreadPoolBuildError> {
-        let (name, members) = (self.name, Threads::new(urgency));
+        let (name, members) = (self.name, Threads::new(urgency, self.threads));
         let joined = members.clone();
         let threads = rayon::ThreadPoolBuilder::new()
             .num_threads(self.threads)

@@ -97,7 +97,7 @@ async fn reading<T: Send + 'static>(
         let here = recorded.local(&server, read).filter(|_| !waiter.over.is_cancelled());
         here.map_or_else(|| waiter.wait(fetch), Ok)
     };
-    let done = tokio::task::spawn_blocking(claim::inherit_blocking(move || work(&read)));
+    let done = crate::priority::spawn_blocking(claim::inherit_blocking(move || work(&read)));
     done.await.map_err(ApiError::internal)?.map_err(failure)
 }
 
@@ -340,7 +340,7 @@ async fn survey_here(
             waiter.wait(try_join_all(asks.into_iter().map(ask)))
         };
         let lead = move || reshaper.survey(&parts, &ask_all).map(|survey| encode(&survey));
-        let done = tokio::task::spawn_blocking(claim::inherit_blocking(lead)).await;
+        let done = crate::priority::spawn_blocking(claim::inherit_blocking(lead)).await;
         Ok((done.map_err(ApiError::internal)?.map_err(failure)?, 1))
     };
     server.state::<Kept>().surveys.load(&key, lead).await

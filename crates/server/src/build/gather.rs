@@ -111,6 +111,7 @@ impl Sliced {
         windows: Range<u32>,
         turns: Option<&Semaphore>,
     ) -> Result<Vec<Bytes>, BuildError> {
+        crate::priority::give_way().await;
         let least = Crowd::on(server).time_limit(LEAST_TIMEOUT);
         let (shares, time_limit) = (self.by_slicer(), (self.took / 4).max(least));
         let time_limit =

@@ -290,12 +290,7 @@ where
 
 /// Runs work that waits for a disk or a peer, and so must not hold a thread of the compute pool.
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
-        Ok(result) => result,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is shutting down, and is about to drop this task too.
-        Err(Err(_)) => std::future::pending().await,
-    }
+    ripplecast_store::disk::unblock(work).await
 }
 
 fn build_error(error: impl Into<ApiError>) -> BuildError {

@@ -14,7 +14,8 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, TraceId};
 use ripplecast_control::Catalogue;
-use ripplecast_net::Request;
+use ripplecast_net::{Request, claim};
+use ripplecast_schedule::Urgency;
 use ripplecast_sim::Read;
 use ripplecast_tile::WindowId;
 use ripplecast_trace::ServerId;
@@ -106,6 +107,8 @@ impl Graph {
     /// One with more servers than its own, if they have the programs and inputs of their rows.
     pub(crate) async fn wider_placement(&self, server: &Server) -> Option<Placement> {
         let catalogue = server.control.catalogue();
+        // Most of a centre's jobs are built on few servers, and nobody ever runs a what-if on them.
+        (claim::current().urgency() == Urgency::Asked).then_some(())?;
         self.has_outgrown(&catalogue, &self.placement).then_some(())?;
         let (request, line) = (
             GetPlacement(built(&catalogue, self.trace)?),

@@ -326,7 +326,7 @@ impl Gathering {
 async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
 ) -> Result<T, ApiError> {
-    tokio::task::spawn_blocking(work).await.map_err(ApiError::internal)?
+    crate::priority::spawn_blocking(work).await.map_err(ApiError::internal)?
 }
 
 fn encode(value: &impl Serialize) -> Bytes {

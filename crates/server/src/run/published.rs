@@ -225,7 +225,7 @@ pub(super) fn register(server: &Arc<Server>) {
                 .filter_map(|key| server.store.cache().get(owner, key).map(Payload))
                 .collect()
         };
-        tokio::task::spawn_blocking(read).await.unwrap_or_default()
+        crate::priority::spawn_blocking(read).await.unwrap_or_default()
     });
 }
 

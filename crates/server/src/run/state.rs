@@ -85,14 +85,14 @@ pub(super) fn cache_key(kind: u32, blob: &BlobRef) -> CacheKey {
 async fn cached(server: &Server, blob: BlobRef) -> Option<Bytes> {
     let store = server.store.clone();
     let read = move || store.cache().get(blob.owner, cache_key(STATE_KIND, &blob));
-    tokio::task::spawn_blocking(read).await.ok()?
+    crate::priority::spawn_blocking(read).await.ok()?
 }
 
 /// Says whether the disk took it.
 async fn cache(server: &Server, blob: BlobRef, bytes: Bytes) -> bool {
     let store = server.store.clone();
     let write = move || store.cache().put(blob.owner, cache_key(STATE_KIND, &blob), &bytes);
-    tokio::task::spawn_blocking(write).await.is_ok_and(|written| written.is_ok())
+    crate::priority::spawn_blocking(write).await.is_ok_and(|written| written.is_ok())
 }
 
 async fn fetch(server: &Server, blob: BlobRef, holders: &[ServerId]) -> Option<Bytes> {

@@ -27,7 +27,7 @@ pub(crate) fn on_own_threads<T: Send>(
         let thread = std::thread::Builder::new().name(name.into());
         thread.spawn(claim::inherit_blocking(|| worker.run())).map(drop)
     });
-    let members = Threads::new(claim::current().urgency());
+    let members = Threads::new(claim::current().urgency(), threads);
     let _going = members.begin(claim::current());
     let start = move |_| {
         members.join();

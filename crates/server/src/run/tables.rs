@@ -16,11 +16,11 @@ use ripplecast_store::{CacheKey, Owner};
 use ripplecast_trace::ServerId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::Server;
 use crate::build::Graph;
+use crate::priority::spawn_blocking;
 
 const KIND: u32 = u32::from_be_bytes(*b"loss");
 /// Tells the version of some flights from any table's.

@@ -214,7 +214,7 @@ impl PublishedRun {
                 let (own, entry) =
                     (server.clone(), record::encode(&(Columns::of(&totals), None::<Vec<Shift>>)));
                 let runtime = Handle::current();
-                let put = runtime.spawn_blocking(move || {
+                let put = crate::priority::spawn_blocking(move || {
                     own.store.cache().put(name.0, key(name.1, &windows), &entry)
                 });
                 stopping::wait(&runtime, async { _ = tokio::time::timeout(PUT_WAIT, put).await });
