@@ -23,8 +23,34 @@ Their runs must still do all that any run does, and on 40 billion events no even
 
 The first `why` then took 0.3 to 0.7 s, from the recording's loss table. An overlap has since gained a low end, which is one more graph.
 
-So the aims for an hour on 300 machines, 3 s for links and 10 s for edges, are missed. Nearly all of a first run is editing. Each server
-edits each kind of window for itself, and one of 65,536 ranks has 4.8 million events. Like shards could share an edit, and a change of links needs no new schedule.
+On 300 one-core machines the hour then took 25 s for a placement, and about 90 s for `--overlap share=20%`, against aims of 3 and 10 s.
+
+## Making it quick
+
+These are CPU seconds of one one-thread server with 2.9 GiB, for the first run and then for a repeat. It has 28 steps of `ocean` on 65,536 ranks, which is a server's share of the hour,
+but with three kinds of window where a server of the hour has one or two. The machine's load was 30 for the first column and 70 to 150 for the others, so the gains are understated.
+
+| Change | Before | Shared ends, small entries, relinks | With shares by parts |
+|---|---|---|---|
+| `--place order=cyclic` | 16.0; 4.3 | 4.0; 1.0 | 2.6; 1.4 |
+| `--overlap region=halo` | 27.8; 2.4 | 8.0; 3.1 | 8.3; 3.3 |
+| `--overlap region=halo,share=20%` | Not timed here | | 13.7; 7.2 |
+| `--drop call=allreduce` | 6.9; 1.2 | 5.1; 1.3 | |
+| `--merge region=halo,every=4` | 27.6; 2.0 | 30.9; 3.3, with handshakes | 31.9; 3.9 |
+
+But for merges, digests and ranges are those of before, also in 25 runs on five patterns.
+
+- **Ends share an edit.** A length has a bit for each reading that leaves it out, and a cost has three values. An edit notes where an end would have other edges, and only there is it made again. That halves an overlap's edits.
+- **Entries take 48 bytes and not 104,** and share no counted action. An edit of 4.8 million events fell from about 4 s to 1.6 s.
+- **A change of links keeps the schedule.** Edges of one old link that gain alike get a link of their own. Then only the links' dearest costs change, and the packs are copied.
+- **A share is read by parts.** It used to decode whole tiles and encode them again, since each event is rounded by itself. Rounding whole pieces would be quicker still, but windows divide pieces, so the timeline would depend on them.
+- **A merge's survey begins between two groups,** where a cold start is the true one. This has not been timed.
+
+**Like shards sharing an edit was not built.** The coasts of `ocean` make its shards differ, as a real decomposition does.
+
+**What stands in the way** of a quick merge: it took 13 edits of 2.1 s. Its three kinds of window have other edges at the ends of the range, and an edit holds about 120 MB, so six fill the cache and some are made twice.
+A group that spans several windows has an edit for each. All servers make the same ones, so the next step is to make each once and send it, or to shrink it to its runs of alike ranks.
+A read of a remap also costs three times what the engine does, since it unpacks and packs every value. Packs that stay as they are could be copied.
 
 ## What failed
 
@@ -33,7 +59,6 @@ edits each kind of window for itself, and one of 65,536 ranks has 4.8 million ev
 - A handshake crossed a switch up to three times at the high end. That made the median range as wide as the change.
 - `why`, `stalls` and `report` failed on a stall in a block that `--overlap share=` had divided: they tried `--shorten event=`, which such a run refuses. They now take it out by `--mend`.
 
-## Open
+## Accuracy
 
-[Accuracy](../docs/accuracy.md#predictions) has the judge's counts. A merged message that outgrows the eager limit pays for a handshake, but its sender
-gets no edge from the receive. So a merge may be slower than its range, and a deadlock of two such blocking sends [is not refused](bug-merge-misjudges-deadlocks.md).
+[The manual](../docs/accuracy.md#predictions) has the judge's counts.

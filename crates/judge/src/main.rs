@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use ripplecast_judge::trial::{self, JobKind, Trial};
 use ripplecast_judge::{
     Case, Checker, Counts, Disguise, Interpreter, Mixed, Mpi, Pair, PairScore, Product, examine,
-    score_changes, summarise_changes,
+    save_changes, score_changes, summarise_changes,
 };
 
 #[derive(Parser)]
@@ -43,7 +43,7 @@ enum Command {
         seeds: Range<u64>,
     },
     /// Writes a seed's event tables and its listing for a real MPI, and prints its truth.
-    /// mixed.csv has the faults that `diagnose` is scored on
+    /// mixed.csv has the faults that `diagnose` is scored on, and unchanged.csv is what `changes` predicts from
     Show { seed: u64, folder: PathBuf },
     /// Checks the claims about any trace: those of `diagnose`, `stalls`, and `why` for some steps
     Check {
@@ -173,6 +173,7 @@ fn show(seed: u64, folder: PathBuf) -> Result<()> {
     case.undisturbed.table.save(&folder.join("undisturbed.csv"))?;
     case.disturbed.table.save(&folder.join("disturbed.csv"))?;
     table.save(&folder.join("disguised.csv"))?;
+    save_changes(seed, &folder)?;
     let mixed = Mixed::draw(seed);
     mixed.execution.table.save(&folder.join("mixed.csv"))?;
     println!("mixed.csv: {mixed}");

@@ -1,7 +1,7 @@
 //! How far the real job may be from every replay of it, which widens the range of a prediction.
 //!
 //! A replay keeps how long each polling loop overslept, who did which task of a farm, and the errors of
-//! estimated clocks. journal/bug-polling-ranges-miss.md has the margins' scores.
+//! estimated clocks. It also keeps a call's brief waits that have no edge, which another program may be rid of. journal/bug-polling-ranges-miss.md has the margins' scores.
 
 use ripplecast_tile::WindowId;
 use ripplecast_trace::Nanos;
@@ -13,6 +13,11 @@ use crate::{Costs, Model};
 /// A chain of waits can meet more pauses than any one rank has.
 const CHAINED_PAUSES: f64 = 1.25;
 
+/// The build leaves up to 20 us of waiting in a call's own time, and about one event in four is a wait.
+const UNLINKED_NS_PER_EVENT: f64 = 5_000.;
+/// With those waits, a changed program may gain more by this share. journal/changed-graphs.md has its scores.
+const UNLINKED_GAIN: f64 = 1. / 3.;
+
 /// That of one variant's total.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Leeway {
@@ -21,6 +26,8 @@ pub struct Leeway {
     /// Whether a wait that gets longer may oversleep by as much again.
     backs_off: bool,
     farm: Option<Farm>,
+    /// For a changed program or placement, the most that a rank's brief waits can add up to.
+    unlinked_ns: f64,
     /// The share of the recording in which anything may change.
     pub touched: f64,
 }
@@ -40,8 +47,14 @@ impl Leeway {
     /// `None` where the real job goes as its replays do.
     pub fn of(model: &Model, variant: usize) -> Option<Self> {
         let (plan, rules) = (model.plan(), &model.variants[variant].rules);
-        let is_open =
-            plan.pauses.last_ns > 0 || plan.clock_slack_ns > 0 || plan.tasks_each.is_some();
+        let unlinked_ns = plan
+            .reshaping
+            .as_ref()
+            .map_or(0., |_| UNLINKED_NS_PER_EVENT * plan.events() as f64 / f64::from(plan.ranks()));
+        let is_open = unlinked_ns > 0.
+            || plan.pauses.last_ns > 0
+            || plan.clock_slack_ns > 0
+            || plan.tasks_each.is_some();
         (is_open && model.costs() == Costs::Anchored).then_some(())?;
         let all_ns = (plan.window_start(WindowId(plan.windows.len() as u32)).0 as f64).max(1.);
         // After a cut, every poll falls as it did.
@@ -65,6 +78,7 @@ impl Leeway {
                 + (2. * plan.clock_slack_ns as f64 + task_ns) * slowest,
             backs_off: plan.pauses.backs_off(),
             farm: plan.tasks_each.map(|_| farm),
+            unlinked_ns,
             touched,
         })
     }
@@ -85,6 +99,7 @@ impl Leeway {
         let changed_ns = (high_ns - recorded_ns).max(recorded_ns - low_ns);
         let (margin_ns, more_ns) =
             (self.margin_ns / parts, if self.backs_off { changed_ns } else { 0. });
+        low_ns -= (UNLINKED_GAIN * (recorded_ns - low_ns)).clamp(0., self.unlinked_ns / parts);
         let [low, high] = [(low_ns - margin_ns).max(0.), high_ns + margin_ns + more_ns]
             .map(|ns| Nanos(ns as i64));
         Some([low.min(ends[0]), high.max(ends[1])])

@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::column::take;
+use crate::detail::Tables;
 use crate::packed::{push_all, take_all};
-use crate::{Detail, Inlet, Inputs, Outlet, Program, ShardId, Structure, Tile, Wiring};
+use crate::{Action, Detail, Inlet, Inputs, Outlet, Program, ShardId, Structure, Tile, Wiring};
 
 const VERSION: u8 = 6;
 pub(crate) const HEAD_BYTES: usize = 13;
@@ -153,6 +154,11 @@ impl Program {
 }
 
 impl Structure {
+    /// Those of a whole tile, which take far less to decode.
+    pub fn actions(tile: &Bytes) -> Result<Vec<Action>, TileError> {
+        Tables::read(&mut Part::Detail.own(tile)?).map(|tables| tables.actions)
+    }
+
     /// The bytes of a whole tile that its structure follows from.
     pub fn stored(tile: &Bytes) -> Result<[&[u8]; 2], TileError> {
         let wiring = frame(&mut Part::Program.own(tile)?.get(HEAD_BYTES..).ok_or(CUT_SHORT)?)?;

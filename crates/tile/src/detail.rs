@@ -45,6 +45,12 @@ pub(crate) struct Tables {
     seen: Vec<Vec<Seen>>,
 }
 
+impl Tables {
+    pub fn read(stream: &mut &[u8]) -> Result<Self, TileError> {
+        Ok(postcard::take_from_bytes(&decompress(stream)?).or(Err(DAMAGED))?.0)
+    }
+}
+
 /// What a [`Template`] has compressed.
 pub(crate) struct Columns {
     pub tables: Tables,
@@ -212,8 +218,9 @@ impl Structure {
         )
     }
 
+    /// The detail of a tile with this structure, but for its lengths, which are left empty.
     #[inline(always)]
-    fn with_times(self, program: Program, mut stream: &[u8]) -> Result<Detail, TileError> {
+    pub fn without_lengths(self, program: Program) -> Result<Detail, TileError> {
         let (Self { mut tile, places }, preamble) = (self, program.preamble());
         let (order, values) = (&places.order, places.order.read(&program).ok_or(DAMAGED)?);
         let first_events = take_all(&mut { preamble.rest }, tile.tracks.len());
@@ -224,8 +231,15 @@ impl Structure {
         let phases = order.list(&values, Code::Enter);
         tile.spans.iter_mut().zip(phases).for_each(|(it, &phase)| it.phase = Phase(phase as u32));
         (tile.inlets, tile.outlets) = (program.inlets.clone(), program.outlets.clone());
-        frame(&mut stream)?;
-        let mut lengths = divide(&places, order.list(&values, Code::Work), &mut stream)?;
+        Ok(Detail { program, tile, places, values })
+    }
+
+    #[inline(always)]
+    fn with_times(self, program: Program, stream: &[u8]) -> Result<Detail, TileError> {
+        let Detail { program, tile, places, values } = self.without_lengths(program)?;
+        let (order, preamble) = (&places.order, program.preamble());
+        let mut lengths =
+            places.pieces.lengths(places.parts_ns(order.list(&values, Code::Work), stream)?);
         lengths.cost_ns = (tile.edge_link.iter().zip(order.list(&values, Code::Edge)))
             .map(|(&link, &less_ns)| preamble.link_cost_ns[link as usize].wrapping_sub(less_ns))
             .collect();
@@ -235,9 +249,6 @@ impl Structure {
         else {
             return Err(DAMAGED);
         };
-        if stream != PADDING {
-            return Err(DAMAGED);
-        }
         let tile = Tile { gap, residual, edge_cost, ..tile };
         Ok(Detail { program, tile, places, values })
     }
@@ -333,13 +344,23 @@ fn rewire(tile: &mut Tile, (wiring, all): (&Wiring, &Edges), starts: &[Start]) -
     posts
 }
 
+impl Places {
+    /// The length of each part, from those of the pieces and a tile's detail.
+    #[inline(always)]
+    pub fn parts_ns(&self, piece_ns: &[i64], mut stream: &[u8]) -> Result<Vec<i64>, TileError> {
+        frame(&mut stream)?;
+        divide(self, piece_ns, &mut stream)
+            .and_then(|all| (stream == PADDING).then_some(all).ok_or(DAMAGED))
+    }
+}
+
 /// Divides each piece of work among its entries' gaps and residuals.
 #[inline(always)]
 fn divide(
     Places { pieces, lists, .. }: &Places,
     piece_ns: &[i64],
     stream: &mut &[u8],
-) -> Result<Lengths, TileError> {
+) -> Result<Vec<i64>, TileError> {
     if pieces.bounds.len() != piece_ns.len() + 1 {
         return Err(DAMAGED);
     }
@@ -359,5 +380,5 @@ fn divide(
                 parts_ns[first + 1..].iter().fold(whole_ns, |a, &b| a.wrapping_sub(b));
         }
     }
-    Ok(pieces.lengths(parts_ns))
+    Ok(parts_ns)
 }

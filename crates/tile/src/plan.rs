@@ -251,6 +251,8 @@ pub struct Reshaping {
     pub notes: Vec<String>,
     /// By [`End`]: whether that end of the range would be another graph.
     pub has_ends: [bool; 2],
+    /// If the job would deadlock in a reading that the trace leaves open, a note that says so.
+    pub possible_deadlock: Option<String>,
 }
 
 /// A rank's time before the messages that its listening thread received. Its main thread worked then, or waited.

@@ -62,12 +62,19 @@ impl Pieces {
         Self { bounds, ..Self::default() }
     }
 
-    /// For each part, twice its entry's number, and one more if it is a residual.
-    pub fn parts(&self) -> impl Iterator<Item = u32> {
-        (0..).zip(&self.has).flat_map(|(entry, has)| {
-            let (gap, residual) = (has & HAS_GAP != 0, has & HAS_RESIDUAL != 0);
-            gap.then_some(2 * entry).into_iter().chain(residual.then_some(2 * entry + 1))
-        })
+    /// Gives each part's piece, its entry, and 1 if it is a residual.
+    #[inline(always)]
+    pub fn each_part(&self, mut visit: impl FnMut(usize, usize, usize)) {
+        let (mut piece, mut part) = (0, 0);
+        for (entry, has) in self.has.iter().enumerate() {
+            for (side, flag) in [HAS_GAP, HAS_RESIDUAL].into_iter().enumerate() {
+                if has & flag != 0 {
+                    piece += usize::from(part == self.bounds[piece + 1]);
+                    visit(piece, entry, side);
+                    part += 1;
+                }
+            }
+        }
     }
 
     pub fn parts_of(&self, piece: u32) -> Range<usize> {
@@ -220,19 +227,14 @@ impl Order {
     }
 
     /// Those of one code, among what [`Self::read`] gives.
-    pub fn list<'a>(&self, values: &'a [i64], code: Code) -> &'a [i64] {
+    pub fn list<'a, T>(&self, values: &'a [T], code: Code) -> &'a [T] {
         &values[self.firsts[code as usize] as usize..self.firsts[code as usize + 1] as usize]
     }
 
-    /// For each value of one code, its place among all values in the order of the packs.
-    pub fn places(&self, code: Code) -> Vec<u32> {
-        let first = self.firsts[code as usize];
-        let mut places = vec![0; (self.firsts[code as usize + 1] - first) as usize];
-        for (place, index) in (0..).zip(&self.indices) {
-            if let Some(own) = places.get_mut(index.wrapping_sub(first) as usize) {
-                *own = place;
-            }
-        }
+    /// For each value, its place in the order of the packs.
+    pub fn places(&self) -> Vec<u32> {
+        let mut places = vec![0; self.indices.len()];
+        (0..).zip(&self.indices).for_each(|(place, &index)| places[index as usize] = place);
         places
     }
 

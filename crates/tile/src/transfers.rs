@@ -54,6 +54,8 @@ pub struct Transfers {
     pub hidden_per_byte_fs: [[Option<i64>; 2]; 2],
     /// The most that L between nodes may be, if no call shows it.
     pub hidden_latency_ns: Option<i64>,
+    /// On a node and between nodes, the least and the most that the eager limit may be.
+    pub eager_bytes: [[u64; 2]; 2],
     /// Ascending.
     pub slow_nodes: Vec<SlowNode>,
 }

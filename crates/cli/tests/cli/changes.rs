@@ -116,12 +116,48 @@ fn predictions_hold_against_the_program_run_again_with_the_change() {
     assert!(misses.iter().all(|it| (it.seed, it.kind) == (2, "merge")), "{misses:#?}");
 }
 
-/// The open bug merge-misjudges-deadlocks.
 #[test]
-#[should_panic(expected = "the job would deadlock")]
 fn a_merge_that_runs_is_not_refused() {
     let product = Product::start(Path::new(env!("CARGO_BIN_EXE_ripplecast"))).unwrap();
     for score in score_changes(&product, 8143).unwrap() {
         score.predicted.unwrap();
     }
+}
+
+/// Two ranks send each other 8 KB and then receive, eight times a step. Another message shows that a send of
+/// 32 KB waits for its receive.
+#[test]
+fn a_merge_that_takes_blocking_sends_past_the_eager_limit_deadlocks() {
+    let (site, mut table) =
+        (Site::embedded(), "rank,node,step,op,region,start_ns,end_ns,peer,bytes\n".to_owned());
+    let halo =
+        [("compute", "work", 1_000, 0), ("send", "halo", 2, 8_192), ("recv", "halo", 8, 8_192)];
+    let outputs: [&[_]; 2] = [
+        &[("send", "output", 2_030, 32_768)],
+        &[("compute", "work", 2_000, 0), ("recv", "output", 30, 32_768)],
+    ];
+    for (rank, output) in outputs.into_iter().enumerate() {
+        let (calls, mut now_ns) = ([&halo.repeat(8), output].concat(), 0);
+        for (step, (op, region, us, bytes)) in
+            (0..20).flat_map(|step| calls.iter().map(move |it| (step, it)))
+        {
+            let message = if *bytes > 0 { format!("{},{bytes}", 1 - rank) } else { ",".into() };
+            table += &format!(
+                "{rank},{rank},{step},{op},{region},{now_ns},{},{message}\n",
+                now_ns + 1_000 * us
+            );
+            now_ns += 1_000 * us;
+        }
+    }
+    std::fs::write(site.path("t.csv"), table).unwrap();
+    site.json("import t.csv --name t");
+    let error = site.error("run t --merge region=halo,every=8");
+    assert!(
+        error.contains("would deadlock: rank 0's send") && error.contains("share=0%"),
+        "{error}"
+    );
+    let may_deadlock =
+        |flags| site.json(&format!("run t {flags}"))["notes"].to_string().contains("may deadlock");
+    assert!(may_deadlock("--merge region=halo,every=2"), "the limit may lie under 16 KB");
+    assert!(!may_deadlock("--merge region=halo,every=8 --overlap region=halo,share=0%"));
 }

@@ -23,7 +23,7 @@ use self::line::{Line, Point};
 use self::sample::Message;
 pub(crate) use self::sample::Sampling;
 use crate::Survey;
-use crate::habits::Library;
+use crate::habits::{Library, SURELY_EAGER_BYTES};
 use crate::recipe::Communicator;
 
 const ON_NODE: LogGps = LogGps {
@@ -56,13 +56,15 @@ pub(crate) fn network(
         sample::exchanges(&survey.samples, rank_node),
     ];
     let calls = Vec::from_iter(messages.iter().flat_map(|it| it.chunk_by(Message::has_same_call)));
-    let eager_bytes =
+    let on_node_bytes =
         library.on_node_eager_bytes(&survey.samples, rank_node).unwrap_or(ON_NODE.eager_bytes);
-    let mut paths = [LogGps { eager_bytes, ..ON_NODE }, OFF_NODE];
-    let mut lowest_limits = [0; 2];
+    let mut paths = [LogGps { eager_bytes: on_node_bytes, ..ON_NODE }, OFF_NODE];
+    let (mut lowest_limits, mut eager_bytes) = ([0; 2], [[0; 2]; 2]);
     let of_sends = [false, true].map(|off_node| {
         let path = &mut paths[usize::from(off_node)];
-        let (limit, largest_eager) = sends::eager_limit(&calls, off_node, path.eager_bytes);
+        let (limit, [largest_eager, most]) = sends::eager_limit(&calls, off_node, path.eager_bytes);
+        eager_bytes[usize::from(off_node)] =
+            [largest_eager.max(SURELY_EAGER_BYTES).min(limit.value), most];
         let overhead = sends::overhead(&calls, off_node, largest_eager, path.overhead_ns);
         (path.eager_bytes, path.overhead_ns) = (limit.value, overhead.value as i64);
         // A limit that the sends leave open may still show in the flights.
@@ -108,6 +110,21 @@ pub(crate) fn network(
             let (path, doubt) = (network.path(off_node), doubts[index]);
             let [latency, per_byte] = check(&lines[index], &points[index], off_node);
             let [overhead, limit] = of_sends[index];
+            let [least, most] = doubt.unwrap_or([path.eager_bytes; 2]);
+            let sizes = calls
+                .iter()
+                .copied()
+                .flatten()
+                .filter(|it| it.off_node == off_node)
+                .map(|it| it.own.bytes);
+            let (bounds, is_lowered) = (&mut eager_bytes[index], most < limit.value);
+            // Flights that tell a handshake's crossings from one narrow what the sends leave open.
+            if latency.fitted && !skips_handshake {
+                bounds[0] = sizes.clone().filter(|&it| it <= least).fold(bounds[0], u64::max);
+            }
+            bounds[1] = sizes
+                .filter(|&it| is_lowered && it > most)
+                .fold(bounds[1], |all, it| all.min(it - 1));
             let limit = match path.eager_bytes == limit.value {
                 true => limit,
                 false => Evidence { parameter: limit.parameter, ..latency },
@@ -155,7 +172,7 @@ pub(crate) fn network(
     let hidden_latency_ns =
         transfers::hidden_latency_ns(&lines[1], &flights[1]).filter(|_| nodes > 1);
     let slow_nodes = slow_nodes.into_iter().filter_map(|slow| slow.beyond(&lines[1])).collect();
-    let transfers = Transfers { hidden_per_byte_fs, hidden_latency_ns, slow_nodes };
+    let transfers = Transfers { hidden_per_byte_fs, hidden_latency_ns, eager_bytes, slow_nodes };
     (LinkCosts { network, transfers }, evidence, rivals)
 }
 

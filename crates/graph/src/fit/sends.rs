@@ -17,14 +17,18 @@ const EARLY_WEIGHT: i64 = 16;
 
 #[derive(Clone, Copy, Default)]
 struct Outcomes {
-    /// Sends that ended before their receive was posted.
+    /// Sends that had ended when their receive was posted.
     early: i64,
     /// Sends that outlasted a late receive's post, with nothing else to wait for.
     held: i64,
 }
 
-/// The limit, and the largest size that was seen to be eager.
-pub(super) fn eager_limit(calls: &[&[Message]], off_node: bool, default: u64) -> (Evidence, u64) {
+/// The limit. Then the largest size that was seen to be eager, and the largest that may be.
+pub(super) fn eager_limit(
+    calls: &[&[Message]],
+    off_node: bool,
+    default: u64,
+) -> (Evidence, [u64; 2]) {
     let mut sizes = FxHashMap::<u64, Outcomes>::default();
     for call in calls {
         // Whatever else the call closes is eager if this one is.
@@ -33,7 +37,7 @@ pub(super) fn eager_limit(calls: &[&[Message]], off_node: bool, default: u64) ->
         for Message { own, other, .. } in call.iter().filter(|it| it.off_node == off_node) {
             if own.role == Role::Send && own.start_ns < other.posted_ns {
                 let (outcomes, is_early) =
-                    (sizes.entry(own.bytes).or_default(), own.end_ns < other.posted_ns);
+                    (sizes.entry(own.bytes).or_default(), own.end_ns <= other.posted_ns);
                 outcomes.early += i64::from(is_early);
                 outcomes.held += i64::from(!is_early && only_sends && Some(own.bytes) == largest);
             }
@@ -68,7 +72,9 @@ pub(super) fn eager_limit(calls: &[&[Message]], off_node: bool, default: u64) ->
     let error_percent = (samples > 0).then(|| (100 * against / samples) as u32);
     let (parameter, samples) = (Parameter::EagerLimit, samples as u32);
     let blank = checked(off_node, parameter, Vec::new());
-    (Evidence { value, samples, error_percent, ..blank }, largest_eager)
+    let surely_held = above().map(|(&bytes, _)| bytes).find(|&bytes| are_held(bytes));
+    let most = surely_held.map_or(u64::MAX, |bytes| bytes - 1).max(value);
+    (Evidence { value, samples, error_percent, ..blank }, [largest_eager, most])
 }
 
 /// From the calls that post one send and cannot have waited for its receive.

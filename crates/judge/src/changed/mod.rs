@@ -4,6 +4,7 @@ mod rewrite;
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::path::Path;
 
 use anyhow::Result;
 use fastrand::Rng;
@@ -18,6 +19,9 @@ const SCALE: Scale = Scale { ranks: 4..=64, steps: 12..=30, work_ns: 20_000..=1_
 const LEAST_SHARE: f64 = 0.01;
 /// The judge has no other form of these calls.
 const FIXED_EXCHANGES: [&str; 3] = ["alltoallv", "mprobe", "bsend"];
+
+/// The same overlaps, asked by a user who knows that the executor moves messages during compute. They are not among "All".
+const TOLD: [&str; 2] = ["told overlap of exchanges", "told overlap of collectives"];
 
 /// One change to one program. Times are changes of the total.
 #[derive(Clone, Debug)]
@@ -126,6 +130,11 @@ fn changes(program: &Program, machine: &Machine, rng: &mut Rng) -> Vec<Change> {
             ["--overlap", &format!("region=halo,share={percent}%")],
             &overlap("halo"),
         );
+        add(
+            TOLD[0],
+            ["--overlap", &format!("region=halo,share={percent}%,progress=async")],
+            &overlap("halo"),
+        );
         let every = pick(rng, &[2, 3, 4, 8]);
         add("merge", ["--merge", &format!("region=halo,every={every}")], &|own, _| {
             rewrite::merge(own, "halo", every)
@@ -135,6 +144,11 @@ fn changes(program: &Program, machine: &Machine, rng: &mut Rng) -> Vec<Change> {
         add(
             "overlap of collectives",
             ["--overlap", &format!("region=sum,share={percent}%")],
+            &overlap("sum"),
+        );
+        add(
+            TOLD[1],
+            ["--overlap", &format!("region=sum,share={percent}%,progress=async")],
             &overlap("sum"),
         );
         let keep = pick(rng, &[None, None, Some(2), Some(5)]);
@@ -181,13 +195,29 @@ fn changes(program: &Program, machine: &Machine, rng: &mut Rng) -> Vec<Change> {
     all
 }
 
-/// Predicts each change to a seed's program from one recording of it. A farm has none, since its calls follow its times.
-pub fn score_changes(product: &Product, seed: u64) -> Result<Vec<ChangeScore>> {
+/// A seed's program and machine, and the changes that it is scored on. A farm has none, since its calls follow its times.
+fn drawn(seed: u64) -> Option<(Program, Machine, Vec<Change>)> {
     let rng = &mut Rng::with_seed(seed ^ 0x6368_616e);
     let (program, machine) = (program_of(seed, rng), Machine::draw(seed));
-    if program.shape == Shape::Farm {
-        return Ok(Vec::new());
+    let changes = (program.shape != Shape::Farm).then(|| changes(&program, &machine, rng))?;
+    Some((program, machine, changes))
+}
+
+/// Writes the event tables of a seed's program as it is, and with each change that does not deadlock.
+pub fn save_changes(seed: u64, folder: &Path) -> Result<()> {
+    let Some((program, machine, changes)) = drawn(seed) else { return Ok(()) };
+    execute(&program, &machine, None).table.save(&folder.join("unchanged.csv"))?;
+    for Change { kind, program, machine, .. } in changes {
+        if let Ok(done) = std::panic::catch_unwind(|| execute(&program, &machine, None)) {
+            done.table.save(&folder.join(format!("{}.csv", kind.replace(' ', "-"))))?;
+        }
     }
+    Ok(())
+}
+
+/// Predicts each change to a seed's program from one recording of it.
+pub fn score_changes(product: &Product, seed: u64) -> Result<Vec<ChangeScore>> {
+    let Some((program, machine, changes)) = drawn(seed) else { return Ok(Vec::new()) };
     let (recorded, name) = (execute(&program, &machine, None), format!("changed-{seed}"));
     product.import(&recorded.table, &name)?;
     let score = |Change { kind, flags, program: changed, machine }| {
@@ -206,7 +236,7 @@ pub fn score_changes(product: &Product, seed: u64) -> Result<Vec<ChangeScore>> {
         let features = program.features.clone();
         Some(ChangeScore { seed, kind, flags, features, total_ns, true_ns, predicted })
     };
-    let scores = changes(&program, &machine, rng).into_iter().filter_map(score).collect();
+    let scores = changes.into_iter().filter_map(score).collect();
     product.ask(&["delete", &name])?;
     Ok(scores)
 }
@@ -215,7 +245,12 @@ pub fn score_changes(product: &Product, seed: u64) -> Result<Vec<ChangeScore>> {
 pub fn summarise_changes(scores: &[ChangeScore]) -> (String, bool) {
     let mut rows = BTreeMap::<&str, Vec<&ChangeScore>>::new();
     for score in scores.iter().filter(|it| it.counts()) {
-        [score.kind, "All"].into_iter().for_each(|row| rows.entry(row).or_default().push(score));
+        let all = [
+            (!TOLD.contains(&score.kind), "All"),
+            (!score.kind.starts_with("overlap"), "All, with told overlaps"),
+        ];
+        let all = all.into_iter().filter(|it| it.0).map(|it| it.1);
+        all.chain([score.kind]).for_each(|row| rows.entry(row).or_default().push(score));
     }
     let (mut text, mut meets_the_aim) = (String::new(), false);
     for (row, scores) in rows {

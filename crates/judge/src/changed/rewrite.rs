@@ -25,6 +25,17 @@ fn is_point_to_point(call: &Call) -> bool {
     is_wait(call) || matches!(call, Send(..) | Recv(..) | Sendrecv(..) | Start(..) | Probe(..))
 }
 
+/// Whether the rank makes no call for it, having nothing to start or to wait for.
+fn is_empty(call: &Call) -> bool {
+    match call {
+        Call::Waitall(requests) | Call::Waitany(requests) | Call::Testall(requests, _) => {
+            requests.is_empty()
+        }
+        Call::Start(sends, receives, _) => sends.is_empty() && receives.is_empty(),
+        _ => false,
+    }
+}
+
 /// A rank's exchanges in a region: its calls there in a row, through the waits that end them. A collective is one too.
 fn exchanges(code: &[Instruction], region: &str) -> Vec<Range<usize>> {
     let (mut all, mut is_open, mut has_requests, mut has_waited) =
@@ -52,6 +63,7 @@ fn exchanges(code: &[Instruction], region: &str) -> Vec<Range<usize>> {
         has_waited = is_wait(call) || is_collective(call) && !posts;
         (is_open, has_requests) = (true, posts || has_requests && !has_waited);
     }
+    all.retain(|own| !code[own.clone()].iter().all(|it| is_empty(&it.call)));
     all
 }
 

@@ -164,6 +164,8 @@ impl Results {
         let is_changed = passes[0].plan().reshaping.is_some();
         let holds = if is_changed { CHANGED_RANGE_HOLDS } else { RANGE_HOLDS };
         summary.notes.extend((rests_on_fit && !spec.ends.is_empty()).then(|| holds.into()));
+        let mut reshapings = passes.iter().filter_map(|it| it.plan().reshaping.as_ref());
+        summary.notes.extend(reshapings.find_map(|it| it.possible_deadlock.clone()));
         summary.notes.extend(Tally::note(unqueued_sends));
         let stretches = self.stretches().filter(|own| own.pass == 0).cloned().collect();
         let finished = self.finished;

@@ -42,6 +42,7 @@ impl Standing {
 
 impl Progress {
     /// Blocking calls stay in a row over compute in the regions that the clause names, such as packing.
+    #[inline]
     pub fn take(
         &mut self,
         calls: &Calls,
@@ -143,7 +144,7 @@ impl Sum {
     fn of<'a>(
         calls: &Calls,
         rank: RankId,
-        entries: impl Iterator<Item = (&'a Action, i32)> + Clone,
+        mut entries: impl Iterator<Item = (&'a Action, i32)> + Clone,
         base: u32,
     ) -> Self {
         let Some((_, first_phase)) = entries.clone().next() else { return Self::Nothing };
@@ -153,24 +154,32 @@ impl Sum {
             CallChange::Merge { .. } => {
                 use Progress::*;
                 let mut from = [Outside, Posted, Blocked(first_phase), Waited].map(|it| (0, it));
-                for entry in entries {
-                    let is_selected = selects(entry);
-                    for (begun, progress) in &mut from {
-                        *begun +=
-                            u32::from(progress.take(calls, entry, is_selected) == Standing::Begins);
-                    }
+                let take = |(begun, progress): &mut (u32, Progress), entry| {
+                    *begun +=
+                        u32::from(progress.take(calls, entry, selects(entry)) == Standing::Begins);
+                };
+                // The four soon go alike.
+                while from.iter().any(|own| own.1 != from[0].1)
+                    && let Some(entry) = entries.next()
+                {
+                    from.iter_mut().for_each(|own| take(own, entry));
+                }
+                if from.iter().all(|own| own.1 == from[0].1) {
+                    let mut rest = (0, from[0].1);
+                    entries.for_each(|entry| take(&mut rest, entry));
+                    from = from.map(|own| (own.0 + rest.0, rest.1));
                 }
                 Self::Exchanges { first_phase, from }
             }
             CallChange::Drop { keep: Some(keep) } => {
                 let (mut end, mut only_phase) = (Counter::default(), Some(first_phase));
-                for entry @ (action, phase) in entries {
+                entries.for_each(|entry @ (action, phase)| {
                     end.enter(phase);
                     only_phase = only_phase.filter(|&own| own == phase);
                     if !action.resumes && selects(entry) {
                         end.turn((action.comm, phase), 1, keep);
                     }
-                }
+                });
                 Self::Turns { only_phase, end }
             }
             _ => Self::Nothing,
@@ -278,17 +287,21 @@ impl Sums {
     pub fn of_tile(editor: &Editor, (tile, ranks): (&Tile, &[RankId]), base: u32) -> Vec<Vec<Sum>> {
         let of_clause = |calls| {
             let each = tile.track_spans().zip(ranks).map(|((spans, entries), &rank)| {
-                let phases = spans.iter().flat_map(|span| {
-                    std::iter::repeat_n(
-                        span.phase.0.wrapping_sub(base) as i32,
-                        span.entries as usize,
-                    )
+                let mut actions = &tile.action[entries];
+                let entries = spans.iter().flat_map(move |span| {
+                    let own = actions.split_off(..span.entries as usize).unwrap_or_default();
+                    let phase = span.phase.0.wrapping_sub(base) as i32;
+                    own.iter().map(move |&at| (&tile.actions[at as usize], phase))
                 });
-                Sum::of(calls, rank, entries.map(|at| tile.action_of(at)).zip(phases), base)
+                Sum::of(calls, rank, entries, base)
             });
             each.collect()
         };
         editor.calls.iter().map(of_clause).collect()
+    }
+
+    pub fn runs(&self) -> usize {
+        self.0.iter().map(Runs::len).sum()
     }
 
     pub fn join(tiles: &[Vec<Vec<Sum>>]) -> Self {

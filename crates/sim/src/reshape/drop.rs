@@ -1,26 +1,26 @@
 //! `--drop`: the selected collectives are not made.
 
-use ripplecast_tile::remap::Length;
+use ripplecast_tile::remap::Share;
 use ripplecast_tile::{Edit, LinkKind};
 use ripplecast_trace::Op;
 
 use super::counts::Counter;
 use super::editor::{Deadlock, Editor, Findings, Nodes, Place};
-use super::entry::{Dropped, Entry, Vertex};
+use super::entry::{Actions, Dropped, Entry, Post, Vertex};
 use crate::scenario::reshaping::CallChange;
 
 /// Marks the calls that are dropped, and their posts. `is_dropping` says whether the rank's divided call is.
 pub(super) fn mark(
     (editor, place): (&Editor, &Place),
     (counters, is_dropping): (&mut [Counter], &mut bool),
-    entries: &mut [Entry],
+    (entries, actions): (&mut [Entry], &Actions),
     (vertices, findings): (&mut [Vertex], &mut Findings),
 ) {
     let was_dropping = *is_dropping;
     for (at, (calls, counter)) in editor.calls.iter().zip(counters).enumerate() {
         let CallChange::Drop { keep } = calls.change else { continue };
         for entry in entries.iter_mut() {
-            let (action, phase) = (&*entry.action, entry.phase);
+            let (action, phase) = (&actions[entry], entry.phase);
             counter.enter(phase);
             if !calls.selects(place.rank, action, place.phase(phase)) {
                 continue;
@@ -32,8 +32,8 @@ pub(super) fn mark(
                 Some(keep) => !counter.turn((action.comm, phase), 1, keep),
             };
             if is_dropped {
-                (entry.edit, entry.residual) = (Edit::Dropped, Length::ZERO);
-                if let Some(post) = entry.posts[0] {
+                (entry.edit, entry.residual) = (Edit::Dropped, Share::NONE);
+                if let Some(post) = entry.posts.get(Post::Own) {
                     let mark = &mut vertices[post as usize].mark;
                     mark.dropped = Dropped::Wholly;
                     mark.did_not_block = matches!(action.op, Op::Icollective(_));
@@ -42,15 +42,20 @@ pub(super) fn mark(
         }
         // Without a count, the closing piece tells for itself.
         if let Some(last) = entries.last().filter(|_| keep.is_some()) {
-            *is_dropping = last.edit == Edit::Dropped && last.action.events == 0;
+            *is_dropping = last.edit == Edit::Dropped && actions[last].events == 0;
         }
     }
 }
 
 /// Takes out the edges into dropped calls, and those from them.
-pub(super) fn edit(place: &Place, entries: &mut [Entry], nodes: &Nodes, findings: &mut Findings) {
+pub(super) fn edit(
+    place: &Place,
+    (entries, actions): (&mut [Entry], &Actions),
+    nodes: &Nodes,
+    findings: &mut Findings,
+) {
     for entry in entries.iter_mut().filter(|entry| !entry.edges.is_empty()) {
-        let (op, is_dropped) = (entry.action.op, entry.edit == Edit::Dropped);
+        let (op, is_dropped) = (actions[entry].op, entry.edit == Edit::Dropped);
         let mut of_requests = Vec::new();
         for edge in entry.edges.iter().filter(|it| matches!(it.link.kind, LinkKind::Collective(_)))
         {
@@ -69,13 +74,13 @@ pub(super) fn edit(place: &Place, entries: &mut [Entry], nodes: &Nodes, findings
             );
         }
         // A request that is dropped needs nobody to move it either.
-        entry.edges.retain(|edge| {
+        entry.edges.list().retain(|edge| {
             !is_dropped
                 && nodes.source(edge).mark.dropped != Dropped::Wholly
                 && !of_requests.contains(&edge.link)
         });
         if entry.edges.is_empty() && !of_requests.is_empty() {
-            entry.residual = Length::ZERO;
+            entry.residual = Share::NONE;
         }
     }
 }

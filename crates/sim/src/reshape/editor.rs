@@ -5,6 +5,7 @@ use ripplecast_trace::{Op, RankId};
 use serde::{Deserialize, Serialize};
 
 use super::entry::{Edge, Node, Vertex, Vertices};
+use super::handshake::Reply;
 use super::prices::Prices;
 use crate::scenario::reshaping::{CallChange, Edits};
 use crate::scenario::select::Selection;
@@ -48,13 +49,18 @@ impl Calls {
 #[derive(Debug)]
 pub(super) struct Editor {
     pub calls: Vec<Calls>,
+    /// The end of the range whose edges it makes. Its lengths and costs serve all.
     pub end: Option<End>,
     pub prices: Prices,
 }
 
 impl Editor {
-    /// `placed` is the recorded plan with the ranks on their new nodes.
-    pub fn new(edits: &Edits, placed: &GraphPlan, end: Option<End>) -> Result<Self, ScenarioError> {
+    /// `placed` is the recorded plan with the ranks on their new nodes. With `only_sure_edges`, senders wait as at the low end.
+    pub fn new(
+        edits: &Edits,
+        placed: &GraphPlan,
+        (end, only_sure_edges): (Option<End>, bool),
+    ) -> Result<Self, ScenarioError> {
         let mut calls = Vec::<Calls>::new();
         for edit in &edits.calls {
             let (ops, change, text) = (edit.ops.clone(), edit.change, edit.text.clone());
@@ -67,7 +73,15 @@ impl Editor {
             }
             calls.push(own);
         }
-        Ok(Self { calls, end, prices: Prices::new(placed, end) })
+        Ok(Self {
+            calls,
+            end,
+            prices: Prices::new(placed, if only_sure_edges { Some(End::Low) } else { end }),
+        })
+    }
+
+    pub fn drops(&self) -> bool {
+        self.calls.iter().any(|it| matches!(it.change, CallChange::Drop { .. }))
     }
 
     pub fn merges(&self) -> bool {
@@ -95,18 +109,29 @@ impl Place {
 pub(super) struct Findings {
     /// A bit for each clause that selects a call.
     pub selected: u32,
-    /// By [`End`]: whether it would be edited otherwise.
+    /// By [`End`]: whether it has other lengths or edges, and whether it has other edges.
     pub has_ends: [bool; 2],
+    pub has_other_edges: [bool; 2],
     pub crosses_a_switch: bool,
     /// Why the changed program cannot run.
     pub deadlock: Option<Deadlock>,
 }
 
 impl Findings {
+    /// Makes a choice of edges for one `end`, and notes where the range has another than its likeliest replay.
+    pub fn choose(&mut self, end: Option<End>, choice: impl Fn(Option<End>) -> bool) -> bool {
+        for other in End::ALL.into_iter().filter(|&it| choice(Some(it)) != choice(None)) {
+            (self.has_ends[other as usize], self.has_other_edges[other as usize]) = (true, true);
+        }
+        choice(end)
+    }
+
     pub fn merge(&mut self, other: Self) {
         self.selected |= other.selected;
         self.crosses_a_switch |= other.crosses_a_switch;
         self.has_ends = [0, 1].map(|at| self.has_ends[at] | other.has_ends[at]);
+        self.has_other_edges =
+            [0, 1].map(|at| self.has_other_edges[at] | other.has_other_edges[at]);
         self.deadlock = self.deadlock.take().or(other.deadlock);
     }
 }
@@ -121,6 +146,7 @@ pub(super) enum Deadlock {
 }
 
 impl Deadlock {
+    /// Who waits for whom.
     pub fn in_words(&self, plan: &GraphPlan, base: u32) -> String {
         const MOST_NAMED: usize = 4;
         let when = |phase: i32| match plan.step_of(Phase(base.wrapping_add_signed(phase))) {
@@ -129,8 +155,7 @@ impl Deadlock {
         };
         match self {
             &Self::PartlyDropped { rank, op, phase } => format!(
-                "the job would deadlock: --drop takes a collective from only some of its members, as at \
-                 rank {rank}'s {} {}; select all of its members",
+                "--drop takes a collective from only some of its members, as at rank {rank}'s {} {}",
                 op.word(),
                 when(phase)
             ),
@@ -149,12 +174,23 @@ impl Deadlock {
                         other.0
                     )
                 });
-                format!(
-                    "the job would deadlock: {}{}. --merge holds a message back until after its receiver \
-                     needs it; select the sends and their receives alike, on ranks that make equally many exchanges",
-                    Vec::from_iter(each).join(", and "),
-                    if waits.len() > MOST_NAMED { ", and so on" } else { "" }
-                )
+                Vec::from_iter(each).join(", and ")
+                    + if waits.len() > MOST_NAMED { ", and so on" } else { "" }
+            }
+        }
+    }
+
+    /// What follows those words in a refusal.
+    pub fn cure(&self) -> &'static str {
+        match self {
+            Self::PartlyDropped { .. } => "; select all of its members",
+            Self::Cycle(waits) if waits.iter().any(|it| it.1 == Op::Send) => {
+                ". A merged message is too large to be sent before its receive is posted; merge fewer, or add \
+                 --overlap with share=0% for the same region to make its calls non-blocking"
+            }
+            Self::Cycle(_) => {
+                ". --merge holds a message back until after its receiver needs it; select the sends and \
+                 their receives alike, on ranks that make equally many exchanges"
             }
         }
     }
@@ -165,6 +201,7 @@ pub(super) struct Nodes<'a> {
     pub known: &'a Vertices,
     pub shard: u32,
     pub added: Vec<Vertex>,
+    pub replies: Vec<Reply>,
 }
 
 impl Nodes<'_> {

@@ -1,8 +1,6 @@
 //! A window's graph in a form that can be edited. It has no times, only where they come from.
 
-use std::sync::Arc;
-
-use ripplecast_tile::remap::{Cost, Length};
+use ripplecast_tile::remap::{Cost, Share, Source, Table};
 use ripplecast_tile::{Action, Edit, Link, RegionId};
 use ripplecast_trace::{Op, RankId};
 
@@ -45,6 +43,8 @@ pub(super) struct Mark {
     pub comm: u32,
     /// If the call is postponed: the node of its shard at which its messages now set out.
     pub sets_out: Option<u32>,
+    /// Whether it is a merged send, which its receiver may [reply](super::handshake) to.
+    pub may_outgrow: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -109,28 +109,125 @@ pub(super) struct Edge {
     pub peer: RankId,
     /// Whether that message is one that its own rank sends.
     pub is_sent: bool,
+    /// Whether it only stands in for the [replies](super::handshake) to a send.
+    pub is_stand_in: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+/// An entry's edges. Most entries have none, and a window has millions.
+#[derive(Clone, Debug, Default)]
+#[expect(clippy::box_collection, reason = "it takes one word")]
+pub(super) struct Edges(Option<Box<Vec<Edge>>>);
+
+impl Edges {
+    pub fn list(&mut self) -> &mut Vec<Edge> {
+        self.0.get_or_insert_default()
+    }
+
+    pub fn take(&mut self) -> Vec<Edge> {
+        self.0.take().map_or_else(Vec::new, |own| *own)
+    }
+}
+
+impl From<Vec<Edge>> for Edges {
+    fn from(edges: Vec<Edge>) -> Self {
+        Self((!edges.is_empty()).then(|| Box::new(edges)))
+    }
+}
+
+impl std::ops::Deref for Edges {
+    type Target = [Edge];
+
+    #[inline]
+    fn deref(&self) -> &[Edge] {
+        self.0.as_ref().map_or(&[], |own| own)
+    }
+}
+
+impl std::ops::DerefMut for Edges {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [Edge] {
+        self.0.as_mut().map_or(&mut [], |own| own)
+    }
+}
+
+impl std::hash::Hash for Edges {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self[..].hash(state);
+    }
+}
+
+/// Why an entry's start fills a node.
+#[derive(Clone, Copy)]
+pub(super) enum Post {
+    /// As it did in the recording.
+    Own,
+    /// The messages of postponed calls set out there.
+    Postponed,
+    /// A merged message's sender may wait for it.
+    Receive,
+}
+
+/// By [`Post`], a node of the entry's shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Posts([u32; 3]);
+
+impl Posts {
+    pub const NONE: Self = Self([u32::MAX; 3]);
+
+    #[inline]
+    pub fn get(self, post: Post) -> Option<u32> {
+        Some(self.0[post as usize]).filter(|&id| id != u32::MAX)
+    }
+
+    #[inline]
+    pub fn set(&mut self, post: Post, id: Option<u32>) {
+        self.0[post as usize] = id.unwrap_or(u32::MAX);
+    }
+
+    #[inline]
+    pub fn ids(&self) -> impl Iterator<Item = u32> + Clone {
+        self.0.iter().copied().filter(|&id| id != u32::MAX)
+    }
+
+    pub fn ids_mut(&mut self) -> impl Iterator<Item = &mut u32> {
+        self.0.iter_mut().filter(|id| **id != u32::MAX)
+    }
+}
+
+#[derive(Clone, Debug, Hash)]
 pub(super) struct Entry {
-    /// Its `posts`, `edges` and `edit` do not count.
-    pub action: Arc<Action>,
+    /// Its number among its shard's [`Actions`], whose `posts`, `edges` and `edit` do not count.
+    pub action: u32,
     pub edit: Edit,
     /// For one of a merged exchange, the place of its clause.
     pub clause: u8,
     /// Counted from the window's base.
     pub phase: i32,
-    pub gap: Length,
-    pub residual: Length,
-    /// The nodes of its shard that its start fills: its own, and that of the calls which were postponed to it.
-    pub posts: [Option<u32>; 2],
-    pub edges: Vec<Edge>,
+    /// The recorded entry of whose lengths it has those shares.
+    pub source: Source,
+    pub gap: Share,
+    pub residual: Share,
+    pub posts: Posts,
+    pub edges: Edges,
 }
 
-impl Entry {
-    /// One of no length that is no event of the trace.
-    pub fn added(op: Op, region: RegionId, phase: i32) -> Self {
-        let action = Arc::new(Action {
+/// Those of one shard's entries.
+#[derive(Debug, Default)]
+pub(super) struct Actions(pub Table<Action>);
+
+impl std::ops::Index<&Entry> for Actions {
+    type Output = Action;
+
+    #[inline]
+    fn index(&self, entry: &Entry) -> &Action {
+        &self.0.items[entry.action as usize]
+    }
+}
+
+impl Actions {
+    /// An entry of no length that is no event of the trace.
+    pub fn added(&mut self, op: Op, region: RegionId, phase: i32) -> Entry {
+        let action = self.0.number(&Action {
             op,
             region,
             events: 0,
@@ -146,16 +243,28 @@ impl Entry {
             comm: 0,
             edit: Edit::Added,
         });
-        let (gap, residual, edges) = (Length::ZERO, Length::ZERO, Vec::new());
-        Self { action, edit: Edit::Added, clause: 0, phase, gap, residual, posts: [None; 2], edges }
+        let (source, gap, residual) = (Source::NONE, Share::NONE, Share::NONE);
+        let (posts, edges) = (Posts::NONE, Edges::default());
+        Entry { action, edit: Edit::Added, clause: 0, phase, source, gap, residual, posts, edges }
     }
 
-    /// Whether the changed program makes a call here. Time off the processor and the tracer's is none.
-    pub fn is_call(&self) -> bool {
-        is_call(self.action.op) && !matches!(self.edit, Edit::Dropped | Edit::Postponed)
+    /// Whether the changed program makes a call there. Time off the processor and the tracer's is none.
+    pub fn is_call(&self, entry: &Entry) -> bool {
+        is_call(self[entry].op) && !matches!(entry.edit, Edit::Dropped | Edit::Postponed)
+    }
+
+    pub fn events(&self, entries: &[Entry]) -> u64 {
+        entries.iter().map(|it| u64::from(self[it].events)).sum()
     }
 }
 
+/// One shard's entries in a window.
+pub(super) struct Lines {
+    pub actions: Actions,
+    pub tracks: Vec<Vec<Entry>>,
+}
+
+#[inline]
 pub(super) fn is_call(op: Op) -> bool {
     !matches!(op, Op::Compute | Op::Flush | Op::OffCpu(_) | Op::Resume)
 }

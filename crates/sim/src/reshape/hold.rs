@@ -2,15 +2,13 @@
 //!
 //! It also finds a deadlock: ranks that are held, but for nothing in a later window.
 
-use std::sync::Arc;
-
-use ripplecast_tile::remap::Length;
+use ripplecast_tile::remap::Share;
 use ripplecast_tile::{Action, Edit, GraphPlan, Seen};
 use ripplecast_trace::Op;
 use rustc_hash::FxHashMap;
 
 use super::editor::Deadlock;
-use super::entry::{ByNode, Entry, Node, Origin, Vertices};
+use super::entry::{Actions, ByNode, Edges, Entry, Lines, Node, Origin, Posts, Vertices};
 
 /// A shard, and a track in it.
 type TrackAt = (usize, usize);
@@ -30,16 +28,15 @@ pub(super) struct Reach {
 }
 
 impl Reach {
-    /// `tracks` are by shard.
-    pub fn of(vertices: &Vertices, joins: &[Node], tracks: &[Vec<Vec<Entry>>]) -> Self {
+    pub fn of(vertices: &Vertices, joins: &[Node], shards: &[Lines]) -> Self {
         let carried = |own: &Vec<super::entry::Vertex>| {
             own.iter().map(|it| it.origin == Origin::Carried).collect()
         };
         let mut is_ready = ByNode(vertices.0.iter().map(carried).collect());
-        let mut done = Vec::from_iter(tracks.iter().map(|own| vec![0; own.len()]));
+        let mut done = Vec::from_iter(shards.iter().map(|own| vec![0; own.tracks.len()]));
         let mut going = Vec::from_iter(joins.iter().map(|&join| Waiter::Join(join, 0)));
-        for (shard, own) in tracks.iter().enumerate() {
-            going.extend((0..own.len()).map(|track| Waiter::Track((shard, track))));
+        for (shard, own) in shards.iter().enumerate() {
+            going.extend((0..own.tracks.len()).map(|track| Waiter::Track((shard, track))));
         }
         let (mut waiting, mut next) = (FxHashMap::<Node, Vec<Waiter>>::default(), Vec::new());
         let mut is_awaited = vertices.table(false);
@@ -61,15 +58,16 @@ impl Reach {
                     }
                     &mut Waiter::Track((shard, track)) => {
                         let done = &mut done[shard][track];
-                        tracks[shard][track][*done..].iter().find_map(|entry| {
-                            for &id in entry.posts.iter().flatten() {
+                        let stop = shards[shard].tracks[track][*done..].iter().find_map(|entry| {
+                            for id in entry.posts.ids() {
                                 fill(Node { shard: shard as u32, id }, &mut is_ready);
                             }
                             let lacking =
-                                entry.edges.iter().map(|it| it.from).find(|&it| !is_ready[it]);
+                                entry.edges.iter().find(|it| it.is_stand_in || !is_ready[it.from]);
                             *done += usize::from(lacking.is_none());
                             lacking
-                        })
+                        });
+                        stop.filter(|edge| !edge.is_stand_in).map(|edge| edge.from)
                     }
                 };
                 if let Some(node) = lacking {
@@ -87,29 +85,33 @@ impl Reach {
         &self,
         plan: &GraphPlan,
         vertices: &Vertices,
-        tracks: &[Vec<Vec<Entry>>],
+        shards: &[Lines],
     ) -> Option<Deadlock> {
         let places = plan.rank_places();
         let held = |rank: usize| {
             let (shard, track) = places.get(rank).map(|it| (it.0.index(), it.1 as usize))?;
-            tracks[shard][track].get(self.done[shard][track])
+            let Lines { actions, tracks } = &shards[shard];
+            tracks[track].get(self.done[shard][track]).map(|entry| (entry, &actions[entry]))
         };
         let awaited = |entry: &Entry| {
             let first = entry.edges.iter().map(|it| it.from).find(|&it| !self.is_ready[it]);
             let input =
                 |&node: &Node| vertices.inputs(node).iter().copied().find(|&it| !self.is_ready[it]);
-            let post = std::iter::successors(first, input).last().expect("it lacks something");
-            vertices.get(post).rank.index()
+            // One that lacks only a reply waits for a later window.
+            let post = std::iter::successors(first, input).last();
+            post.map_or(usize::MAX, |post| vertices.get(post).rank.index())
         };
         let mut reached_from = vec![usize::MAX; places.len()];
         for first in 0..places.len() {
             let (mut rank, mut path) = (first, Vec::new());
-            while let Some(entry) = held(rank).filter(|_| reached_from[rank] == usize::MAX) {
+            while let Some((entry, action)) =
+                held(rank).filter(|_| reached_from[rank] == usize::MAX)
+            {
                 reached_from[rank] = first;
                 path.push((
                     ripplecast_trace::RankId(rank as u32),
-                    entry.action.op,
-                    entry.action.region,
+                    action.op,
+                    action.region,
                     entry.phase,
                 ));
                 rank = awaited(entry);
@@ -125,26 +127,27 @@ impl Reach {
 /// Takes the entries from `done` on off a track. The first is divided if others may wait for its start.
 /// `seen` is what the rank began before the track, and becomes what it began before those.
 pub(super) fn take_held(
-    entries: &mut Vec<Entry>,
+    (entries, actions): (&mut Vec<Entry>, &mut Actions),
     done: usize,
     seen: &[Seen],
-    mut unready: impl FnMut(u32),
+    unready: impl FnMut(u32),
 ) -> (Vec<Entry>, Vec<Seen>) {
     let first_phase = entries.first().map(|entry| entry.phase);
     let mut held = entries.split_off(done);
     let Some(first) = held.first_mut() else { return Default::default() };
+    let whole = actions[first];
     if first.edit == Edit::Added {
         // Only its own edges start there.
-        first.posts.iter().flatten().for_each(|&id| unready(id));
-    } else if !first.action.resumes {
-        let action = Arc::new(Action { events: 0, ..*first.action });
-        entries.push(Entry { action, residual: Length::ZERO, edges: Vec::new(), ..*first });
-        first.action = Arc::new(Action { resumes: true, ..*first.action });
-        (first.gap, first.posts) = (Length::ZERO, [None; 2]);
+        first.posts.ids().for_each(unready);
+    } else if !whole.resumes {
+        let action = actions.0.number(&Action { events: 0, ..whole });
+        entries.push(Entry { action, residual: Share::NONE, edges: Edges::default(), ..*first });
+        first.action = actions.0.number(&Action { resumes: true, ..whole });
+        (first.gap, first.posts) = (Share::NONE, Posts::NONE);
     }
     let begun = entries.iter().filter(|it| it.phase == first.phase && it.edit != Edit::Added);
     let begun =
-        begun.map(|it| Seen { region: it.action.region, compute: it.action.op == Op::Compute });
+        begun.map(|it| Seen { region: actions[it].region, compute: actions[it].op == Op::Compute });
     let before = seen.iter().copied().filter(|_| first_phase == Some(first.phase));
     let mut seen = Vec::from_iter(before.chain(begun));
     seen.sort_unstable();

@@ -3,13 +3,14 @@
 //! The calls of the others are *postponed*. Their messages set out with the first call of the last exchange.
 //! The receiver adds their bytes to its message from the same peer, or else waits for them as that exchange ends.
 
-use ripplecast_tile::remap::{Cost, Length};
-use ripplecast_tile::{Edit, End, LinkKind, RegionId};
+use ripplecast_tile::remap::Cost;
+use ripplecast_tile::{Action, Edit, End, Link, LinkKind, RegionId};
 use ripplecast_trace::Op;
 
 use super::counts::{Counter, Progress, Standing};
-use super::editor::{Calls, Editor, Findings, Nodes, Place};
-use super::entry::{Edge, Entry, Node, Origin, Vertex};
+use super::editor::{Calls, Findings, Nodes, Place};
+use super::entry::{Actions, Edge, Entry, Node, Origin, Post, Vertex};
+use super::handshake::{Open, may_outgrow, shake};
 use super::prices::Priced;
 use crate::scenario::reshaping::CallChange;
 
@@ -22,6 +23,7 @@ pub(super) struct Postponed {
     pub edges: Vec<Edge>,
     /// That of the exchange that is being made.
     region: RegionId,
+    pub open: Open,
 }
 
 /// Marks the calls of one clause's exchanges, and follows each that is made with an empty wait.
@@ -29,53 +31,64 @@ pub(super) struct Postponed {
 pub(super) fn mark(
     (calls, clause, place): (&Calls, usize, &Place),
     (counter, own, has_last): (&mut Counter, &mut Postponed, bool),
-    entries: &mut Vec<Entry>,
+    (entries, actions): (&mut Vec<Entry>, &mut Actions),
     (vertices, findings): (&mut Vec<Vertex>, &mut Findings),
 ) {
     let CallChange::Merge { every } = calls.change else { return };
-    let take = |progress: &mut Progress, entry: &Entry| {
+    let take = |progress: &mut Progress, entry: &Entry, action: &Action| {
         if entry.edit == Edit::Added {
             return Standing::NoCall;
         }
-        let is_selected = calls.selects(place.rank, &entry.action, place.phase(entry.phase));
-        progress.take(calls, (&entry.action, entry.phase), is_selected)
+        let is_selected =
+            action.op != Op::Compute && calls.selects(place.rank, action, place.phase(entry.phase));
+        progress.take(calls, (action, entry.phase), is_selected)
     };
     let mut ahead = counter.progress;
-    let begins = entries.iter().filter(|it| has_last && take(&mut ahead, it) == Standing::Begins);
+    let begins = entries.iter().filter(|it| take(&mut ahead, it, &actions[it]) == Standing::Begins);
     let mut left = if has_last { begins.count() } else { usize::MAX };
-    let wait =
-        |region, phase| Entry { clause: clause as u8, ..Entry::added(Op::Wait, region, phase) };
-    for mut entry in std::mem::replace(entries, Vec::with_capacity(entries.len() + 8)) {
-        let is_making = counter.progress != Progress::Outside && counter.postponed == 0;
-        let standing = take(&mut counter.progress, &entry);
+    let mut waits = Vec::new();
+    for (at, entry) in entries.iter_mut().enumerate() {
+        let (action, is_making) =
+            (&actions[entry], counter.progress != Progress::Outside && counter.postponed == 0);
+        let standing = take(&mut counter.progress, entry, action);
         let goes_on = matches!(standing, Standing::Continues | Standing::NoCall);
         if is_making && !(goes_on && counter.progress != Progress::Outside) {
-            entries.push(wait(std::mem::take(&mut own.region), entry.phase));
+            waits.push((at, std::mem::take(&mut own.region), entry.phase));
         }
         if standing == Standing::Begins {
             left -= 1;
             counter.postponed = if left == 0 { 0 } else { (counter.postponed + 1) % every };
-            entry.posts[1] = own.sets_out.take_if(|_| counter.postponed == 0);
+            entry.posts.set(Post::Postponed, own.sets_out.take_if(|_| counter.postponed == 0));
         }
         if standing.is_selected() {
             findings.selected |= 1 << clause;
             findings.has_ends = [true; 2];
             entry.clause = clause as u8;
             entry.edit = if counter.postponed == 0 { Edit::Merged } else { Edit::Postponed };
+            let post = entry.posts.get(Post::Own).map(|id| id as usize);
             if entry.edit == Edit::Merged {
-                own.region = entry.action.region;
-            } else if let Some(post) = entry.posts[0] {
-                let region = vertices[post as usize].region;
+                own.region = action.region;
+                post.inspect(|&post| vertices[post].mark.may_outgrow = may_outgrow(action));
+            } else if let Some(post) = post {
+                let region = vertices[post].region;
                 let sets_out = *own.sets_out.get_or_insert_with(|| {
                     vertices.push(Vertex::new(Origin::Post, place.rank, region));
                     vertices.len() as u32 - 1
                 });
-                vertices[post as usize].mark.sets_out = Some(sets_out);
+                vertices[post].mark.sets_out = Some(sets_out);
             }
         }
-        entries.push(entry);
     }
-    entries.extend(place.last_phase.map(|phase| wait(own.region, phase)));
+    waits.extend(place.last_phase.map(|phase| (entries.len(), own.region, phase)));
+    if !waits.is_empty() {
+        let room = Vec::with_capacity(entries.len() + waits.len());
+        let (mut old, mut copied) = (std::mem::replace(entries, room).into_iter(), 0);
+        for (at, region, phase) in waits {
+            entries.extend(old.by_ref().take(at - std::mem::replace(&mut copied, at)));
+            entries.push(Entry { clause: clause as u8, ..actions.added(Op::Wait, region, phase) });
+        }
+        entries.extend(old);
+    }
 }
 
 fn moves_data(edge: &Edge) -> bool {
@@ -89,55 +102,70 @@ fn is_same_way(edge: &Edge, other: &Edge) -> bool {
 
 /// Moves the edges of postponed calls to the exchanges that are made. `all` is by clause.
 pub(super) fn edit(
-    (editor, priced): (&Editor, &mut Priced),
+    (place, priced): (&Place, &mut Priced),
     all: &mut [Postponed],
-    entries: &mut Vec<Entry>,
-    nodes: &Nodes,
+    (entries, actions): (&mut Vec<Entry>, &Actions),
+    (nodes, findings): (&mut Nodes, &mut Findings),
 ) {
     entries.retain_mut(|entry| {
-        entry.edges.retain_mut(|edge| {
-            let Some(id) = nodes.source(edge).mark.sets_out else { return true };
-            edge.from = Node { id, ..edge.from };
-            // A call that is not made moves nothing along.
-            moves_data(edge) || edge.link.kind == LinkKind::Probe
-        });
-        let postponed = &mut all[usize::from(entry.clause)].edges;
+        if !entry.edges.is_empty() {
+            entry.edges.list().retain_mut(|edge| {
+                let Some(id) = nodes.source(edge).mark.sets_out else { return true };
+                edge.from = Node { id, ..edge.from };
+                // A call that is not made moves nothing along.
+                moves_data(edge) || edge.link.kind == LinkKind::Probe
+            });
+        }
+        let Postponed { edges: postponed, open, .. } = &mut all[usize::from(entry.clause)];
         match entry.edit {
             Edit::Postponed => {
-                for edge in
-                    entry.edges.extract_if(.., |it| !it.link.is_collective()).filter(moves_data)
-                {
+                let mut edges = entry.edges.take();
+                for edge in edges.extract_if(.., |it| !it.link.is_collective()).filter(moves_data) {
                     let earlier = postponed.extract_if(.., |other| is_same_way(&edge, other));
-                    let bytes =
-                        earlier.fold(edge.link.bytes, |sum, it| sum.saturating_add(it.link.bytes));
-                    let link = ripplecast_tile::Link { bytes, queued_bytes: 0, ..edge.link };
+                    let link =
+                        Link { bytes: bytes_with(&edge, earlier), queued_bytes: 0, ..edge.link };
                     postponed.push(Edge { link, cost: Cost::ZERO, ..edge });
                 }
                 // The calls' own time may be for their bytes, which must still be copied.
-                if editor.end != Some(End::High) {
-                    entry.residual = Length::ZERO;
-                }
+                (entry.edges, entry.residual) = (edges.into(), entry.residual.only_at(End::High));
             }
             Edit::Merged => {
-                for mut edge in std::mem::take(&mut entry.edges) {
+                let (action, mut edges) = (&actions[entry], Vec::new());
+                open.begin((entry, action), place.rank, nodes);
+                let mut pulls = Vec::new();
+                for mut edge in entry.edges.take() {
                     let is_same = |other: &mut Edge| moves_data(other) && is_same_way(&edge, other);
-                    let others = postponed
-                        .extract_if(.., is_same)
-                        .chain(entry.edges.extract_if(.., is_same));
-                    let bytes =
-                        others.fold(edge.link.bytes, |sum, it| sum.saturating_add(it.link.bytes));
-                    edge.cost.more_ns += priced.growth_ns(&edge.link, bytes);
-                    edge.link.bytes = bytes;
-                    entry.edges.push(edge);
+                    let others =
+                        postponed.extract_if(.., is_same).chain(edges.extract_if(.., is_same));
+                    let bytes = bytes_with(&edge, others);
+                    edge.cost.add(priced.growth_ns(&edge.link, bytes));
+                    let old_bytes = std::mem::replace(&mut edge.link.bytes, bytes);
+                    let grown = (&edge, old_bytes, open.receive());
+                    pulls.extend(shake(grown, (place, priced), (nodes, findings)));
+                    edges.push(edge);
                 }
+                edges.append(&mut pulls);
+                entry.edges = edges.into();
+                open.end((entry, action), nodes.shard);
             }
             Edit::Added => {
-                entry.edges = std::mem::take(postponed);
-                entry.edges.iter_mut().for_each(|it| it.cost.more_ns = priced.cost_ns(&it.link));
+                let mut edges = std::mem::take(postponed);
+                for at in 0..edges.len() {
+                    edges[at].cost.more_ns = priced.cost_ns(&edges[at].link);
+                    let pull =
+                        shake((&edges[at], 0, open.began()), (place, priced), (nodes, findings));
+                    edges.extend(pull);
+                }
+                edges.extend(open.close(nodes.shard));
+                entry.edges = edges.into();
                 return !entry.edges.is_empty();
             }
             _ => {}
         }
         true
     });
+}
+
+fn bytes_with(edge: &Edge, others: impl Iterator<Item = Edge>) -> u64 {
+    others.fold(edge.link.bytes, |sum, it| sum.saturating_add(it.link.bytes))
 }

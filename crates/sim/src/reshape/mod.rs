@@ -11,12 +11,14 @@ mod counts;
 mod drop;
 mod editor;
 mod entry;
+mod handshake;
 mod hold;
 mod merge;
 mod notes;
 mod overlap;
 mod placement;
 mod prices;
+mod read;
 mod search;
 mod state;
 mod steps;
@@ -40,8 +42,9 @@ use self::editor::Editor;
 use self::prices::{Links, Switch};
 use self::state::hash;
 use self::steps::Stepper;
+use self::survey::Counted;
 pub use self::survey::{Ask, Survey, Told};
-use self::window::Step;
+use self::window::{Step, Tiles};
 use crate::scenario::changes::Changes;
 use crate::scenario::refuse;
 use crate::scenario::reshaping::{Edits, SwitchChange};
@@ -49,6 +52,8 @@ use crate::{Read, ReadTiles, Scenario, ScenarioError, SimError, Variants};
 
 /// How many windows' shapes a [`Cache`] keeps.
 const SHAPES: usize = 1 << 16;
+/// And how many runs of ranks with equal counts, in all.
+const COUNTED_RUNS: usize = 1 << 18;
 
 /// Names one changed graph of a trace.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -110,6 +115,7 @@ impl Plans {
 pub struct Cache {
     shapes: Memo<(u64, u32, Option<End>), u64>,
     steps: Memo<u64, Arc<Step>>,
+    counts: Memo<u64, Arc<Counted>>,
     threads: usize,
     pool: OnceLock<ThreadPool>,
     /// A window that is being edited takes much memory.
@@ -119,7 +125,14 @@ pub struct Cache {
 impl Cache {
     pub fn new(bytes: usize, threads: usize) -> Self {
         let (pool, turn) = Default::default();
-        Self { shapes: Memo::new(SHAPES), steps: Memo::new(bytes), threads, pool, turn }
+        Self {
+            shapes: Memo::new(SHAPES),
+            steps: Memo::new(bytes),
+            counts: Memo::new(COUNTED_RUNS),
+            threads,
+            pool,
+            turn,
+        }
     }
 
     pub fn clear(&self) {
@@ -167,8 +180,7 @@ pub struct Reshaper {
     cache: Arc<Cache>,
     graph_key: u64,
     key: u64,
-    /// Where only links change, the ends of a range differ only in costs, and so share their edits.
-    edited_end: Option<End>,
+    /// The same at each end of the range.
     edits_key: u64,
 }
 
@@ -184,21 +196,15 @@ impl Reshaper {
         let (edits, best) =
             (Changes::read(&scenario)?.edits, likeliest.and_then(|it| it.survey.best.clone()));
         let Recording { plan: recorded, key: graph_key, topology, cache } = recording;
-        let (end, edited_end) = (reshape.end, reshape.end.filter(|_| !edits.calls.is_empty()));
+        let end = reshape.end;
         let [key, edits_key] =
-            [end, edited_end].map(|end| hash(&(graph_key, reshape.at(end), &topology)));
-        Ok(Self {
-            recorded,
-            edits,
-            end,
-            best,
-            topology,
-            cache,
-            graph_key,
-            key,
-            edited_end,
-            edits_key,
-        })
+            [end, None].map(|end| hash(&(graph_key, reshape.at(end), &topology)));
+        Ok(Self { recorded, edits, end, best, topology, cache, graph_key, key, edits_key })
+    }
+
+    /// The end of the range whose recorded tiles it edits.
+    fn tiles_end(&self, known: &Survey) -> Option<End> {
+        self.end.filter(|_| !known.only_sure_edges())
     }
 
     /// Tells it from every other changed graph.
@@ -210,7 +216,9 @@ impl Reshaper {
     fn editor(&self, known: &Survey) -> Result<(GraphPlan, Editor), ScenarioError> {
         let Edits { place, switches, .. } = &self.edits;
         let placed = placement::placed(place.as_ref(), &self.recorded, known.best.as_deref())?;
-        let mut editor = Editor::new(&self.edits, &placed, self.edited_end)?;
+        // A change of links has the same edges at each end.
+        let end = self.end.filter(|_| !self.edits.calls.is_empty());
+        let mut editor = Editor::new(&self.edits, &placed, (end, known.only_sure_edges()))?;
         if place.is_some() || !switches.is_empty() {
             let switches =
                 switches.iter().map(|own| self.switch(own, &placed)).collect::<Result<_, _>>()?;
@@ -277,8 +285,12 @@ impl Reshaper {
         self.tiles(Read { window: WindowId(window), shards, part: Part::Detail }, end, read)
     }
 
-    fn shape(&self, window: u32, read: ReadTiles<'_>) -> Result<u64, SimError> {
-        let end = self.end.filter(|&it| self.recorded.windows[window as usize].has_end(it));
+    fn shape(
+        &self,
+        (window, end): (u32, Option<End>),
+        read: ReadTiles<'_>,
+    ) -> Result<u64, SimError> {
+        let end = end.filter(|&it| self.recorded.windows[window as usize].has_end(it));
         self.cache.shapes.get(&(self.graph_key, window, end), || {
             let (tiles, base) = (self.whole_window(window, end, read)?, Phase(self.base(window)));
             let of_tile = |decoder: &mut Decoder, (shard, tile): (usize, &Bytes)| {
@@ -303,8 +315,10 @@ impl Reshaper {
             survey.findings.has_ends[end as usize]
                 || self.recorded.windows.iter().any(|it| it.has_end(end))
         };
+        let possible_deadlock = survey.possible_deadlock.as_deref().map(notes::possible_deadlock);
         let notes = notes::of((&self.edits, &editor), [&self.recorded, &plan], &survey.findings);
-        plan.reshaping = Some(Reshaping { notes, has_ends: End::ALL.map(has_end) });
+        plan.reshaping =
+            Some(Reshaping { notes, has_ends: End::ALL.map(has_end), possible_deadlock });
         for ((at, window), (_, outcome)) in (0..).zip(&mut plan.windows).zip(&survey.windows) {
             let phase = |counted| Phase(self.base(at).wrapping_add_signed(counted));
             window.phases =
@@ -347,17 +361,34 @@ impl Reshaped {
         let Self { reshaper, editor, survey, .. } = self;
         let (window, first) = (wanted.window.0, wanted.shards.start as usize);
         let step = Stepper { reshaper, editor, survey, read }.at(window)?;
-        let remaps = step.tiles.get(first..wanted.shards.end as usize);
-        let remaps = remaps.ok_or(SimError::Inconsistent("no such tile"))?;
-        let is_quick = |remap: &Remap| wanted.part == Part::Program && remap.needs_only_programs();
+        let (shards, no_such) =
+            (first..wanted.shards.end as usize, SimError::Inconsistent("no such tile"));
         let source = |back: u32, shards: Range<u32>, part| {
-            reshaper.tiles(
-                Read { window: WindowId(window - back), shards, part },
-                reshaper.end,
-                read,
-            )
+            let wanted = Read { window: WindowId(window - back), shards, part };
+            reshaper.tiles(wanted, reshaper.tiles_end(survey), read)
         };
-        let part = if remaps.iter().all(is_quick) { Part::Program } else { Part::Detail };
+        let remaps = match &step.tiles {
+            Tiles::None => return Err(no_such),
+            Tiles::Remaps(all) => all.get(shards).ok_or(no_such)?,
+            Tiles::Relinks(all) => {
+                let part = wanted.part.min(Part::Detail);
+                let each = all.get(shards).ok_or(no_such)?.iter().zip(source(
+                    0,
+                    wanted.shards.clone(),
+                    part,
+                )?);
+                return each
+                    .map(|(own, source)| Ok(own.tile(&source, part, reshaper.end)?))
+                    .collect();
+            }
+        };
+        let is_program = wanted.part == Part::Program;
+        let part = remaps
+            .iter()
+            .map(Remap::part_for_program)
+            .max()
+            .filter(|_| is_program)
+            .unwrap_or(Part::Detail);
         let mut sources =
             Vec::from_iter(source(0, wanted.shards.clone(), part)?.into_iter().map(|it| vec![it]));
         let backs =
@@ -374,10 +405,10 @@ impl Reshaped {
                 .for_each(|(at, it)| sources[at].push(it));
         }
         let (base, start) = (Phase(reshaper.base(window)), self.plan.window_start(wanted.window));
-        let own = (base, reshaper.end.filter(|_| reshaper.edited_end.is_none()));
+        let own = (base, reshaper.end);
         let make = |(remap, sources): (&Remap, &Vec<Bytes>)| {
-            if is_quick(remap) {
-                return Ok(remap.program(&sources[0], own)?);
+            if is_program {
+                return Ok(remap.program(sources, own)?);
             }
             let tile = remap.tile(sources, own, start)?;
             Ok(tile.slice(..wanted.part.end(&tile)?))

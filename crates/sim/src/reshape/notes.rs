@@ -1,6 +1,6 @@
 //! What a prediction from a changed graph assumes.
 
-use ripplecast_tile::remap::Length;
+use ripplecast_tile::remap::Share;
 use ripplecast_tile::{GraphPlan, Parameter};
 use ripplecast_trace::words::counted;
 
@@ -15,15 +15,23 @@ pub(super) fn of(
     let mut notes = Vec::new();
     for calls in &editor.calls {
         let note = match calls.change {
-            CallChange::Overlap { share } => format!(
-                "--overlap assumes that {} after each selected call needs none of its data. The trace does not \
-                 show whether the library moves large messages and collectives meanwhile, so the range holds both.",
+            CallChange::Overlap { share, moves_meanwhile } => format!(
+                "--overlap assumes that {} after each selected call needs none of its data{}",
                 match share {
-                    Length::WHOLE => "the compute".to_owned(),
+                    Share::MILLION => "the compute".to_owned(),
                     _ => format!(
                         "{}% of the compute",
-                        f64::from(share) * 100. / f64::from(Length::WHOLE)
+                        f64::from(share) * 100. / f64::from(Share::MILLION)
                     ),
+                },
+                match moves_meanwhile {
+                    Some(true) =>
+                        ", and that the library moves large messages and collectives meanwhile.",
+                    Some(false) =>
+                        ", and that the library moves large messages and collectives only in its calls.",
+                    None =>
+                        ". The trace does not show whether the library moves large messages and collectives \
+                        meanwhile, so the range holds both; say which with progress=async or progress=in-calls.",
                 }
             ),
             CallChange::Drop { .. } => {
@@ -33,9 +41,7 @@ pub(super) fn of(
             }
             CallChange::Merge { .. } => {
                 "--merge assumes that the work between the exchanges needs none \
-                of their data, and takes as long as before. A wider halo would add work. \
-                No sender is made to wait for a message that outgrows the eager limit, so the job \
-                may be slower than the range, or deadlock."
+                of their data, and takes as long as before. A wider halo would add work."
                     .to_owned()
             }
         };
@@ -80,6 +86,14 @@ pub(super) fn of(
         }
     }
     notes
+}
+
+/// Takes who would wait for whom.
+pub(super) fn possible_deadlock(circle: &str) -> String {
+    format!(
+        "The job may deadlock instead: {circle}. The trace does not show whether the library makes those calls wait, \
+         as it does for a message over its eager limit. The figures are for a library that does not."
+    )
 }
 
 fn unknown_costs(recorded: &GraphPlan, placed: &GraphPlan, off_node: bool) -> Option<String> {

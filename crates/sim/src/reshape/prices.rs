@@ -5,16 +5,17 @@
 
 use std::collections::BTreeMap;
 
-use ripplecast_tile::remap::Cost;
+use ripplecast_tile::remap::Readings;
 use ripplecast_tile::{
     End, GraphPlan, Group, Link, LinkCosts, LinkKind, LogGps, Network, OwnCost, Parameter, Rival,
 };
+use ripplecast_trace::Collective::{Bcast, Gather, Reduce, Scan, Scatter};
 use ripplecast_trace::{Crossing, RankId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::editor::{Findings, Nodes};
-use super::entry::{Edge, Entry};
+use super::entry::Edge;
 
 /// On a node and between nodes, the least and the most of a cost that the trace does not show.
 const UNKNOWN_LATENCY_NS: [[i64; 2]; 2] = [[100, 1_000], [800, 50_000]];
@@ -25,6 +26,7 @@ const MARGIN: i64 = 8;
 #[derive(Debug)]
 pub(super) struct Prices {
     costs: LinkCosts,
+    /// The end of the range by whose eager limits senders wait.
     end: Option<End>,
     /// The networks that may have been recorded, with the fitted one.
     possible: Vec<Network>,
@@ -145,22 +147,54 @@ impl Prices {
         }
     }
 
+    /// The largest message that is sent without a handshake.
+    fn eager_bytes(&self, off_node: bool, end: Option<End>) -> u64 {
+        let ([least, most], path) =
+            (self.costs.transfers.eager_bytes[usize::from(off_node)], self.costs.path(off_node));
+        match end {
+            Some(End::Low) => most.max(path.eager_bytes),
+            Some(End::High) => least.min(path.eager_bytes),
+            None if self.shows_handshake[usize::from(off_node)] => path.eager_bytes,
+            None => most.max(path.eager_bytes),
+        }
+    }
+
+    /// Whether a message that has grown from so many bytes needs a handshake that the recorded graph lacks.
+    pub fn outgrows(&self, link: &Link, old_bytes: u64, findings: &mut Findings) -> bool {
+        let has_grown =
+            old_bytes < link.bytes && old_bytes <= self.costs.path(link.off_node).eager_bytes;
+        has_grown
+            && findings.choose(self.end, |end| link.bytes > self.eager_bytes(link.off_node, end))
+    }
+
+    /// Whether any message can, at an end of the range.
+    pub fn can_outgrow(&self, end: Option<End>) -> bool {
+        [false, true].iter().any(|&off_node| self.eager_bytes(off_node, end) < u64::MAX)
+    }
+
+    pub fn end(&self) -> Option<End> {
+        self.end
+    }
+
     /// What a new link costs more than an old one between the same ranks.
     fn change_ns(&self, [old, new]: &[Link; 2], end: Option<End>) -> i64 {
         let is_growing =
             new.bytes > old.bytes && old.bytes <= self.costs.path(old.off_node).eager_bytes;
-        let stays_eager = is_growing
-            && end.map_or(!self.shows_handshake[usize::from(new.off_node)], |end| end == End::Low);
-        let change_ns = |network: &Network| {
-            let mut network = *network;
-            if stays_eager {
-                (network.on_node.eager_bytes, network.off_node.eager_bytes) = (u64::MAX, u64::MAX);
+        let limits =
+            [None, Some(End::Low), Some(End::High)].map(|end| self.eager_bytes(new.off_node, end));
+        let change_ns = |network: &Network, limit: u64| {
+            let mut grown = *network;
+            if is_growing {
+                (grown.on_node.eager_bytes, grown.off_node.eager_bytes) = (limit, limit);
             }
-            network.anchored_ns(new) - network.anchored_ns(old)
+            let old_ns =
+                if is_growing && old.bytes <= limit { grown } else { *network }.anchored_ns(old);
+            grown.anchored_ns(new) - old_ns
         };
-        let all = self.possible.iter().map(change_ns);
+        let all = itertools::iproduct!(&self.possible, limits)
+            .map(|(network, limit)| change_ns(network, limit));
         match end {
-            None => change_ns(&self.costs.network),
+            None => change_ns(&self.costs.network, limits[0]),
             Some(End::Low) => {
                 // What a slow call took beyond the fit may have been its old link's.
                 let open_ns =
@@ -172,11 +206,12 @@ impl Prices {
     }
 
     /// What a switch adds to a link that goes through it, in that share of its rounds if it is a collective's.
+    /// Unless it `is_sure`, the data that the call waits for may stay on one branch.
     fn switch_ns(
         &self,
         switch: &Switch,
         link: &Link,
-        share: f64,
+        (share, is_sure): (f64, bool),
         findings: &mut Findings,
     ) -> Readings {
         let (Rival { recorded, changed }, plain) =
@@ -190,8 +225,8 @@ impl Prices {
                 };
                 let rounds = rounds_on(&recorded);
                 let most = self.possible.iter().map(rounds_on).fold(rounds, i64::max);
-                let crossing = (libm::round(share * rounds as f64) as i64).max(1);
-                [crossing, 1, most].map(|count| whole_ns * count / rounds)
+                let crossing = (libm::round(share * rounds as f64) as i64).max((share > 0.).into());
+                [crossing, is_sure.into(), most].map(|count| whole_ns * count / rounds)
             }
             // A message pays once, whatever its handshake. A large one does so when its data move.
             LinkKind::Probe if link.bytes > recorded.off_node.eager_bytes => [0, 0, whole_ns],
@@ -203,24 +238,16 @@ impl Prices {
             .map(|it| it.unwrap_or(0));
         let ends_ns = [least_ns - least_ns.abs() / MARGIN, most_ns + most_ns.abs() / MARGIN];
         (0..2).for_each(|at| findings.has_ends[at] |= ends_ns[at] != readings_ns[0]);
-        (self.end.map_or(readings_ns[0], |end| ends_ns[end as usize]), ends_ns)
+        [ends_ns[0], ends_ns[1], readings_ns[0]]
     }
-}
-
-/// A change of cost in the graph that is being made, and at each end of the range.
-type Readings = (i64, [i64; 2]);
-
-fn add(cost: &mut Cost, (own_ns, ends_ns): Readings) {
-    cost.more_ns += own_ns;
-    (0..2).for_each(|at| cost.at_ends_ns[at] += ends_ns[at] - own_ns);
 }
 
 /// Remembers the prices of one shard, whose edges have few links.
 pub(super) struct Priced<'a> {
-    prices: &'a Prices,
+    pub prices: &'a Prices,
     changes_ns: FxHashMap<[Link; 2], Readings>,
     /// By link, switch and share.
-    switches_ns: FxHashMap<(Link, usize, u64), Readings>,
+    switches_ns: FxHashMap<(Link, usize, u64, bool), Readings>,
 }
 
 impl<'a> Priced<'a> {
@@ -229,8 +256,10 @@ impl<'a> Priced<'a> {
     }
 
     fn change_ns(&mut self, old: &Link, new: Link) -> Readings {
-        let at = |end| self.prices.change_ns(&[*old, new], end);
-        let readings = || (at(self.prices.end), End::ALL.map(Some).map(at));
+        let readings = || {
+            [Some(End::Low), Some(End::High), None]
+                .map(|end| self.prices.change_ns(&[*old, new], end))
+        };
         match *old == new {
             true => Readings::default(),
             false => *self.changes_ns.entry([*old, new]).or_insert_with(readings),
@@ -238,90 +267,97 @@ impl<'a> Priced<'a> {
     }
 
     /// What a link costs more with so many bytes.
-    pub fn growth_ns(&mut self, link: &Link, bytes: u64) -> i64 {
-        self.change_ns(link, Link { bytes, ..*link }).0
+    pub fn growth_ns(&mut self, link: &Link, bytes: u64) -> Readings {
+        self.change_ns(link, Link { bytes, ..*link })
     }
 
     /// That of an edge which was not recorded.
-    pub fn cost_ns(&mut self, link: &Link) -> i64 {
+    pub fn cost_ns(&mut self, link: &Link) -> Readings {
         let least = Link { bytes: 0, ..*link };
-        self.prices.costs.anchored_ns(&least) + self.growth_ns(&least, link.bytes)
+        let least_ns = self.prices.costs.anchored_ns(&least);
+        self.growth_ns(&least, link.bytes).map(|ns| least_ns + ns)
     }
 
-    /// Gives a rank's edges the links of its new node.
+    /// Gives the edges of a rank's call on a communicator the links of its new node.
     pub fn place(
         &mut self,
-        rank: RankId,
-        entries: &mut [Entry],
+        (rank, comm): (RankId, u32),
+        edges: &mut [Edge],
         nodes: &Nodes,
         findings: &mut Findings,
     ) {
         let Some(links) = self.prices.links.as_ref().filter(|it| it.is_placed) else { return };
-        for entry in entries {
-            for edge in &mut entry.edges {
-                let mut link = edge.link;
-                match links.path(rank, (entry.action.comm, edge), nodes) {
-                    Path::Unknown => continue,
-                    Path::Among(spread) => {
-                        if let LinkKind::Collective(group) = &mut link.kind {
-                            (group.nodes, link.off_node) = (spread.nodes, spread.nodes > 1);
-                        }
-                    }
-                    Path::Between(ends @ [own, other]) => {
-                        link.off_node = own != other;
-                        if let LinkKind::Collective(group) = &mut link.kind {
-                            group.nodes = 1 + u32::from(link.off_node);
-                        }
-                        if link.off_node != edge.link.off_node
-                            || !self.prices.costs.transfers.slow_nodes.is_empty()
-                        {
-                            (link.own, link.queued_bytes) =
-                                (OwnCost::default(), link.queued_bytes * u64::from(link.off_node));
-                            link.own = if link.off_node {
-                                self.prices.costs.own_cost(ends, &link)
-                            } else {
-                                link.own
-                            };
-                        }
+        for edge in edges {
+            let mut link = edge.link;
+            match links.path(rank, (comm, edge), nodes) {
+                Path::Unknown => continue,
+                Path::Among(spread) => {
+                    if let LinkKind::Collective(group) = &mut link.kind {
+                        (group.nodes, link.off_node) = (spread.nodes, spread.nodes > 1);
                     }
                 }
-                if link != edge.link {
-                    findings.has_ends = [true; 2];
-                    add(&mut edge.cost, self.change_ns(&edge.link, link));
-                    edge.link = link;
+                Path::Between(ends @ [own, other]) => {
+                    link.off_node = own != other;
+                    if let LinkKind::Collective(group) = &mut link.kind {
+                        group.nodes = 1 + u32::from(link.off_node);
+                    }
+                    let costs = &self.prices.costs;
+                    if link.off_node != edge.link.off_node || !costs.transfers.slow_nodes.is_empty()
+                    {
+                        (link.own, link.queued_bytes) =
+                            (OwnCost::default(), link.queued_bytes * u64::from(link.off_node));
+                        link.own =
+                            if link.off_node { costs.own_cost(ends, &link) } else { link.own };
+                    }
                 }
+            }
+            if link != edge.link {
+                findings.has_ends = [true; 2];
+                edge.cost.add(self.change_ns(&edge.link, link));
+                edge.link = link;
             }
         }
     }
 
-    /// Adds what the switches cost more.
+    /// Adds what the switches cost them more.
     pub fn cross(
         &mut self,
-        rank: RankId,
-        entries: &mut [Entry],
+        (rank, comm): (RankId, u32),
+        edges: &mut [Edge],
         nodes: &Nodes,
         findings: &mut Findings,
     ) {
         let Some(links) = self.prices.links.as_ref().filter(|it| !it.switches.is_empty()) else {
             return;
         };
-        for entry in entries {
-            for edge in entry.edges.iter_mut().filter(|edge| edge.link.off_node) {
-                let path = links.path(rank, (entry.action.comm, edge), nodes);
-                for (at, switch) in links.switches.iter().enumerate() {
-                    let branch = |node: u32| switch.crossing.branches[node as usize];
-                    let share = match path {
-                        Path::Among(spread) if spread.crossing[at] > 0. => spread.crossing[at],
-                        Path::Between([own, other]) if branch(own) != branch(other) => {
-                            f64::INFINITY
+        for edge in edges.iter_mut().filter(|edge| edge.link.off_node) {
+            let path = links.path(rank, (comm, edge), nodes);
+            for (at, switch) in links.switches.iter().enumerate() {
+                let branch = |node: u32| switch.crossing.branches[node as usize];
+                let rank_branch =
+                    |rank: RankId| links.rank_node.get(rank.index()).map(|&node| branch(node));
+                let (share, is_sure) = match (path, edge.link.kind) {
+                    (Path::Among(spread), kind) if spread.crossing[at] > 0. => match kind {
+                        // A member waits for the root alone, and the root for whoever comes last.
+                        LinkKind::Collective(Group { kind: Bcast | Scatter, .. }) => {
+                            let is_apart = rank_branch(rank) != rank_branch(edge.peer);
+                            (if is_apart { spread.crossing[at] } else { 0. }, is_apart)
                         }
-                        _ => continue,
-                    };
-                    findings.crosses_a_switch = true;
-                    let price = || self.prices.switch_ns(switch, &edge.link, share, findings);
-                    let known = self.switches_ns.entry((edge.link, at, share.to_bits()));
-                    add(&mut edge.cost, *known.or_insert_with(price));
-                }
+                        LinkKind::Collective(Group { kind: Reduce | Gather | Scan, .. }) => {
+                            (spread.crossing[at], false)
+                        }
+                        _ => (spread.crossing[at], true),
+                    },
+                    (Path::Between([own, other]), _) if branch(own) != branch(other) => {
+                        (f64::INFINITY, true)
+                    }
+                    _ => continue,
+                };
+                findings.crosses_a_switch = true;
+                let price =
+                    || self.prices.switch_ns(switch, &edge.link, (share, is_sure), findings);
+                let known = self.switches_ns.entry((edge.link, at, share.to_bits(), is_sure));
+                edge.cost.add(*known.or_insert_with(price));
             }
         }
     }

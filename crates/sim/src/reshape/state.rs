@@ -3,10 +3,12 @@
 
 use std::hash::{Hash, Hasher};
 
-use ripplecast_tile::{GraphPlan, Seen};
+use ripplecast_tile::remap::Table;
+use ripplecast_tile::{Action, GraphPlan, Seen};
 
 use super::counts::{Counter, Counters, Progress, Runs};
-use super::entry::{ByNode, Dropped, Edge, Entry, Node, Origin, Vertex, Vertices};
+use super::entry::{Actions, ByNode, Dropped, Edge, Entry, Node, Origin, Vertex, Vertices};
+use super::handshake::Reply;
 use super::merge::Postponed;
 use super::overlap::Started;
 
@@ -34,6 +36,10 @@ pub(super) struct ShardState {
     /// The recorded tile's carried slots that stand for one of those, ascending. The others are carried as recorded.
     pub replaced: Vec<(u32, Node)>,
     pub tracks: Vec<TrackState>,
+    /// Those of the tracks' entries.
+    pub actions: Vec<Action>,
+    /// To its sends whose ends are yet to be edited.
+    pub replies: Vec<Reply>,
 }
 
 #[derive(Debug)]
@@ -62,6 +68,15 @@ impl Hasher for Strong {
     fn finish(&self) -> u64 {
         let hash = self.hasher.clone().update(&self.buffer).finalize();
         u64::from_le_bytes(hash.as_bytes().as_chunks().0[0])
+    }
+}
+
+impl TrackState {
+    /// The sends whose stand-ins are yet to be put among its entries.
+    pub fn open_sends(&self) -> impl Iterator<Item = u32> {
+        let of_merges = self.postponed.iter().flat_map(|own| own.open.sends().chain(own.sets_out));
+        let later = self.started.later.iter().flat_map(|entry| entry.edges.iter());
+        of_merges.chain(later.filter(|it| it.is_stand_in).map(|it| it.from.id))
     }
 }
 
@@ -114,7 +129,9 @@ impl State {
                 + it.held.iter().chain(&it.started.later).map(entry).sum::<usize>()
         };
         let shard = |it: &ShardState| {
-            size_of_val(&it.vertices[..]) + it.tracks.iter().map(track).sum::<usize>()
+            size_of_val(&it.vertices[..])
+                + size_of_val(&it.replies[..])
+                + it.tracks.iter().map(track).sum::<usize>()
         };
         self.shards.iter().map(shard).sum()
     }
@@ -146,42 +163,47 @@ impl<'a> Keeper<'a> {
         Node { id: self.ids[node], ..node }
     }
 
-    fn keep_own(&mut self, shard: u32, id: &mut Option<u32>) {
-        *id = id.map(|id| self.keep(Node { shard, id }).id);
-    }
-
     fn keep_edges(&mut self, edges: &mut [Edge]) {
         for edge in edges {
             edge.from = self.keep(edge.from);
-            (edge.cost.edge, edge.cost.work) = (edge.cost.edge.aged(), edge.cost.work.aged());
+            (edge.cost.edge, edge.cost.work.0) = (edge.cost.edge.aged(), edge.cost.work.0.aged());
         }
     }
 
-    /// Makes a track's state that of the next window, whose base is later `by` so much.
-    pub fn hand_on(&mut self, shard: u32, track: &mut TrackState, by: i32) {
-        let TrackState { counters, postponed, started, held, phase, .. } = track;
-        let is_open =
-            !started.later.is_empty() || counters.iter().any(|it| it.progress != Progress::Outside);
-        *phase = if is_open { *phase - by } else { 0 };
-        counters.iter_mut().for_each(|own| own.rebase(by));
-        started.progress.rebase(by);
-        held.iter_mut().for_each(|entry| entry.phase -= by);
-        for entry in held.iter_mut().chain(&mut started.later) {
-            (entry.gap, entry.residual) = (entry.gap.aged(), entry.residual.aged());
-            entry.posts.iter_mut().for_each(|post| self.keep_own(shard, post));
-            self.keep_edges(&mut entry.edges);
+    /// Makes a shard's state that of the next window, whose base is later `by` so much.
+    pub fn hand_on(&mut self, (shard, actions): (u32, &Actions), state: &mut ShardState, by: i32) {
+        let mut kept = Table::default();
+        for TrackState { counters, postponed, started, held, phase, .. } in &mut state.tracks {
+            let is_open = !started.later.is_empty()
+                || counters.iter().any(|it| it.progress != Progress::Outside);
+            *phase = if is_open { *phase - by } else { 0 };
+            counters.iter_mut().for_each(|own| own.rebase(by));
+            started.progress.rebase(by);
+            held.iter_mut().for_each(|entry| entry.phase -= by);
+            for entry in held.iter_mut().chain(&mut started.later) {
+                (entry.action, entry.source) = (kept.number(&actions[entry]), entry.source.aged());
+                entry.posts.ids_mut().for_each(|id| *id = self.keep(Node { shard, id: *id }).id);
+                self.keep_edges(&mut entry.edges);
+            }
+            for own in postponed {
+                let ids = own.sets_out.iter_mut().chain(own.open.ids());
+                ids.for_each(|id| *id = self.keep(Node { shard, id: *id }).id);
+                self.keep_edges(&mut own.edges);
+            }
         }
-        for own in postponed {
-            self.keep_own(shard, &mut own.sets_out);
-            self.keep_edges(&mut own.edges);
+        for reply in &mut state.replies {
+            (reply.send, reply.edge.from) = (self.keep(reply.send), self.keep(reply.edge.from));
         }
+        state.actions = kept.items;
     }
 
     /// By shard: the next window's first vertices, and the nodes of this one that must be carried for them.
     pub fn finish(mut self, is_ready: impl Fn(Node) -> bool) -> Vec<(Vec<Vertex>, Vec<Node>)> {
         let vertices = self.vertices;
         while let Some(node) = self.new.pop() {
-            self.keep_own(node.shard, &mut { vertices.get(node).mark.sets_out });
+            if let Some(id) = vertices.get(node).mark.sets_out {
+                self.keep(Node { id, ..node });
+            }
             for &input in vertices.inputs(node).iter().filter(|_| !is_ready(node)) {
                 self.keep(input);
             }

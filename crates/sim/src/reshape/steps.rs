@@ -3,7 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use ripplecast_tile::End;
+
 use super::Reshaper;
+use super::counts::Runs;
 use super::editor::{Editor, Findings};
 use super::state::{State, hash};
 use super::survey::{Steps, Survey};
@@ -25,7 +28,8 @@ pub(super) struct Stepper<'a> {
 }
 
 impl Stepper<'_> {
-    fn key(&self, window: u32, state: u64, has_tiles: bool) -> u64 {
+    /// That of a window's edit with the edges of an `end`.
+    fn key(&self, (window, state): (u32, u64), end: Option<End>, has_tiles: bool) -> u64 {
         let Self { reshaper, editor, survey, .. } = *self;
         let mut lasts = survey.last_windows.iter().flat_map(|runs| runs.values());
         let is_unique =
@@ -35,15 +39,27 @@ impl Stepper<'_> {
             is_unique.then_some(window),
             reshaper.next_base_by(window),
         );
-        let cut = reshaper.recorded.windows[window as usize].cut;
+        let (cut, edges) =
+            (reshaper.recorded.windows[window as usize].cut, (end, survey.only_sure_edges()));
         hash(&(
             reshaper.edits_key,
+            edges,
             own,
             cut,
             reshaper.selected_phases(editor, window),
             state,
             has_tiles,
         ))
+    }
+
+    /// An end of the range takes the likeliest graph's edit, unless that found it to have other edges.
+    fn known(&self, start: (u32, u64), has_tiles: bool) -> Option<Arc<Step>> {
+        let peek = |end| self.reshaper.cache.steps.peek(&self.key(start, end, has_tiles));
+        let end = self.editor.end;
+        peek(end).or_else(|| {
+            peek(None)
+                .filter(|step| end.is_some_and(|it| !step.findings.has_other_edges[it as usize]))
+        })
     }
 
     /// Reads a window of the same kind at or after `near`, if there is one.
@@ -54,15 +70,16 @@ impl Stepper<'_> {
         wants_tiles: bool,
     ) -> Result<Arc<Step>, SimError> {
         let Self { reshaper, editor, survey, read } = *self;
-        let steps = &reshaper.cache.steps;
-        if let Some(step) = steps.peek(&self.key(window, before.hash, true)) {
+        // Where only links change, the tiles are nearly all of the work.
+        let (start, wants_tiles) = ((window, before.hash), wants_tiles || editor.calls.is_empty());
+        if let Some(step) = self.known(start, true).or_else(|| self.known(start, wants_tiles)) {
             return Ok(step);
         }
-        let key = self.key(window, before.hash, wants_tiles);
-        steps.get(&key, || {
+        let key_of = |window| self.key((window, before.hash), editor.end, wants_tiles);
+        let key = key_of(window);
+        reshaper.cache.steps.get(&key, || {
             let mut later = (near..survey.shapes.len() as u32).take(NEAR_WINDOWS);
-            let window =
-                later.find(|&it| self.key(it, before.hash, wants_tiles) == key).unwrap_or(window);
+            let window = later.find(|&it| key_of(it) == key).unwrap_or(window);
             let setting = Setting {
                 plan: &reshaper.recorded,
                 editor,
@@ -71,13 +88,13 @@ impl Stepper<'_> {
                 next_base_by: reshaper.next_base_by(window),
                 last_windows: &survey.last_windows,
             };
-            let tiles = reshaper.whole_window(window, reshaper.end, read)?;
+            let tiles = reshaper.whole_window(window, reshaper.tiles_end(survey), read)?;
             let edit = || setting.step(before, &tiles, wants_tiles);
             let step = match reshaper.recorded.windows[window as usize].weight() <= SMALL_EVENTS {
                 true => reshaper.cache.on_pool(edit),
                 false => reshaper.cache.by_itself(edit),
             }?;
-            let bytes = step.after.bytes() + step.tiles.iter().map(|it| it.bytes()).sum::<usize>();
+            let bytes = step.bytes();
             Ok((Arc::new(step), bytes))
         })
     }
@@ -85,17 +102,31 @@ impl Stepper<'_> {
     /// The state at a window's start, as far as at least `depth` windows before it tell.
     fn warmed_up(&self, window: u32, depth: u32) -> Result<Arc<State>, SimError> {
         let Survey { counters_of, counters, last_windows, .. } = self.survey;
-        let mut earlier = (0..=window.saturating_sub(depth)).rev();
-        let (first, at) = earlier
-            .find_map(|it| Some((it, counters_of[it as usize]?)))
-            .expect("the first has them");
+        let earlier = (0..=window.saturating_sub(depth)).rev();
+        let mut earlier = earlier.filter_map(|it| Some((it, counters_of[it as usize]?)));
+        // Where no exchange is postponed, a cold start is mostly the true one.
+        let owes_nothing = |&(_, at): &(u32, u32)| {
+            counters[at as usize].iter().flat_map(Runs::values).all(|it| it.postponed == 0)
+        };
+        let between_groups = earlier
+            .clone()
+            .take_while(|it| it.0 + (NEAR_WINDOWS as u32) >= window)
+            .find(owes_nothing);
+        let (first, at) = between_groups.or_else(|| earlier.next()).expect("the first has them");
         let cold = Arc::new(State::cold(
             (&self.reshaper.recorded, first),
             &counters[at as usize],
             last_windows,
         ));
-        (first..window)
-            .try_fold(cold, |state, at| Ok(self.step((at, window), &state, false)?.after.clone()))
+        // A loop soon comes to the same edit again, and then needs its tiles.
+        let kind = |at: usize| (self.survey.shapes[at], counters_of[at]);
+        let near = window as usize..counters_of.len().min(window as usize + NEAR_WINDOWS);
+        let recurs = |at: u32| {
+            between_groups.is_some() && near.clone().any(|it| kind(it) == kind(at as usize))
+        };
+        (first..window).try_fold(cold, |state, at| {
+            Ok(self.step((at, window), &state, recurs(at))?.after.clone())
+        })
     }
 
     /// Edits some windows for a survey.
@@ -118,8 +149,7 @@ impl Stepper<'_> {
     pub fn at(&self, window: u32) -> Result<Arc<Step>, SimError> {
         let state_at = |window: u32| self.survey.windows[window as usize].0;
         let known = |at: u32| {
-            let peek =
-                |has_tiles| self.reshaper.cache.steps.peek(&self.key(at, state_at(at), has_tiles));
+            let peek = |has_tiles| self.known((at, state_at(at)), has_tiles);
             peek(true).or_else(|| peek(false).filter(|_| at < window))
         };
         if let Some(step) = known(window) {

@@ -5,16 +5,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
+use itertools::Itertools;
 use rayon::prelude::*;
-use ripplecast_tile::Tile;
+use ripplecast_tile::{Decoder, ShardId, Structure};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::counts::{Chain, Counters, Runs, Sums};
-use super::editor::{Editor, Findings};
+use super::editor::{Deadlock, Editor, Findings};
 use super::prices::Spread;
 use super::search::{self, Traffic};
+use super::state::hash;
 use super::steps::Stepper;
 use super::window::Outcome;
 use super::{Reshaper, placement};
@@ -44,7 +47,19 @@ pub struct Survey {
     /// For each window, the hash of the state that it begins with, and what it becomes.
     pub(super) windows: Vec<(u64, Outcome)>,
     pub(super) findings: Findings,
+    /// Who would wait for whom in a circle, with the edges that the trace leaves open.
+    pub(super) possible_deadlock: Option<String>,
 }
+
+impl Survey {
+    /// Whether the graph has the likeliest recorded edges, and only those handshakes more that are sure.
+    pub(super) fn only_sure_edges(&self) -> bool {
+        self.possible_deadlock.is_some()
+    }
+}
+
+/// A window's sums, and the ranks that call collectives there on each communicator but the world's.
+pub(super) type Counted = (Sums, Vec<(u32, u32)>);
 
 /// A part of a survey, for the server that holds its windows. It comes with the survey so far.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -96,12 +111,19 @@ impl Reshaper {
         // What the plan alone refuses costs no reading.
         self.editor(&Survey::default())?;
         let mut leader = Leader { reshaper: self, parts, ask, survey: Survey::default() };
-        leader.find_shapes()?;
-        leader.search()?;
-        let (_, editor) = self.editor(&leader.survey)?;
-        leader.count(&editor)?;
-        leader.edit(&editor)?;
-        Ok(leader.survey)
+        loop {
+            leader.find_shapes()?;
+            leader.search()?;
+            let (_, editor) = self.editor(&leader.survey)?;
+            leader.count(&editor)?;
+            let Some((window, deadlock)) = leader.edit(&editor)? else { return Ok(leader.survey) };
+            let words = deadlock.in_words(&self.recorded, self.base(window));
+            let is_sure = self.end.is_none() && matches!(deadlock, Deadlock::PartlyDropped { .. });
+            if is_sure || leader.survey.only_sure_edges() {
+                refuse(format!("the job would deadlock: {words}{}", deadlock.cure()))?;
+            }
+            leader.survey = Survey { possible_deadlock: Some(words), ..Survey::default() };
+        }
     }
 
     /// The same in one process.
@@ -123,7 +145,10 @@ impl Reshaper {
     ) -> Result<Told, SimError> {
         Ok(Told(match question {
             Question::Shapes(windows) => Answer::Shapes(
-                windows.clone().map(|at| self.shape(at, read)).collect::<Result<_, _>>()?,
+                windows
+                    .clone()
+                    .map(|at| self.shape((at, self.tiles_end(known)), read))
+                    .collect::<Result<_, _>>()?,
             ),
             Question::Traffic(windows) => {
                 let mut all = Traffic::new();
@@ -139,9 +164,16 @@ impl Reshaper {
                 Answer::Traffic(all)
             }
             Question::Sums(windows) => {
-                let ((_, editor), mut members) = (self.editor(known)?, BTreeMap::new());
-                let sums = windows.iter().map(|&at| self.sums((at, &editor), &mut members, read));
-                Answer::Sums(sums.collect::<Result<_, _>>()?, members)
+                let ((_, editor), mut members) =
+                    (self.editor(known)?, BTreeMap::<_, BTreeSet<_>>::new());
+                let sums = windows.iter().map(|&at| {
+                    let counted = self.counted((at, &editor), known, read)?;
+                    counted.1.iter().for_each(|&(comm, rank)| {
+                        _ = members.entry(comm).or_default().insert(rank)
+                    });
+                    Ok(counted.0.clone())
+                });
+                Answer::Sums(sums.collect::<Result<_, SimError>>()?, members)
             }
             Question::Steps(windows, depth) => {
                 let (_, editor) = self.editor(known)?;
@@ -151,31 +183,46 @@ impl Reshaper {
         }))
     }
 
-    fn sums(
+    /// The ends of a range mostly have the likeliest graph's.
+    fn counted(
         &self,
         (window, editor): (u32, &Editor),
-        members: &mut BTreeMap<u32, BTreeSet<u32>>,
+        known: &Survey,
         read: ReadTiles<'_>,
-    ) -> Result<Sums, SimError> {
-        let tiles = self.whole_window(window, self.end, read)?;
-        let of_tile = |(bytes, shard): (_, &ripplecast_tile::Shard)| {
-            let (tile, mut calls) = (Tile::decode(bytes)?, Vec::new());
-            if editor.prices.links.is_some() && tile.actions.iter().any(|it| it.comm != 0) {
-                for ((_, entries), rank) in tile.track_spans().zip(&shard.ranks) {
-                    calls.extend(
-                        entries.map(|at| (tile.action_of(at).comm, rank.0)).filter(|it| it.0 != 0),
-                    );
-                }
+    ) -> Result<Arc<Counted>, SimError> {
+        let key = hash(&(
+            self.edits_key,
+            known.shapes[window as usize],
+            self.selected_phases(editor, window),
+        ));
+        let of_tile = |(bytes, shard): (&bytes::Bytes, &ripplecast_tile::Shard)| {
+            let has_comms = editor.prices.links.is_some()
+                && Structure::actions(bytes)?.iter().any(|it| it.comm != 0);
+            if !has_comms && editor.calls.is_empty() {
+                return Ok(Default::default());
+            }
+            let program = Decoder::default().program(ShardId(0), bytes)?;
+            let (tile, mut calls) =
+                (program.structure(bytes)?.without_lengths(program)?.tile, Vec::new());
+            for ((_, entries), rank) in tile.track_spans().zip(&shard.ranks).filter(|_| has_comms) {
+                calls.extend(
+                    entries
+                        .map(|at| (tile.action_of(at).comm, rank.0))
+                        .filter(|it| it.0 != 0)
+                        .unique(),
+                );
             }
             Ok((Sums::of_tile(editor, (&tile, &shard.ranks), self.base(window)), calls))
         };
-        let each = || tiles.par_iter().zip(&self.recorded.shards).map(of_tile).collect();
-        let (sums, calls): (Vec<_>, Vec<_>) = self.cache.on_pool::<Result<_, SimError>>(each)?;
-        calls
-            .into_iter()
-            .flatten()
-            .for_each(|(comm, rank)| _ = members.entry(comm).or_default().insert(rank));
-        Ok(Sums::join(&sums))
+        self.cache.counts.get(&key, || {
+            let tiles = self.whole_window(window, self.tiles_end(known), read)?;
+            let each = || tiles.par_iter().zip(&self.recorded.shards).map(of_tile).collect();
+            let (sums, calls): (Vec<_>, Vec<Vec<_>>) =
+                self.cache.on_pool::<Result<_, SimError>>(each)?;
+            let counted = (Sums::join(&sums), calls.concat());
+            let weight = 1 + counted.0.runs() + counted.1.len();
+            Ok((Arc::new(counted), weight))
+        })
     }
 }
 
@@ -294,7 +341,8 @@ impl Leader<'_> {
     }
 
     /// Edits all parts side by side. One that did not begin as the part before it ends looks further back.
-    fn edit(&mut self, editor: &Editor) -> Result<(), SimError> {
+    /// Gives the first deadlock, with its window.
+    fn edit(&mut self, editor: &Editor) -> Result<Option<(u32, Deadlock)>, SimError> {
         let (mut depths, mut all) = (vec![0; self.parts.len()], BTreeMap::<usize, Steps>::new());
         let mut due = Vec::from_iter(0..self.parts.len());
         while !due.is_empty() {
@@ -316,7 +364,7 @@ impl Leader<'_> {
                     own.findings.deadlock.as_ref().filter(|_| due.is_empty())
                 {
                     let window = self.parts[at].start + own.windows.len() as u32 - 1;
-                    refuse(deadlock.in_words(&self.reshaper.recorded, self.reshaper.base(window)))?;
+                    return Ok(Some((window, deadlock.clone())));
                 }
             }
             if due.first().is_some_and(|&at| depths[at] >= self.parts[at].start) {
@@ -338,6 +386,6 @@ impl Leader<'_> {
                 "{text} selects no {calls}; `ripplecast waits` lists the regions in which ranks wait"
             ))?;
         }
-        Ok(())
+        Ok(None)
     }
 }

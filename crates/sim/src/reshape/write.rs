@@ -1,46 +1,23 @@
 //! Turns a window's edited entries into tiles again: numbers their slots, and opens channels between shards.
 
-use std::hash::Hash;
-use std::sync::Arc;
-
 use rayon::prelude::*;
-use ripplecast_tile::remap::{Draft, Places, Sources};
+use ripplecast_tile::remap::{Draft, Places, Sources, Table};
 use ripplecast_tile::{
     Action, Arrival, Edit, Inlet, Outlet, Phase, Seen, ShardId, Span, Tile, Track,
 };
 use ripplecast_trace::Nanos;
-use rustc_hash::FxHashMap;
 
-use super::entry::{ByNode, Entry, Node, Origin, Vertices};
+use super::entry::{ByNode, Entry, Lines, Node, Origin, Posts, Vertices};
 use super::state::ShardState;
 
 /// One shard of a window.
 pub(super) struct Edited<'a> {
     pub places: Places,
-    pub tracks: Vec<Vec<Entry>>,
+    pub lines: Lines,
     pub carry: Vec<Node>,
     /// By track.
     pub seen: Vec<Vec<Seen>>,
     pub before: &'a ShardState,
-}
-
-/// Numbers values in the order in which they first come.
-struct Table<T> {
-    items: Vec<T>,
-    numbers: FxHashMap<T, u32>,
-}
-
-impl<T: Clone + Eq + Hash> Table<T> {
-    fn new() -> Self {
-        Self { items: Vec::new(), numbers: FxHashMap::default() }
-    }
-
-    fn number(&mut self, item: &T) -> u32 {
-        self.numbers.get(item).copied().unwrap_or_else(|| {
-            self.items.push(item.clone());
-            *self.numbers.entry(item.clone()).or_insert(self.items.len() as u32 - 1)
-        })
-    }
 }
 
 /// What one shard has of the window's nodes.
@@ -66,7 +43,7 @@ pub(super) fn drafts(
         shares[by as usize].imports.extend((node.shard != by).then_some(node));
     };
     for (shard, own) in (0..).zip(&shards) {
-        let edges = own.tracks.iter().flatten().flat_map(|entry| &entry.edges);
+        let edges = own.lines.tracks.iter().flatten().flat_map(|entry| entry.edges.iter());
         edges
             .map(|it| it.from)
             .chain(own.carry.iter().copied())
@@ -99,11 +76,13 @@ pub(super) fn drafts(
 
 fn draft(
     (shard, base): (usize, u32),
-    Edited { places, tracks, carry, seen, before }: Edited,
+    Edited { places, lines: Lines { actions: known, tracks }, carry, seen, before }: Edited,
     Share { joins, imports, exports }: &Share,
     (vertices, is_used): (&Vertices, &[bool]),
 ) -> Draft {
-    let (own, mut tile, mut sources) = (&vertices.0[shard], Tile::default(), Sources::default());
+    let entries = tracks.iter().map(Vec::len).sum();
+    let (own, mut tile, mut sources) =
+        (&vertices.0[shard], Tile::default(), Sources::with_capacity(entries));
     let (mut slot_of, mut slots) = (vec![u32::MAX; own.len()], Vec::new());
     let arrival =
         |id: usize| Arrival { time: Nanos::ZERO, rank: own[id].rank, region: own[id].region };
@@ -115,12 +94,13 @@ fn draft(
     }
     tile.carried = slots.len() as u32;
 
-    let (mut actions, mut links, mut seens) = (Table::new(), Table::new(), Table::new());
-    let (mut by_address, mut edge_nodes) = (FxHashMap::default(), Vec::new());
-    let entries = tracks.iter().map(Vec::len).sum();
-    sources.lengths.reserve_exact(entries);
+    let (mut actions, mut links, mut seens) =
+        (Table::default(), Table::default(), Table::default());
+    // For each known action and edit, the last edges and post that it came with, and its number then.
+    let mut last = vec![[(u32::MAX, 0); Edit::Added as usize + 1]; known.0.items.len()];
+    let (mut edge_nodes, mut gaps_ns) = (Vec::new(), Vec::with_capacity(entries));
     tile.action.reserve_exact(entries);
-    for ((entries, seen), state) in tracks.iter().zip(&seen).zip(&before.tracks) {
+    for ((entries, seen), state) in tracks.into_iter().zip(&seen).zip(&before.tracks) {
         let first_span = tile.spans.len();
         for same in entries.chunk_by(|a, b| a.phase == b.phase) {
             tile.spans.push(Span {
@@ -131,34 +111,37 @@ fn draft(
         }
         let spans = (tile.spans.len() - first_span) as u32;
         tile.tracks.push(Track { first_event: 0, spans, seen: seens.number(seen) });
-        sources.earlier_events.push(state.held.iter().map(|it| u64::from(it.action.events)).sum());
-        for entry in entries {
-            let mut filled =
-                entry.posts.iter().flatten().map(|&id| id as usize).filter(|&id| is_used[id]);
-            let posts = filled.clone().next().is_some();
-            filled.clone().for_each(|id| slot_of[id] = slots.len() as u32);
-            slots.extend(filled.next().map(arrival));
+        let events = |entry: &Entry| u64::from(before.actions[entry.action as usize].events);
+        sources.earlier_events.push(state.held.iter().map(events).sum());
+        for entry in &entries {
+            let mut filled = entry.posts.ids().map(|id| id as usize).filter(|&id| is_used[id]);
+            let posts = entry.posts != Posts::NONE && filled.clone().next().is_some();
+            if posts {
+                filled.clone().for_each(|id| slot_of[id] = slots.len() as u32);
+                slots.extend(filled.next().map(arrival));
+            }
             let (edit, edges) = (entry.edit, entry.edges.len() as u32);
-            let number = || {
-                let mut action = Action { posts, edges, edit, ..*entry.action };
+            let (key, last) =
+                (edges << 1 | u32::from(posts), &mut last[entry.action as usize][edit as usize]);
+            if last.0 != key {
+                let mut action = Action { posts, edges, edit, ..known[entry] };
                 if matches!(edit, Edit::Dropped | Edit::Postponed) {
                     (action.sends, action.off_node_sends, action.off_node_bytes) = (0, 0, 0);
                     action.unlinked = false;
                 }
-                actions.number(&action)
-            };
-            let key =
-                (Arc::as_ptr(&entry.action), edges << 4 | (edit as u32) << 1 | u32::from(posts));
-            tile.action.push(*by_address.entry(key).or_insert_with(number));
-            tile.gap.push(Nanos(entry.gap.is_part().into()));
-            sources.lengths.push([entry.gap, entry.residual]);
-            for edge in &entry.edges {
+                *last = (key, actions.number(&action));
+            }
+            tile.action.push(last.1);
+            gaps_ns.push(entry.gap.is_part().into());
+            sources.push_entry(entry.source, [entry.gap, entry.residual]);
+            for edge in entry.edges.iter() {
                 edge_nodes.push(edge.from);
                 tile.edge_link.push(links.number(&edge.link));
-                sources.costs.push(edge.cost);
+                sources.push_edge(edge.cost);
             }
         }
     }
+    tile.gap.extend_ns(&gaps_ns);
     (tile.actions, tile.links, tile.seen) = (actions.items, links.items, seens.items);
     tile.posts = slots.len() as u32 - tile.carried;
 

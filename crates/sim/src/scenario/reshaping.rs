@@ -1,6 +1,6 @@
 //! The clauses that make [another graph](crate::reshape), read and checked before they meet a trace.
 
-use ripplecast_tile::remap::Length;
+use ripplecast_tile::remap::Share;
 use ripplecast_trace::words::near_names;
 use ripplecast_trace::{Op, Topology};
 use serde::Serialize;
@@ -18,9 +18,11 @@ const MAX_CALL_EDITS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub(crate) enum CallChange {
-    /// In millionths.
     Overlap {
+        /// In millionths.
         share: u32,
+        /// If the user knows: whether the library moves large messages and collectives while its ranks compute.
+        moves_meanwhile: Option<bool>,
     },
     Drop {
         keep: Option<u32>,
@@ -109,7 +111,7 @@ impl Edits {
     }
 
     pub fn divides_compute(&self) -> bool {
-        let divides = |it| matches!(it, CallChange::Overlap { share: 1..Length::WHOLE });
+        let divides = |it| matches!(it, CallChange::Overlap { share: 1..Share::MILLION, .. });
         self.calls.iter().any(|own| divides(own.change))
     }
 
@@ -177,7 +179,9 @@ fn at_least_one(text: &str) -> Read<u32> {
 pub(super) fn overlap(reader: &mut Reader<'_>) -> Read<Reshape> {
     of_calls(reader, |reader| {
         let share = reader.maybe("share", |text| percent(text, 0.0..=100.))?.unwrap_or(1.);
-        Ok(CallChange::Overlap { share: libm::round(share * f64::from(Length::WHOLE)) as u32 })
+        let share = libm::round(share * f64::from(Share::MILLION)) as u32;
+        let moves_meanwhile = reader.choice("progress", &[("async", true), ("in-calls", false)])?;
+        Ok(CallChange::Overlap { share, moves_meanwhile })
     })
 }
 
