@@ -5,7 +5,7 @@ from __future__ import annotations
 import os
 import uuid
 import warnings
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from urllib.parse import quote, urlsplit
 
@@ -133,6 +133,18 @@ class Client:
         while (reply := self._transport.json("/v1/advise", WAIT, {"trace": trace}))["progress"]:
             pass
         return frame(reply, "advice", "kind gain_ns change assumes scenario range run")
+
+    def layout(
+        self, *traces: str, ranks: int | None = None, split: Sequence[int] | None = None
+    ) -> pd.DataFrame:
+        """The best split of ranks among a coupled job's components, or what `split` would take.
+
+        It takes two recordings or more with other numbers of ranks. `attrs` has `total_ns`.
+        """
+        numbers = None if split is None else [int(count) for count in split]
+        request = {"traces": traces, "ranks": ranks and int(ranks), "split": numbers}
+        reply = self._transport.json("/v1/layout", {}, request)
+        return frame(reply, "components", "name first_rank ranks compute_ns calls_ns")
 
     def diff(
         self, old: str | Mapping[str, str], new: str, *, max_slowdown_percent: float | None = None

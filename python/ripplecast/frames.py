@@ -25,6 +25,12 @@ def spelt(numbers: Ranks) -> str | None:
     return str(numbers)
 
 
+_SHORT_FIELDS = (
+    *("notes", "exclude", "total", "old", "new", "rest", "baseline"),
+    *("switches", "range", "to_record"),
+)
+
+
 def frame(reply: Json, field: str, columns: str) -> pd.DataFrame:
     """The list `field` of a reply, with the reply's sentences and single figures in `attrs`.
 
@@ -37,8 +43,7 @@ def frame(reply: Json, field: str, columns: str) -> pd.DataFrame:
     table.attrs = {
         name: value
         for name, value in reply.items()
-        if name in ("notes", "exclude", "total", "old", "new", "rest", "baseline")
-        or not isinstance(value, (list, dict))
+        if name in _SHORT_FIELDS or not isinstance(value, (list, dict))
     }
     return table
 

@@ -71,6 +71,16 @@ class Answers:
         run = self.client.what_if("t", advice.scenario[0])
         self.assertEqual(advice.attrs["total_ns"] - run.info["total_ns"], advice.gain_ns[0])
 
+    def test_a_layout_has_a_row_for_each_component(self):
+        for name, ranks in ("few", 32), ("more", 64):
+            command(f"generate coupled --name {name} --ranks {ranks} --steps 6 --seed 1")
+        layout = self.client.layout("few", "more", ranks=48)
+        said = command("layout few more --ranks 48")
+        self.assertEqual(list(layout.ranks), [own["ranks"] for own in said["components"]])
+        given = self.client.layout("few", "more", split=layout.ranks)
+        self.assertEqual(given.attrs["total_ns"], said["total_ns"])
+        self.assertEqual(given.attrs["range"], said["range"])
+
     def test_events_say_how_long_they_waited_and_for_whom(self):
         longest = self.client.run("t").events(12, ranks=[3, 41]).nlargest(1, "waited_ns").iloc[0]
         self.assertEqual((longest["rank"], longest.waited_for), (41, 40))

@@ -1,6 +1,7 @@
 //! What a comparison with another trace asks of a run.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -45,7 +46,8 @@ impl Run {
             let path = &plan.regions[slower.region.index()].path;
             *spells_ns.entry(path.clone()).or_default() += Nanos(slower.since_ns);
         }
-        let (routes, flights) = (self.routes()?, self.flights_by_nodes()?);
+        let (routes, flights) =
+            (self.routes()?, self.flights_by_nodes(0..plan.windows.len() as u32)?);
         let table = self.entries()?;
         let polled =
             table.polled.iter().map(|region| plan.regions[region.index()].path.clone()).collect();
@@ -58,12 +60,13 @@ impl Run {
         })
     }
 
-    fn flights_by_nodes(&self) -> Result<Vec<FlightBounds>> {
-        let plan = &self.summary.plan;
-        let windows = plan.windows.len() as u64;
+    /// Those around the middle of some windows.
+    pub(crate) fn flights_by_nodes(&self, among: Range<u32>) -> Result<Vec<FlightBounds>> {
+        let (plan, windows) = (&self.summary.plan, among.len() as u64);
+        let events = self.summary.events_in(among.clone());
         let count =
-            (windows * FLIGHT_EVENTS / plan.events().max(1)).max(ROUTE_WINDOWS as u64).min(windows);
-        let first = (windows - count) / 2;
+            (windows * FLIGHT_EVENTS / events.max(1)).max(ROUTE_WINDOWS as u64).min(windows);
+        let first = u64::from(among.start) + (windows - count) / 2;
         let parts = Vec::from_iter((first as u32..(first + count) as u32).map(|at| at..at + 1));
         let mut all = BTreeMap::new();
         for (path, bounds) in self.flight_bounds_here(&parts)?.iter() {

@@ -36,6 +36,7 @@ mod stalls;
 mod stats;
 mod steps;
 mod summary;
+mod switches;
 mod tasks;
 mod timelines;
 mod view;

@@ -1,6 +1,7 @@
 """Makes every call of a cluster, and checks each request and reply against /openapi.json.
 
-The cluster has the traces `sea`, with a stall in step 6, and `noted`, with a health finding.
+The cluster has the traces `sea`, with a stall in step 6, `wider`, with more ranks, and
+`noted`, with a health finding.
 """
 
 import importlib
@@ -93,6 +94,7 @@ def runs() -> None:
     call("post", "/v1/tolerance", {"trace": "sea"})
     call("post", "/v1/advise?wait_ms=0", {"trace": "sea"})
     call("post", "/v1/advise", {"trace": "sea"})
+    call("post", "/v1/layout", {"traces": ["sea", "wider"], "ranks": 200})
     call("post", f"/v1/runs/{run}/cancel", status=409)
     call("delete", f"/v1/runs/{run}")
     call("get", "/v1/runs")

@@ -237,6 +237,8 @@ impl Plan {
             cause,
             kind: FindingKind::Imbalance,
             text: String::new(),
+            switch: None,
+            link_to: None,
             ranks,
             nodes: nodes.clone().map(|node| NodeId(node.0)).collect(),
             hosts: nodes.map(|node| node.1.clone()).collect(),

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use ripplecast_trace::TimedPath;
 use ripplecast_wire::{FlightBounds, FlightClass, Network, RouteKind};
 
 use crate::stats::median;
@@ -111,6 +112,15 @@ impl<'a> Flights<'a> {
             has_later_collective: collectives.iter().any(|it| it.added_ns > 0),
             was_hidden: blocked.peek().is_some()
                 && blocked.all(|it| beyond_ns(it.before_ns, it.own.at_least_ns.0) > 0),
+        })
+    }
+
+    /// The messages between nodes that the other run has the like of.
+    pub fn timed_paths(&self) -> impl Iterator<Item = TimedPath> {
+        let slack_ns = self.networks.iter().map(|it| it.clock_slack_ns.0).sum();
+        let known = self.regions.values().flatten().filter(|it| it.before_ns > 0);
+        known.filter_map(move |it| {
+            Some(TimedPath { usual_ns: it.before_ns, ..it.own.timed_path(slack_ns)? })
         })
     }
 

@@ -15,6 +15,7 @@ use crate::TraceSummary;
 use crate::fingerprint::hash;
 use crate::stored::{self, Unreadable};
 use crate::summary::Kind;
+use crate::switches::{self, SwitchHurt};
 
 /// A longer number at the end of a name counts as text.
 const MOST_DIGITS: usize = 9;
@@ -28,6 +29,9 @@ pub struct JobHosts<'a> {
     pub(crate) hurt: Vec<Hurt<'a>>,
     #[serde(skip)]
     pub(crate) addition: Addition<'a>,
+    /// It follows the addition.
+    #[serde(skip)]
+    pub(crate) switches: Vec<SwitchHurt<'a>>,
     /// Whether release 0.5 or an earlier one made it. Those merged hosts, and took a program's load for a host's fault.
     #[serde(skip)]
     pub is_outdated: bool,
@@ -245,7 +249,13 @@ impl<'a> JobHosts<'a> {
             onsets: hurt.keys().map(|whole| onset(run, diagnosis, whole)).collect(),
             domains: hurt.keys().map(|whole| host::split(whole).1).collect(),
         };
-        Self { seen, hurt: hurt.into_values().collect(), addition, is_outdated: false }
+        Self {
+            seen,
+            hurt: hurt.into_values().collect(),
+            addition,
+            switches: switches::hurts(diagnosis),
+            is_outdated: false,
+        }
     }
 
     /// That of the host whose first rank this is.
@@ -269,12 +279,18 @@ impl<'a> JobHosts<'a> {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        stored::encode(&(self, &self.addition))
+        // A job without any has the bytes that earlier releases gave it.
+        match self.switches.is_empty() {
+            true => stored::encode(&(self, &self.addition)),
+            false => stored::encode(&(self, &self.addition, &self.switches)),
+        }
     }
 
     pub fn decode(bytes: &'a [u8]) -> Result<Self, Unreadable> {
-        let (hosts, addition) = stored::decode_with_addition(bytes)?;
-        let mut hosts = Self { addition, ..hosts };
+        let mut parts = stored::Parts::of(bytes)?;
+        let mut hosts: Self = parts.next()?.ok_or(Unreadable::Damaged)?;
+        hosts.addition = parts.next()?.unwrap_or_default();
+        hosts.switches = parts.next()?.unwrap_or_default();
         if hosts.addition.ranks == 0 {
             // If it has but one host, that may be several whose names were cut alike.
             let size: u32 = hosts.seen.iter().flat_map(|list| &list.ranges).map(|it| it[1]).sum();

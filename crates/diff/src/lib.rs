@@ -9,7 +9,7 @@
 //! 2. [`Comparison::plan`] takes the runs' routes and flights if some ranks' calls changed, and sorts it all into causes.
 //! 3. [`Plan::answer`] takes the gains of the plan's [replays](Plan::replays).
 //!
-//! `nodes` sorts traces into [`Jobs`], and adds up one [`JobHosts`] for each.
+//! `nodes` sorts traces into [`Jobs`], and adds up one [`JobHosts`] for each. `layout` is a [`LayoutSearch`].
 
 mod answer;
 mod baseline;
@@ -24,6 +24,7 @@ mod farm;
 mod fingerprint;
 mod flights;
 mod hosts;
+mod layout;
 mod like_steps;
 mod links;
 mod measure;
@@ -38,6 +39,7 @@ mod scatter;
 mod stats;
 mod stored;
 mod summary;
+mod switches;
 mod thresholds;
 mod uncovered;
 mod verdict;
@@ -49,12 +51,14 @@ pub use baseline::{Sample, Slowdown};
 pub use compare::Comparison;
 pub use fingerprint::{CallTimes, Fingerprint, StepEnds};
 pub use hosts::JobHosts;
+pub use layout::{LayoutSearch, Recording};
 pub use like_steps::UnlikeSteps;
 pub use nodes::HostTally;
 pub use plan::{Plan, Replays};
 pub use same_job::Jobs;
 pub use stored::Unreadable;
 pub use summary::TraceSummary;
+pub use switches::{Cabling, SlowerParts};
 
 /// Places in every pair of values.
 pub const OLD: usize = 0;

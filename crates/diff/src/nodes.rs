@@ -7,13 +7,14 @@ use itertools::{Itertools, izip};
 use ripplecast_trace::Nanos;
 use ripplecast_trace::host::names_a_machine;
 use ripplecast_trace::words::{count, counted, time};
-use ripplecast_wire::{HostHarm, HurtJob, Nodes};
+use ripplecast_wire::{HostHarm, HurtJob, Nodes, SwitchHarm};
 use rustc_hash::FxHashMap;
 
 use crate::hosts::{Family, JobHosts, Traits};
+use crate::switches::{self, SwitchHurt};
 use crate::verdict::{Fleet, Host, Incident, KindsOfJob};
 
-const WORST_JOBS: usize = 5;
+pub(crate) const WORST_JOBS: usize = 5;
 
 /// Jobs, taken in from the oldest to the newest.
 #[derive(Default)]
@@ -24,6 +25,8 @@ pub struct HostTally<'a> {
     edges: FxHashMap<(Family<'a>, Traits<'a>), Vec<Edge>>,
     /// Each with its host's domain.
     incidents: Vec<(Incident<'a>, &'a str)>,
+    /// Each with its job and its trace.
+    switches: Vec<(u32, &'a str, SwitchHurt<'a>)>,
 }
 
 /// Where one of a job's ranges of hosts begins or ends: the host's number, the job, and whether it begins.
@@ -79,6 +82,7 @@ impl<'a> HostTally<'a> {
     /// Adds the losses in one trace to the job that was added last.
     pub fn add_part(&mut self, trace: &'a str, hosts: &JobHosts<'a>) {
         let (job, JobHosts { addition, is_outdated, .. }) = (self.jobs - 1, hosts);
+        self.switches.extend(hosts.switches.iter().map(|&hurt| (job, trace, hurt)));
         for (&hurt, domain, &onset) in izip!(&hosts.hurt, &addition.domains, &addition.onsets) {
             let (spot, is_outdated) = (hosts.spot(hurt.place.rank), *is_outdated);
             self.incidents.push((Incident { job, trace, hurt, spot, onset, is_outdated }, domain));
@@ -140,7 +144,8 @@ impl<'a> HostTally<'a> {
         let named = named.iter().map(|host| harm(host, || fleet.verdict(host)));
         let mut nodes = named.sorted_by_key(worst_first).collect_vec();
         let exclude = nodes.iter().filter(|it| it.excluded).map(|it| it.host.clone()).sorted();
-        let (answer, exclude) = (answer(self.jobs, &nodes), exclude.collect());
+        let switches = switches::harms(&self.switches);
+        let (answer, exclude) = (answer(self.jobs, &nodes, switches.first()), exclude.collect());
         let mut notes = Vec::from_iter((!numbered.is_empty()).then(|| {
             "Some traces only number their nodes. A number is another machine in each job, so those \
              are listed last and never excluded."
@@ -155,7 +160,7 @@ impl<'a> HostTally<'a> {
         }));
         let numbered = numbered.iter().map(|it| harm(it, || Err("it names no machine".into())));
         nodes.extend(numbered.sorted_by_key(worst_first));
-        Nodes { answer, jobs: self.jobs, nodes, exclude, notes }
+        Nodes { answer, jobs: self.jobs, nodes, switches, exclude, notes }
     }
 }
 
@@ -180,14 +185,28 @@ fn harm(host: &Host, verdict: impl FnOnce() -> Result<String, String>) -> HostHa
     }
 }
 
-fn answer(jobs: u32, named: &[HostHarm]) -> String {
+fn answer(jobs: u32, named: &[HostHarm], switch: Option<&SwitchHarm>) -> String {
     let (all, hosts) = (counted(jobs, "job"), counted(named.len() as u64, "host"));
-    match named.first() {
+    let of_network = switch.map(|SwitchHarm { switch, link_to, jobs_hurt, lost_ns, .. }| {
+        let link = link_to
+            .as_ref()
+            .map_or(String::new(), |other| format!("the link between {other} and "));
+        format!(
+            " In the network, {link}the switch {switch} did most: it held up {} by {}.",
+            counted(*jobs_hurt, "job"),
+            time(*lost_ns)
+        )
+    });
+    let of_hosts = match named.first() {
         None if jobs == 0 => "There is no job to judge hosts by.".to_owned(),
         None => format!("In {all}, no trace names its hosts."),
         Some(HostHarm { jobs_hurt: 0, .. }) => format!(
-            "In {all} on {hosts}, no stall, hang or slow rank was traced to a host. Hosts' links were not \
-             looked at: `ripplecast diff` against a sound run names slow ones."
+            "In {all} on {hosts}, no stall, hang or slow rank was traced to a host.{}",
+            match switch {
+                Some(_) => "",
+                None =>
+                    " Hosts' links were not looked at, unless a trace has a topology: `ripplecast diff` against a sound run names slow ones.",
+            }
         ),
         Some(worst) => format!(
             "In {all} on {hosts}, {} did most harm through stalls, hangs and slow ranks: it held up {} of \
@@ -197,7 +216,8 @@ fn answer(jobs: u32, named: &[HostHarm]) -> String {
             counted(worst.jobs_seen, "job"),
             time(worst.lost_ns)
         ),
-    }
+    };
+    of_hosts + &of_network.unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -218,7 +238,7 @@ mod tests {
             let (seen, traits) = lists(hosts.iter().map(|&host| (&*names[host as usize], true)));
             let (ranks, domains, onsets) = (hosts.len() as u32, vec![""], vec![None]);
             let addition = Addition { ranks, traits, domains, onsets, ..Addition::default() };
-            JobHosts { seen, hurt: Vec::from_iter(hurt), addition, is_outdated: false }.encode()
+            JobHosts { seen, hurt: Vec::from_iter(hurt), addition, ..JobHosts::default() }.encode()
         };
         let (jobs, mut tally) = (jobs.into_iter().map(encode).collect_vec(), HostTally::default());
         jobs.iter().for_each(|job| tally.add("t", JobHosts::decode(job).unwrap()));

@@ -1,7 +1,7 @@
 //! Gives a trace the topology that a request brings along.
 
 use ripplecast_api::{ApiError, TraceId};
-use ripplecast_control::{Caller, Command};
+use ripplecast_control::{Caller, Command, Trace};
 use ripplecast_trace::Topology;
 
 use crate::Server;
@@ -17,6 +17,11 @@ pub(crate) async fn check_protocol(server: &Server, deed: &str) -> Result<(), Ap
         return Err(refusal.cure("upgrade all servers first"));
     }
     Ok(())
+}
+
+/// That of a trace, if it has one.
+pub(crate) fn of(server: &Server, trace: &Trace) -> Option<Topology> {
+    Topology::read(&server.control.catalogue().topology_of(trace)?).ok()
 }
 
 /// Refuses it before the request makes anything.

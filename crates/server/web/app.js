@@ -6,6 +6,7 @@ import { button, fill, h, link } from './dom.js';
 import { errorNotice, keepInSight, lateNotice, rememberFocus, replace, SIGNED_OUT, whenLate } from './loading.js';
 import { clusterView } from './views/cluster.js';
 import { diffView } from './views/diff.js';
+import { layoutView } from './views/layout.js';
 import { nodesView } from './views/nodes.js';
 import { runView } from './views/run.js';
 import { runsView } from './views/runs.js';
@@ -21,6 +22,7 @@ const VIEWS = [
   [/^\/runs$/, runsView],
   [/^\/runs\/([^/]+)(?:\/(why|waits|profile|what-if))?$/, runView],
   [/^\/diff$/, diffView],
+  [/^\/layout$/, layoutView],
   [/^\/nodes$/, nodesView],
   [/^\/cluster$/, clusterView],
 ];
@@ -59,7 +61,7 @@ async function show(event) {
   leaving.abort();
   leaving = new AbortController();
   const [{ path, query }, { signal }] = [here(), leaving];
-  const section = `#${/^\/(runs|diff|nodes|cluster)/.exec(path)?.[0] ?? '/'}`;
+  const section = `#${/^\/(runs|diff|layout|nodes|cluster)/.exec(path)?.[0] ?? '/'}`;
   for (const tab of document.querySelectorAll('header nav a')) {
     tab.ariaCurrent = tab.getAttribute('href') === section ? 'page' : null;
   }

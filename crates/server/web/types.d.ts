@@ -89,6 +89,11 @@ interface DiffSide {
 interface DiffFinding extends Placed {
   cause: string; text: string; gain_ns: number; step_ns: number; replayed: boolean; scenario: string[] | null; old_scenario: string[] | null;
 }
+interface Layout {
+  run: string; answer: string; scenario: string[]; notes: string[];
+  components: { name: string; first_rank: number; ranks: number; recorded_ranks: number[]; compute_ns: number; calls_ns: number }[];
+  recordings: { trace: string; split: number[]; total_ns: number; replayed_ns: number }[];
+}
 interface StartUpDiff { old_ns: number; new_ns: number; text: string | null; regions: { region: string; old_ns: number; new_ns: number }[] }
 interface Diff { answer: string; start_up?: StartUpDiff | null; baseline: { label: string; recordings: { trace: string; change_percent: number }[] } | null; old: DiffSide; new: DiffSide; mean_step_change_ns: number; findings: DiffFinding[]; unexplained_ns: number; notes: string[] }
 
@@ -96,7 +101,8 @@ interface HostHarm {
   host: string; jobs_seen: number; jobs_hurt: number; lost_ns: number; excluded: boolean; reason: string | null;
   worst_jobs: { trace: string; lost_ns: number }[];
 }
-interface Nodes { answer: string; nodes: HostHarm[]; exclude: string[]; notes: string[] }
+interface SwitchHarm { switch: string; link_to: string | null; jobs_hurt: number; lost_ns: number; worst_jobs: HostHarm['worst_jobs'] }
+interface Nodes { answer: string; nodes: HostHarm[]; switches: SwitchHarm[]; exclude: string[]; notes: string[] }
 
 interface StepSpan { first_step: number; last_step: number; mean_step_ns: number }
 interface JobStatus {

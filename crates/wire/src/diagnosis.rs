@@ -69,6 +69,12 @@ pub struct Finding {
     pub nodes: Vec<NodeId>,
     /// The names of those nodes.
     pub hosts: Vec<String>,
+    /// If the trace has a topology, the switch that the slower messages have in common.
+    #[serde(default)]
+    pub switch: Option<String>,
+    /// If only one of its links is slow, the host or switch at the other end.
+    #[serde(default)]
+    pub link_to: Option<String>,
     /// The innermost region, and all the regions around it. Null unless the time lies in one.
     pub region: Option<String>,
     pub region_path: Option<String>,
@@ -155,6 +161,8 @@ impl Finding {
             ranks,
             nodes,
             hosts,
+            switch: None,
+            link_to: None,
             region: None,
             region_path: None,
             call_path: Vec::new(),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ripplecast_trace::{Nanos, NodeId, RankId, Step};
+use ripplecast_trace::{Nanos, NodeId, RankId, Step, TimedPath};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -90,6 +90,12 @@ pub struct DiffFinding {
     /// The nodes of those ranks in that run, ascending, and their names.
     pub nodes: Vec<NodeId>,
     pub hosts: Vec<String>,
+    /// If the trace has a topology, the switch that the slower messages have in common.
+    #[serde(default)]
+    pub switch: Option<String>,
+    /// If only one of its links is slow, the host or switch at the other end.
+    #[serde(default)]
+    pub link_to: Option<String>,
     /// The innermost region, and all the regions around it. Null unless the change lies in one.
     pub region: Option<String>,
     pub region_path: Option<String>,
@@ -223,6 +229,23 @@ pub struct FlightBounds {
     pub at_most_ns: Nanos,
     /// Those of the slowest pair took so long in the mean, where they blocked a call.
     pub at_least_ns: Nanos,
+}
+
+impl FlightBounds {
+    /// If they are messages between nodes, whose clocks may be off by so much. It has no usual time yet.
+    pub fn timed_path(&self, slack_ns: i64) -> Option<TimedPath> {
+        let is_wanted = self.class.kind == RouteKind::Message && !self.class.is_local;
+        Some(TimedPath {
+            ends: [
+                self.node,
+                self.peer_node.filter(|_| is_wanted && self.at_most_ns.0 < i64::MAX / 4)?,
+            ],
+            bytes: self.class.bytes,
+            at_least_ns: self.at_least_ns.0 - slack_ns,
+            at_most_ns: self.at_most_ns.0,
+            usual_ns: 0,
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

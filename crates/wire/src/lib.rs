@@ -9,6 +9,7 @@ mod doubt;
 mod evidence;
 mod hang;
 mod interval;
+mod layout;
 mod nodes;
 mod profile;
 mod removal;
@@ -28,7 +29,8 @@ pub use doubt::{Doubt, DoubtKind};
 pub use evidence::{Evidence, Outside, Reference, TimeSpent};
 pub use hang::{Hang, HangLink, RankPlace, RankState};
 pub use interval::{Interval, Intervals};
-pub use nodes::{HostHarm, HurtJob, Nodes, NodesQuery};
+pub use layout::{Layout, LayoutComponent, LayoutRange, LayoutRecording, LayoutRequest};
+pub use nodes::{HostHarm, HurtJob, Nodes, NodesQuery, SwitchHarm};
 pub use profile::{
     Activity, Profile, ProfileQuery, ProfiledFunction, ProfiledLine, RankThreads, SharedCores,
     StartUpChange, StartUpDiff, ThreadTime,

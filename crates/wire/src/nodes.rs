@@ -37,6 +37,18 @@ pub struct HostHarm {
     pub worst_jobs: Vec<HurtJob>,
 }
 
+/// A switch, or one of its links, that `diagnose` names in some jobs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SwitchHarm {
+    pub switch: String,
+    /// For a link, the host or switch at its other end.
+    pub link_to: Option<String>,
+    pub jobs_hurt: u32,
+    pub lost_ns: Nanos,
+    /// The five jobs that it cost most.
+    pub worst_jobs: Vec<HurtJob>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Nodes {
     /// The verdict in a sentence.
@@ -45,6 +57,9 @@ pub struct Nodes {
     pub jobs: u32,
     /// Every host of those jobs, by `lost_ns`, worst first. Nodes that have only numbers come last.
     pub nodes: Vec<HostHarm>,
+    /// Worst first. Only traces that have a topology can name any.
+    #[serde(default)]
+    pub switches: Vec<SwitchHarm>,
     /// The hosts to avoid, for Slurm's `--exclude`. Each hurt several jobs.
     pub exclude: Vec<String>,
     /// Sentences on what was left out.

@@ -13,6 +13,7 @@ pub mod diff;
 mod export;
 pub mod founding;
 mod labels;
+mod layout;
 mod nodes;
 mod pace;
 mod profile;
@@ -81,6 +82,7 @@ pub enum Command {
     Run(Box<run::Run>),
     Diagnose(diagnose::Diagnose),
     Advise(advise::Advise),
+    Layout(layout::Layout),
     Steps(steps::Steps),
     Stalls(why::Stalls),
     Why(why::Why),
@@ -141,6 +143,7 @@ impl Command {
             Self::Nodes(command) => command.execute(output),
             Self::Compare(command) => command.execute(output),
             Self::Advise(command) => command.execute(output),
+            Self::Layout(command) => command.execute(output),
             Self::Tolerance(command) => command.execute(output),
             Self::Export(command) => command.execute(output),
             Self::Report(command) => command.execute(output),

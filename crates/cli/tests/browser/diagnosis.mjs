@@ -149,6 +149,20 @@ test('a recording’s advice is the command line’s, and leads to its predictio
   assert.ok((await text((await openFile('advice.html')).getByRole('region', { name: 'Advice' }))).includes(first.assumes));
 });
 
+test('the layout of a coupled job leads to its prediction', async () => {
+  for (const ranks of [32, 64]) await command(`generate coupled --name coupled${ranks} --ranks ${ranks} --steps 6 --seed 1`);
+  const { answer, run } = await command('layout coupled32 coupled64 --ranks 48');
+  await open('/layout');
+  await page.getByLabel('Recordings').fill('coupled32, coupled64');
+  await page.getByLabel('Ranks').fill('48');
+  await page.getByRole('button', { name: 'Predict' }).click();
+  await page.getByRole('link', { name: 'See the prediction' }).waitFor();
+  assert.ok((await text(region('Components'))).includes(answer));
+  await page.getByRole('link', { name: 'See the prediction' }).click();
+  await region('Result').waitFor();
+  assert.equal(`${/run-\d+/.exec(page.url())}`, run);
+});
+
 test('a prediction’s report leads with its result', async () => {
   await command(`report ${(await command('run pair --slow-compute rank=4,by=10%')).run} --output pair.html`);
   assert.match(await text((await openFile('pair.html')).locator('section').first()), /ranks 3\.\.4 would take 5\.501 ms/);

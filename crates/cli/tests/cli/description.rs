@@ -62,6 +62,7 @@ fn real_requests_and_replies_fit_the_description() {
     std::fs::write(site.path("t.csv"), "rank,op,start_ns,end_ns,note\n0,compute,0,900,hello\n")
         .unwrap();
     site.text("import t.csv --name noted");
+    site.text("generate ocean --name wider --ranks 128 --steps 4");
     let (binary, mut python) = (site.command(""), Command::new("python3"));
     python.envs(binary.get_envs().filter_map(|(name, value)| Some((name, value?))));
     python.arg(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/check_replies.py"));

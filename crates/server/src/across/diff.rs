@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Query, State};
 use ripplecast_api::queries::{Diff, DiffQuery, GateVerdict, Network};
 use ripplecast_api::{ApiError, Label, RunId};
-use ripplecast_diff::{Comparison, Replays, Source, TraceSummary};
+use ripplecast_diff::{Comparison, Replays, SlowerParts, Source, TraceSummary};
 use ripplecast_trace::StepChoice;
 use tokio::try_join;
 
@@ -25,9 +25,10 @@ const BYTES_PER_CELL: u64 = 128;
 /// One of the two traces.
 pub(super) struct Side {
     /// None if its events have expired.
-    run: Option<RunId>,
-    source: Source,
+    pub run: Option<RunId>,
+    pub source: Source,
     pub summary: TraceSummary,
+    topology: Option<Arc<str>>,
 }
 
 /// The trace's name, given that or the id of its recording.
@@ -84,7 +85,7 @@ pub(super) async fn side(server: &Arc<Server>, by: &Caller, name: &str) -> Resul
     }
     let step_length = trace.step_length();
     let source = Source { trace: name, run: run.map(|run| run.to_string()), partial, step_length };
-    Ok(Side { run, source, summary })
+    Ok(Side { run, source, summary, topology: catalogue.topology_of(trace) })
 }
 
 /// Why one recording's steps are slower than another's.
@@ -134,13 +135,18 @@ async fn compare(
     let _holding = memory::hold(&server, Holder::Client, "this diff", bytes).await?;
     let (old, new) = try_join!(side(&server, &caller, &old), side(&server, &caller, &new))?;
     let (runs, sources) = ([old.run, new.run], [old.source, new.source]);
+    // Both ran on one cluster, as a rule.
+    let topologies = [old.topology.clone().or(new.topology.clone()), new.topology.or(old.topology)];
     let summaries = [old.summary, new.summary];
     let bytes = Comparison::bytes(&summaries);
     memory::check_fits(&server, "this diff", bytes)?;
     let memory = memory::reserve_within(&server, User::Other, bytes, QUESTION_WAIT).await?;
     let has_events = runs.map(|run| run.is_some());
-    let compare = move || Comparison::new(summaries).map(|it| (it.needs_networks(), it));
-    let (needs_networks, comparison) = server.compute(compare).await.map_err(|unlike| {
+    let compare = move || {
+        let cablings = [0, 1].map(|side| summaries[side].cabling(topologies[side].as_deref()));
+        Comparison::new(summaries).map(|it| (it.needs_networks(), it, cablings))
+    };
+    let (needs_networks, comparison, cablings) = server.compute(compare).await.map_err(|unlike| {
         let [old, new] = sources.each_ref().map(|source| &source.trace);
         ApiError::invalid(format!("{old} and {new} have no like steps: {unlike}")).cure(
             "give both the same loop with `ripplecast restep TRACE --name NAME` and --step-count or \
@@ -149,12 +155,15 @@ async fn compare(
     })?;
     let [old, new] = runs.map(|run| network(&server, run.filter(|_| needs_networks)));
     let networks = try_join!(old, new)?.into();
-    let plan = server.compute(move || comparison.plan(networks, has_events)).await;
+    let plan =
+        move || (SlowerParts::new(&networks, &cablings), comparison.plan(networks, has_events));
+    let (slower_parts, plan) = server.compute(plan).await;
     drop(memory);
     let [faster, slower] = plan.replays().map(|replays| gains_ns(&server, runs, replays));
     let gains_ns = try_join!(faster, slower)?.into();
     let mut diff =
         server.compute(move || plan.answer(&gains_ns, &sources, max_slowdown_percent)).await;
+    slower_parts.name_in(&mut diff);
     diff.start_up = super::start_up::diff(&server, runs, diff.old.total_ns).await?;
     if max_slowdown_percent.is_some() && diff.over_limit.is_none() {
         let said =

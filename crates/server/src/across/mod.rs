@@ -1,4 +1,4 @@
-//! Answers across traces: `diff` and `nodes`.
+//! Answers across traces: `diff`, `layout` and `nodes`.
 //!
 //! The server that is asked puts them together. All work on a run is an ordinary [question](questions) to
 //! it, so it goes to that run's holders, and outlives any of them.
@@ -6,6 +6,7 @@
 mod baseline;
 mod diff;
 mod fingerprint;
+mod layout;
 mod nodes;
 mod questions;
 mod start_up;
@@ -29,5 +30,8 @@ pub(crate) fn register(server: &Arc<Server>) {
 }
 
 pub(crate) fn routes() -> Routes {
-    Routes::new().routes(routes!(diff::diff)).routes(routes!(nodes::nodes))
+    Routes::new()
+        .routes(routes!(diff::diff))
+        .routes(routes!(layout::layout))
+        .routes(routes!(nodes::nodes))
 }

@@ -82,6 +82,9 @@ impl Question for DiagnosisQuery {
             (run, _, steps) => {
                 let mut diagnosis = run.diagnose_steps(steps)?;
                 run.add_shared_cores(opened, (&mut diagnosis, steps))?;
+                if let Some(topology) = crate::topology::of(&opened.server, &opened.trace) {
+                    run.name_switches(&mut diagnosis, &topology)?;
+                }
                 super::hang::lead(opened, diagnosis)
             }
         };

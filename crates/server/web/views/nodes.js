@@ -11,11 +11,19 @@ import { pager } from './steps.js';
 
 const HOSTS_A_PAGE = 50;
 
+/** @param {HostHarm['worst_jobs']} jobs */
+const jobLinks = (jobs) => jobs.map((job) => h('p', {}, link(traceAddress(job.trace), job.trace), ' ', faint(unbroken(time(job.lost_ns)))));
+
+/** @param {Nodes} reply */
+const switchesCard = ({ switches }) => switches.length > 0 && card('Switches and links, worst first', null,
+  table(['Switch', 'Link to', '>Time lost', '>Jobs hurt', 'Worst jobs'], switches.slice(0, HOSTS_A_PAGE).map((own) =>
+    [h('code', {}, own.switch), own.link_to && h('code', {}, own.link_to), time(own.lost_ns), count(own.jobs_hurt), jobLinks(own.worst_jobs)])));
+
 /** @param {HostHarm} harm */
 const row = ({ host, jobs_seen, jobs_hurt, lost_ns, excluded, reason, worst_jobs }) => [
   h('code', {}, host), time(lost_ns), `${count(jobs_hurt)} of ${count(jobs_seen)}`,
   [excluded && [badge('Avoid it.', 'alarm'), ' '], reason && capitalized(reason)],
-  worst_jobs.map((job) => h('p', {}, link(traceAddress(job.trace), job.trace), ' ', faint(unbroken(time(job.lost_ns))))),
+  jobLinks(worst_jobs),
 ];
 
 /** @param {Visit} visit @param {Nodes} reply */
@@ -42,6 +50,9 @@ export async function nodesView(visit) {
     h('h1', {}, 'Nodes'),
     form({ class: 'row' }, () => go(hereWith({ since: field.value.trim(), offset: null })),
       h('label', {}, 'Only jobs of the last', field), h('button', { id: 'show' }, 'Show')),
-    later(visit, 'Reading each job’s findings', async () => hostsCard(visit, await get(visit, 'nodes', { since }))),
+    later(visit, 'Reading each job’s findings', async () => {
+      const reply = await get(visit, 'nodes', { since });
+      return [hostsCard(visit, reply), switchesCard(reply)];
+    }, 'stack'),
   ];
 }

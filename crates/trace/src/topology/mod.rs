@@ -1,7 +1,10 @@
 //! The switches between a job's nodes, in the form of Slurm's `topology.conf`.
 
+mod suspects;
+
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use self::suspects::{SlowPart, TimedPath};
 use crate::{host, words};
 
 /// Host lists may name no more than this together.

@@ -1,0 +1,98 @@
+//! With a topology, `diagnose`, `diff` and `nodes` name a slow switch or link.
+
+use std::fmt::Write;
+use std::ops::Range;
+
+use serde_json::{Value, json};
+
+use crate::support::{Site, int};
+
+const HOSTS: usize = 16;
+const STEPS: Range<usize> = 0..40;
+const TOPOLOGY: &str = "SwitchName=s0 Nodes=n[0-3]\nSwitchName=s1 Nodes=n[4-7]\nSwitchName=s2 Nodes=n[8-11]\n\
+    SwitchName=s3 Nodes=n[12-15]\nSwitchName=top Switches=s[0-3]";
+
+/// Each host swaps messages with two on its switch and two on others. Those that `is_slow` take 300 us longer in some steps.
+fn import(site: &Site, name: &str, steps: Range<usize>, is_slow: impl Fn(usize, usize) -> bool) {
+    let (mut rows, mut clocks_ns) = (vec![String::new(); HOSTS], [0; HOSTS]);
+    for (step, bit) in STEPS.flat_map(|step| [1, 2, 4, 8].map(|bit| (step, bit))) {
+        let work_ns = |rank: usize| 500_000 + (rank * 31 + step * 17 + bit + name.len()) % 13 * 100;
+        let sent_ns: [usize; HOSTS] = std::array::from_fn(|rank| clocks_ns[rank] + work_ns(rank));
+        for (rank, rows) in rows.iter_mut().enumerate() {
+            let peer = rank ^ bit;
+            let is_slow = steps.contains(&step) && (is_slow(rank, peer) || is_slow(peer, rank));
+            let arrival_ns = sent_ns[peer] + 5_000 + 300_000 * usize::from(is_slow);
+            let mut row = |op: &str, region: &str, to_ns: usize| {
+                let from_ns = std::mem::replace(&mut clocks_ns[rank], to_ns);
+                let message = if op == "compute" { ",".into() } else { format!("{peer},64") };
+                writeln!(rows, "{rank},n{rank},{step},{op},{region},{from_ns},{to_ns},{message}")
+                    .unwrap();
+            };
+            row("compute", "work", sent_ns[rank]);
+            row("send", "halo", sent_ns[rank] + 200);
+            row("recv", "halo", arrival_ns.max(sent_ns[rank] + 400));
+        }
+    }
+    let table = format!("rank,node,step,op,region,start_ns,end_ns,peer,bytes\n{}", rows.concat());
+    std::fs::write(site.path("t.csv"), table).unwrap();
+    std::fs::write(site.path("topology.conf"), TOPOLOGY).unwrap();
+    site.json(&format!("import t.csv --name {name} --topology topology.conf"));
+}
+
+/// The parts that an answer's findings name, each once.
+fn named(reply: &Value) -> Vec<Value> {
+    let findings =
+        reply["findings"].as_array().unwrap().iter().filter(|it| !it["switch"].is_null());
+    let mut all = Vec::from_iter(findings.map(|it| json!([it["switch"], it["link_to"]])));
+    all.dedup();
+    all
+}
+
+#[test]
+fn a_slow_switch_uplink_or_cable_is_named() {
+    let site = Site::embedded();
+    import(&site, "sound", 0..0, |_, _| false);
+    assert!(!site.text("diagnose sound").contains("switch"));
+    type Fault = (&'static str, Range<usize>, fn(usize, usize) -> bool, Value);
+    let faults: [Fault; 5] = [
+        ("leaf", STEPS, |one, _| one / 4 == 1, json!(["s1", null])),
+        ("spell", 10..25, |one, _| one / 4 == 1, json!(["s1", null])),
+        ("uplink", STEPS, |one, other| one / 4 == 2 && other / 4 != 2, json!(["top", "s2"])),
+        ("a-cable", STEPS, |one, _| one == 13, json!(["s3", "n13"])),
+        ("the-spine", 10..25, |one, other| one / 4 != other / 4, json!(["top", null])),
+    ];
+    for (name, steps, is_slow, part) in faults {
+        let lasts = steps == STEPS;
+        import(&site, name, steps, is_slow);
+        let diagnosis = site.json(&format!("diagnose {name}"));
+        assert_eq!(named(&diagnosis), std::slice::from_ref(&part), "{name}: {diagnosis}");
+        for pair in [format!("sound {name}"), format!("{name} sound")].iter().filter(|_| lasts) {
+            let diff = site.json(&format!("diff {pair}"));
+            assert_eq!(named(&diff), std::slice::from_ref(&part), "{pair}: {diff}");
+        }
+    }
+    let nodes = site.json("nodes");
+    let leaf =
+        nodes["switches"].as_array().unwrap().iter().find(|it| it["switch"] == "s1").unwrap();
+    assert_eq!(
+        (int(&leaf["jobs_hurt"]), &leaf["worst_jobs"][0]["trace"]),
+        (2, &json!("leaf")),
+        "{nodes}"
+    );
+    assert_eq!(nodes["switches"].as_array().unwrap().len(), 4, "{nodes}");
+}
+
+#[test]
+fn a_slower_network_names_no_switch() {
+    let site = Site::embedded();
+    import(&site, "sound", 0..0, |_, _| false);
+    import(&site, "all", 10..25, |_, _| true);
+    for question in ["diagnose all", "diff sound all"] {
+        let reply = site.json(question);
+        assert!(named(&reply).is_empty(), "{reply}");
+        assert!(
+            reply["findings"][0]["kind"] == "communication"
+                && !reply["notes"].to_string().contains("switch")
+        );
+    }
+}

@@ -1,0 +1,94 @@
+//! Drives a `layout`. Its search replays the first recording without publishing runs, but for the split that it chooses.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use ripplecast_api::queries::{Layout, LayoutRequest, Reply};
+use ripplecast_api::{ApiError, RunId, RunRequest, Scenario};
+use ripplecast_diff::{LayoutSearch, Recording};
+
+use super::diff::{side, side_bytes};
+use super::questions::{Price, ask};
+use crate::auth::{Auth, Caller};
+use crate::http::{Answer, describe, ended};
+use crate::memory::{self, Holder};
+use crate::{Server, run};
+
+const MOST_RECORDINGS: usize = 32;
+
+/// The best split of ranks among a coupled job's components, from recordings with other splits.
+///
+/// It waits for some replays of the first recording.
+#[utoipa::path(
+    post, path = "/v1/layout", tag = "runs", request_body = LayoutRequest,
+    responses((status = OK, description = "The split, with the run that predicts it", body = Reply<Layout>))
+)]
+pub(super) async fn layout(
+    State(server): State<Arc<Server>>,
+    Auth(caller): Auth,
+    Json(LayoutRequest { traces, ranks, split }): Json<LayoutRequest>,
+) -> Answer<Reply<Layout>> {
+    caller.may_read()?;
+    if traces.len() > MOST_RECORDINGS {
+        return Err(ApiError::invalid(format!("the limit is {MOST_RECORDINGS} recordings")).into());
+    }
+    let (mut recordings, mut first) = (Vec::new(), None);
+    for name in &traces {
+        let bytes = memory::guess_bytes(&server, side_bytes(&server, &caller, name).await?);
+        let _holding = memory::hold(&server, Holder::Client, "this layout", bytes).await?;
+        let own = side(&server, &caller, name).await?;
+        first.get_or_insert((own.run, own.source.clone()));
+        let recording =
+            server.compute(move || Recording::new(own.source.trace, &own.summary)).await;
+        recordings.push(recording.map_err(ApiError::invalid)?);
+    }
+    let search = server.compute(move || LayoutSearch::new(recordings, ranks, split)).await;
+    let (mut search, (recorded, source)) =
+        (search.map_err(ApiError::invalid)?, first.expect("it has a recording"));
+    let recorded = recorded.ok_or_else(|| {
+        ApiError::conflict(format!(
+            "the events of {} have expired, and the first trace is replayed",
+            source.trace
+        ))
+        .cure("name one that has its events first")
+    })?;
+    while let Some(replays) = search.replays() {
+        let gains_ns = match replays.is_empty() {
+            true => Vec::new(),
+            false => ask(&server, recorded, Price::of(&replays)).await?.gains_ns,
+        };
+        search = server
+            .compute(move || {
+                search.add(&gains_ns);
+                search
+            })
+            .await;
+    }
+    let run = publish(&server, &caller, &source.trace, search.chosen()).await?;
+    let info = describe::run(&server, &server.control.catalogue(), run).await?;
+    let Some(summary) = info.summary else {
+        return Err(info
+            .error
+            .unwrap_or_else(|| ApiError::conflict(format!("{run} was cancelled")))
+            .into());
+    };
+    let body = search.answer(summary.range.map(|range| range.total_ns));
+    Ok(Json(Reply { run, trace: source.trace, partial: source.partial, body }))
+}
+
+async fn publish(
+    server: &Arc<Server>,
+    caller: &Caller,
+    trace: &str,
+    scenario: Scenario,
+) -> Result<RunId, ApiError> {
+    let (catalogue, request) = (
+        server.control.catalogue(),
+        RunRequest { trace: trace.into(), scenario, ..RunRequest::default() },
+    );
+    let run =
+        run::submit(server, caller.clone(), catalogue.find_trace(caller, trace)?, request).await?;
+    ended(server, run).await?;
+    Ok(run)
+}
