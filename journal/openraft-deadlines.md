@@ -11,3 +11,13 @@ Openraft gives each call a `soft_ttl`, and we ignored it. For appends and heartb
 Heartbeats and trial votes wait for no disk, so they are their own keepalive, and keep its limit of 2 s. A snapshot ends at its `soft_ttl`, which is configured to the 30 s that it had.
 
 `install_snapshot` published the catalogue before the snapshot was durable. It now decodes, commits and then publishes. `raft/conformance.rs` tests that on a full disk, and runs openraft's storage suite.
+
+## What we rely on beyond its documentation
+
+So the version is pinned. These tests of `crates/control` use each behaviour, and must pass with any other.
+
+| Behaviour of 0.10.2 | Test |
+|---|---|
+| It does not cut off a call that outlasts `hard_ttl` | `slow_disks_and_slow_links_still_elect_and_finish` |
+| It ignores the log id in a heartbeat's reply, so one may be answered while Raft waits for the disk | `a_voter_of_three_whose_write_is_only_slow_…` |
+| It accepts a snapshot's acknowledgement for a vacant seat | `a_vacant_seat_goes_to_a_server_that_stores_the_log_…` |
