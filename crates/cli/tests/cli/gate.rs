@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 
+use crate::private::User;
 use crate::support::{Site, int};
 
 const JOB: &str = "generate ocean --ranks 16 --steps 30";
@@ -48,6 +49,14 @@ fn a_baseline_knows_the_scatter_of_its_jobs_and_counts_each_once() {
     let (code, slower) = gate(&site, "slower");
     assert_eq!((code, &slower["verdict"]), (Some(3), &json!("slower")));
     assert_eq!(slower["findings"][0]["cause"], "compute");
+
+    let owner = User::new(&site, "--user ana --group sea");
+    let stranger = User::new(&site, "--user bo --group air");
+    owner.json(&format!("{JOB} --name hidden --seed 2 --label branch=own"));
+    stranger.json(&format!("{JOB} --name own --seed 3"));
+    let query = [("baseline", "branch=own"), ("new", "own")];
+    let refusal = stranger.client().get::<Value>("/v1/diff", &query).unwrap_err().to_string();
+    assert!(refusal.contains("no other recording") && !refusal.contains("hidden"), "{refusal}");
     assert!(
         site.command("diff --baseline branch=main main0 same").output().unwrap().status.code()
             == Some(2)

@@ -94,7 +94,9 @@ pub fn calls(client: &Client, own: &Value) -> Vec<Call> {
             };
             for it in operation["parameters"].as_array().into_iter().flatten() {
                 if let Some(place @ ("path" | "query")) = it["in"].as_str() {
-                    add(place, it["name"].as_str().unwrap(), &it["schema"], it["required"] == true);
+                    // A diff needs this or a baseline.
+                    let is_required = it["required"] == true || it["name"] == "old";
+                    add(place, it["name"].as_str().unwrap(), &it["schema"], is_required);
                 }
             }
             let body = &operation["requestBody"]["content"]["application/json"]["schema"];
