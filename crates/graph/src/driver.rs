@@ -172,6 +172,7 @@ pub async fn build(workers: &mut impl Workers, input: &Input) -> Result<Built, B
     };
     let window_calls =
         input.tuning.window_events.unwrap_or_else(|| window_calls(&survey, 1)).max(1);
+    let window_calls = windows::WindowCalls::new(window_calls, input.accepted);
     findings.read(&survey);
     spec.reading.library = spec.reading.library.as_set_up(&survey);
     let plan = move || {

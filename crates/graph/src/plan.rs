@@ -14,13 +14,14 @@ use crate::forward::Layout;
 use crate::habits::Habits;
 use crate::recipe::{Communicator, member_hash};
 use crate::survey::RankSurvey;
+use crate::windows::{Division, WindowCalls};
 use crate::{Recipe, Survey, SurveySpec, shards, steps, windows};
 
 /// `sampled` has the samples.
 pub(crate) fn recipe(
     mut spec: SurveySpec,
     (survey, sampled): (&Survey, &Survey),
-    window_calls: u64,
+    window_calls: WindowCalls,
     layout: Option<&Layout>,
 ) -> Recipe {
     let present = survey.ranks.iter().filter(|rank| rank.events > 0);
@@ -30,8 +31,6 @@ pub(crate) fn recipe(
     let calls = survey.ranks.iter().map(|rank| rank.calls).sum();
     let halves = survey.ranks.iter().map(|rank| rank.halves).sum();
     let posted = survey.ranks.iter().map(|rank| u64::from(rank.most_let_go)).sum();
-    let window_bytes = windows::window_bytes(spec.reading.ranks, window_calls, calls, halves)
-        + windows::carried_bytes(posted);
     let (nodes, rank_node) = nodes(&survey.ranks);
     let in_order = survey.regions_in_order();
     let regions = in_order.iter().map(|(_, key)| RegionInfo {
@@ -39,8 +38,10 @@ pub(crate) fn recipe(
         has_compute: survey.regions[key].has_compute,
     });
     let fixed_calls = windows::fixed_calls(spec.reading.ranks, layout.map_or(calls, |it| it.calls));
-    let (meeting_comm, mut boundaries) =
-        windows::boundaries(survey, spec.mark_calls, (window_calls, fixed_calls));
+    let Division { meeting_comm, mut boundaries, large_calls } =
+        windows::divide(survey, spec.mark_calls, window_calls, fixed_calls);
+    let window_bytes = windows::window_bytes(spec.reading.ranks, large_calls, calls, halves)
+        + windows::carried_bytes(posted);
     let warm_up_windows = windows::warm_up_windows(&sampled.samples, &boundaries);
     boundaries.iter_mut().for_each(|boundary| boundary.time_ns -= origin_ns);
     let communicators = communicators(survey, &rank_node);

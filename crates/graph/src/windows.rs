@@ -5,12 +5,15 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Accepted;
 use crate::read::Role;
 use crate::survey::{Lull, Meeting, Sample, Survey};
 
 pub(crate) const RANK_CALLS: u64 = 76;
 /// Bounds the memory that building one window takes. A half takes about twice as much as a call.
 const MAX_WINDOW_WEIGHT: u64 = 9_000_000;
+/// Only that limit, or a job of about 30,000 ranks, gives windows of so many calls.
+const LIMITED_CALLS: u64 = 1 << 21;
 /// Measured, with a block of slices and templates: for each unit of a window's weight, and for each rank.
 const WEIGHT_BYTES: u64 = 84;
 pub(crate) const RANK_BYTES: u64 = 1024;
@@ -95,12 +98,37 @@ fn fixed_cuts<'a>(
     fixed
 }
 
-/// The communicator of the meetings, and the end of every window but the last.
-pub(crate) fn boundaries(
+/// How many calls a window should have, and how many it may have if it then ends at a fixed cut.
+#[derive(Clone, Copy)]
+pub(crate) struct WindowCalls {
+    target: u64,
+    reach: u64,
+}
+
+impl WindowCalls {
+    /// Where memory limits windows, a step would often become a full one and a rest. No template serves either,
+    /// so they reach further. But what an earlier release has `accepted` must still fit its servers.
+    pub fn new(target: u64, accepted: Accepted) -> Self {
+        let is_limited = target >= LIMITED_CALLS && accepted == Accepted::Nothing;
+        Self { target, reach: if is_limited { target * 3 / 2 } else { target * 5 / 4 } }
+    }
+}
+
+/// Where windows end.
+pub(crate) struct Division {
+    pub meeting_comm: u64,
+    /// For every window but the last.
+    pub boundaries: Vec<Boundary>,
+    /// What to reckon with for a window's memory.
+    pub large_calls: u64,
+}
+
+pub(crate) fn divide(
     survey: &Survey,
     mark_calls: u64,
-    (target, fixed_calls): (u64, u64),
-) -> (u64, Vec<Boundary>) {
+    WindowCalls { target, reach }: WindowCalls,
+    fixed_calls: u64,
+) -> Division {
     let is_quiet = |meeting: &Meeting| meeting.balance == 0;
     let world = (survey.meetings.iter())
         .max_by_key(|(_, meetings)| meetings.iter().filter(|meeting| is_quiet(meeting)).count());
@@ -112,6 +140,7 @@ pub(crate) fn boundaries(
     let marks = &survey.marks;
 
     let mut boundaries = Vec::<Boundary>::new();
+    let mut large_calls = target;
     let (mut done, mut last_time_ns, mut free_ns) = (0, i64::MIN, i64::MIN);
     let mut fixed = fixed_cuts(survey, (mark_calls, fixed_calls), meetings).into_iter().peekable();
     while calls.saturating_sub(done) > target + target / 4 || fixed.peek().is_some() {
@@ -141,9 +170,12 @@ pub(crate) fn boundaries(
         if let Some(&due) = fixed.peek() {
             let before = marks.partition_point(|&mark_ns| mark_ns < due.first_entry_ns);
             mark = mark.min(before.saturating_sub(1));
-            if due.calls_before <= done + target * 5 / 4 || chosen.is_none() && before <= first_free
-            {
+            let calls = due.calls_before.saturating_sub(done);
+            if calls <= reach || chosen.is_none() && before <= first_free {
                 chosen = Some(due);
+            }
+            if (target * 5 / 4 + 1..=reach).contains(&calls) {
+                large_calls = large_calls.max(calls);
             }
         }
         if let Some(meeting) = chosen {
@@ -169,7 +201,7 @@ pub(crate) fn boundaries(
         boundaries.push(Boundary { time_ns, meeting: None, quiet: false, fixed: false });
         (done, last_time_ns, free_ns) = (calls_before, time_ns, time_ns);
     }
-    (comm, boundaries)
+    Division { meeting_comm: comm, boundaries, large_calls }
 }
 
 /// One more than the windows that nearly any sampled message or collective stays open across.
@@ -221,5 +253,43 @@ mod tests {
         let meetings = [&meeting(5, 2), &meeting(6, 60), &meeting(8, 70), &meeting(9, 2)];
         let fixed = fixed_cuts(&survey, (64, fixed_calls(1, 1 << 20)), &meetings);
         assert_eq!(Vec::from_iter(fixed.iter().map(|it| it.number)), [5, 6, 9]);
+    }
+
+    #[test]
+    fn a_wide_jobs_steps_stay_whole_unless_an_earlier_release_has_divided_them() {
+        const TARGET: u64 = 3 << 20;
+        let (step_calls, mark_calls) = (TARGET * 7 / 5, TARGET / 64);
+        let meeting = |number: u32| {
+            let calls_before = u64::from(number) * step_calls;
+            let ns = (calls_before / mark_calls) as i64;
+            Meeting {
+                number,
+                kind: Collective::Barrier,
+                bytes: 0,
+                first_entry_ns: ns,
+                last_entry_ns: ns,
+                first_exit_ns: ns,
+                last_exit_ns: ns,
+                binds: true,
+                balance: 0,
+                calls_before,
+            }
+        };
+        let survey = Survey {
+            ranks: vec![RankSurvey {
+                calls: 10 * step_calls + TARGET / 2,
+                ..RankSurvey::default()
+            }],
+            marks: (0..1000).collect(),
+            meetings: [(0, (1..=10).map(meeting).collect())].into(),
+            ..Survey::default()
+        };
+        let divided = |accepted| {
+            let own = divide(&survey, mark_calls, WindowCalls::new(TARGET, accepted), TARGET);
+            let fixed = own.boundaries.iter().filter(|boundary| boundary.fixed).count();
+            (own.boundaries.len(), fixed, own.large_calls)
+        };
+        assert_eq!(divided(Accepted::Nothing), (10, 10, step_calls));
+        assert_eq!(divided(Accepted::Whole), (20, 10, TARGET));
     }
 }

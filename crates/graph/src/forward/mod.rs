@@ -21,6 +21,7 @@ use self::timeline::Ends;
 use crate::health::Findings;
 use crate::recipe::Reuse;
 use crate::steps::Rule;
+use crate::windows::WindowCalls;
 use crate::{
     BLOCK_WINDOWS, BuildError, Built, CheckpointId, Input, Partners, Recipe, Survey, SurveySpec,
     Workers,
@@ -182,7 +183,7 @@ impl<W: Workers> Try<'_, W> {
     }
 
     async fn make_tiles(self, surveyed: Surveyed) -> Result<Built, Stop> {
-        let Self { workers, earlier, lead_ins, layouts, .. } = self;
+        let Self { workers, input, earlier, lead_ins, layouts } = self;
         let Surveyed { layout, mut spec, mut survey, mut findings, saved, samples, .. } = surveyed;
         findings.read(&survey);
         let (ends, regions) = (Ends::of(&survey, &spec.reading), survey.regions_in_order());
@@ -200,10 +201,10 @@ impl<W: Workers> Try<'_, W> {
         survey.holding.adopt_evidence(&sampled.1);
         spec.reading.library = spec.reading.library.as_set_up(&survey);
         spec.mark_calls = layout.spec.mark_calls;
-        let own = layout.clone();
+        let (own, calls) = (layout.clone(), WindowCalls::new(layout.window_calls, input.accepted));
         let plan = move || {
             let surveys = (&survey, samples.as_ref().unwrap_or(&survey));
-            (plan::recipe(spec, surveys, own.window_calls, Some(&own)), survey.collectives, samples)
+            (plan::recipe(spec, surveys, calls, Some(&own)), survey.collectives, samples)
         };
         let (mut recipe, collectives, samples) = workers.compute(plan).await;
 
