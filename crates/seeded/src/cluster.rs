@@ -53,6 +53,8 @@ pub struct Settings {
     pub server_events: Option<u64>,
     /// Lowered, a small trace's slices take no proxy in a large cluster.
     pub pair_events: Option<u64>,
+    /// Lowered, a small trace's build leaves its copies for later.
+    pub large_build_events: Option<u64>,
     /// Lowered, a small trace has windows for many servers.
     pub window_rank_calls: Option<u64>,
     /// Lowered, a small trace is built forward.
@@ -140,6 +142,8 @@ impl Cluster {
             server_events: server_events.unwrap_or(defaults.server_events),
             window_rank_calls,
             pair_events: self.settings.pair_events.unwrap_or(defaults.pair_events),
+            large_build_events: (self.settings.large_build_events)
+                .unwrap_or(defaults.large_build_events),
             lead_in_ns: self.settings.lead_in_ns,
             unloads_eagerly: self.settings.unloads || defaults.unloads_eagerly,
             delay: Duration::ZERO,

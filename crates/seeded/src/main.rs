@@ -109,6 +109,8 @@ enum Check {
     Outage,
     /// A build whose slices take no proxy gives the same graph through a machine's fault
     Slices,
+    /// So does a large build, whose slices come in long spans and whose tiles have one copy
+    LargeBuild,
     /// If that tenth has most voters or all copies of some tiles, a run says so, and ends right afterwards
     Stoppage,
     /// A lost machine's tiles are copied again, also by servers that have restarted since
@@ -299,6 +301,7 @@ impl Cli {
                 snapshots::run(snapshots::forward_settings(&mut rng, servers), &history, rng)?
             }
             Check::Slices => scale::slices(scale::settings(servers), &history, rng)?,
+            Check::LargeBuild => scale::large_build(scale::settings(servers), &history, rng)?,
             Check::Stoppage => {
                 scale::stoppage(scale::settings(servers.or(Some(30))), &history, seed, rng)?
             }

@@ -116,6 +116,7 @@ pub fn settings(rng: &mut Rng, servers: Option<usize>) -> Settings {
         team_size,
         server_events,
         pair_events: None,
+        large_build_events: None,
         window_rank_calls: None,
         lead_in_ns: None,
         has_rolls: false,

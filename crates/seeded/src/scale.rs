@@ -130,6 +130,32 @@ impl Site {
         Ok((digests, usual))
     }
 
+    /// Builds a trace calmly and then with a fault, and gives the time that this has cost.
+    fn build_through_fault(&mut self, spec: &Spec, mut rng: Rng) -> anyhow::Result<Duration> {
+        use Fault::{CutPair, Destroy, Isolate, Pause, SlowDisk, SlowLink};
+        kernel::set_slowdown(WIDE_SLOWDOWN);
+        let (servers, usual) = (self.cluster.all().len(), self.build("calm", spec));
+        let built = Instant::now();
+        self.note_traffic(&format!("a build of {usual:.2?}"));
+        ensure!(self.most_peers > servers * 3 / 4, "proxies were used: {}", self.said);
+        let client = Client::new(&client::config(0..CONTACTS))?;
+        client.wait_for_trace("calm", |_| {})?;
+        let with_run = usual + built.elapsed();
+        let (_, expected) = simulate(&client, "calm", JITTER)?;
+
+        self.user.send("hit", spec, true);
+        let begun = Instant::now();
+        sleep(usual.mul_f64(0.4 + rng.f64() / 2.));
+        let fault = [Destroy, Pause, Isolate, CutPair, SlowLink, SlowDisk][rng.usize(..6)];
+        fault.inject(&mut self.cluster, rng.usize(CONTACTS..servers), &mut rng);
+        client.wait_for_trace("hit", |_| {})?;
+        let took = begun.elapsed();
+        ensure!(simulate(&client, "hit", JITTER)?.1 == expected, "{fault:?} changed the graph");
+        self.said += &format!("\n  with {fault:?}, {took:.2?} to the end of the first run");
+        self.said += &format!(", for {with_run:.2?}");
+        Ok(took.saturating_sub(with_run))
+    }
+
     /// Of the servers without a vote, since the last look.
     fn note_traffic(&mut self, of: &str) {
         let mut all = network::take_traffic();
@@ -227,25 +253,23 @@ pub fn growth(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyho
 
 /// Every builder asks every slicer itself, and one machine has a lasting fault after the survey.
 pub fn slices(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyhow::Result<String> {
-    use Fault::{CutPair, Destroy, Isolate, Pause, SlowDisk, SlowLink};
     let mut site = Site::start(Settings { pair_events: Some(0), ..settings }, history, &mut rng)?;
-    kernel::set_slowdown(WIDE_SLOWDOWN);
-    let usual = site.build("calm", &site.wide());
-    site.note_traffic(&format!("a build of {usual:.2?}"));
-    ensure!(site.most_peers > settings.servers * 3 / 4, "proxies were used: {}", site.said);
-    let client = Client::new(&client::config(0..CONTACTS))?;
-    client.wait_for_trace("calm", |_| {})?;
-    let (_, expected) = simulate(&client, "calm", JITTER)?;
+    site.build_through_fault(&site.wide(), rng)?;
+    Ok(site.said)
+}
 
-    site.user.send("hit", &site.wide(), true);
-    let begun = Instant::now();
-    sleep(usual.mul_f64(0.4 + rng.f64() / 2.));
-    let fault = [Destroy, Pause, Isolate, CutPair, SlowLink, SlowDisk][rng.usize(..6)];
-    fault.inject(&mut site.cluster, rng.usize(CONTACTS..settings.servers), &mut rng);
-    client.wait_for_trace("hit", |_| {})?;
-    let took = begun.elapsed();
-    ensure!(simulate(&client, "hit", JITTER)?.1 == expected, "{fault:?} changed the graph");
-    Ok(format!("{}\n  with {fault:?}, {took:.2?} to the end of the first run", site.said))
+/// The same with the hour's many windows for each server, of which at first only its builder has the tiles.
+pub fn large_build(
+    settings: Settings,
+    history: &Arc<History>,
+    mut rng: Rng,
+) -> anyhow::Result<String> {
+    let settings = Settings { pair_events: Some(0), large_build_events: Some(0), ..settings };
+    let mut site =
+        Site::start(Settings { window_rank_calls: Some(8), ..settings }, history, &mut rng)?;
+    let lost = site.build_through_fault(&Spec { steps: 1000, ..site.wide() }, rng)?;
+    ensure!(lost <= MOST_LOST, "{}", site.said);
+    Ok(site.said)
 }
 
 /// Only here does a control thread's work take time, as on a real voter.

@@ -114,6 +114,11 @@ fn slices_that_take_no_proxy_give_the_same_graph_through_a_fault() {
 }
 
 #[test]
+fn a_large_build_gives_the_same_graph_through_a_fault_and_loses_at_most_two_seconds() {
+    run(&["large-build", "0..2"]);
+}
+
+#[test]
 fn a_cluster_triples_under_load_with_no_election_and_no_copy_moved() {
     run(&["growth", "0", "--servers", "30"]);
 }

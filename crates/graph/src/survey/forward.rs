@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::lulls::Turns;
 use super::rank::{Shared, Surveyor};
-use super::{Survey, SurveySpec};
+use super::{RankSurvey, Survey, SurveySpec};
 use crate::read::{Counter, Reader, Role, Route, SPARSE, Source};
 use crate::{BuildError, Chunks};
 
@@ -159,8 +159,14 @@ impl Survey {
         let mut meetings = self.meetings.clone();
         meetings.values_mut().for_each(|list| list.retain(|it| it.last_exit_ns < until_ns));
         meetings.retain(|_, list| !list.is_empty());
+        let without_pace = |rank: &mut RankSurvey| {
+            let pace = std::mem::take(&mut rank.pace);
+            let copy = rank.clone();
+            rank.pace = pace;
+            copy
+        };
         Self {
-            ranks: self.ranks.clone(),
+            ranks: self.ranks.iter_mut().map(without_pace).collect(),
             collectives: collectives.collect(),
             holding: self.holding.take_evidence(until_ns),
             unsampled_from_ns: self.unsampled_from_ns,

@@ -490,7 +490,10 @@ impl<'a> Surveyor<'a> {
         self.rank.peers.shrink_to_fit();
         self.rank.pace =
             self.meter.finish(self.end_ns, &self.found.steps, &mut self.found.step_lists);
-        if self.spec.forward.is_none() {
+        if self.spec.is_of_lead_in() {
+            // They would be half of what the leader has to collect, and decide nothing there.
+            (self.rank.pace, self.rank.links) = Default::default();
+        } else if self.spec.forward.is_none() {
             self.rank.pace.forget_early_steps();
         }
         clock::thin(&mut self.rank.clock, self.spec.reading.was_accepted);

@@ -80,9 +80,9 @@ pub(super) fn groups(
 /// Consecutive windows, and the server of the seat that is to build them.
 pub(super) type Run = (Range<u32>, ServerId);
 
-/// Gives each of some seats as many windows.
-pub(super) fn evenly(windows: Range<u32>, seats: &[ServerId]) -> Vec<Run> {
-    let count = seats.len().min(windows.len().div_ceil(2));
+/// Gives each of some seats as many windows, and about `fewest` at least.
+pub(super) fn evenly(windows: Range<u32>, seats: &[ServerId], fewest: usize) -> Vec<Run> {
+    let count = seats.len().min(windows.len().div_ceil(fewest));
     let run = |index| {
         let Range { start, end } = share(windows.len() as u32, count, index);
         (windows.start + start..windows.start + end, seats[index * seats.len() / count])
@@ -98,7 +98,7 @@ pub(super) fn as_held(placement: &Placement, seats: &[ServerId]) -> Option<Vec<R
         let holder = rows[0].main_holder().filter(|&holder| seen.insert(holder))?;
         let own = Vec::from_iter(seats.iter().copied().filter(|&seat| seat == holder));
         let windows = rows[0].windows.start..rows[rows.len() - 1].windows.end;
-        runs.extend(evenly(windows, Some(&own).filter(|own| !own.is_empty())?));
+        runs.extend(evenly(windows, Some(&own).filter(|own| !own.is_empty())?, 2));
     }
     seats.iter().all(|seat| seen.contains(seat)).then_some(runs)
 }
@@ -126,7 +126,7 @@ mod tests {
     fn every_window_is_in_one_task_and_every_seat_begins_one() {
         for (total, seats) in [(1, 3), (5, 1), (17, 4), (8500, 300), (8500, 1000), (900, 2)] {
             let (tasks, firsts) =
-                windows(&evenly(0..total, &Vec::from_iter((0..seats).map(ServerId))));
+                windows(&evenly(0..total, &Vec::from_iter((0..seats).map(ServerId)), 2));
             assert!(tasks.iter().cloned().flatten().eq(0..total));
             assert!(firsts.iter().all(|(first, _)| tasks.iter().any(|it| it.start == *first)));
             assert!(

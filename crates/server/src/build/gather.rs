@@ -100,8 +100,9 @@ impl Sliced {
         groups
     }
 
-    pub fn slicer_count(&self) -> usize {
-        BTreeSet::from_iter(&*self.slicers).len()
+    /// Each once.
+    pub fn slicers(&self) -> Vec<ServerId> {
+        BTreeSet::from_iter(self.slicers.iter().copied()).into_iter().collect()
     }
 
     /// Each group's slices of some windows. With `turns`, no proxy is used, and each call takes one.

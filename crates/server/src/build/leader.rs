@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use ripplecast_api::{ApiError, Finding, Health, TraceId, TraceSummary};
 use ripplecast_control::{Attempt, Finished, Member};
@@ -36,6 +37,8 @@ use crate::{Server, upgrade};
 
 /// Surveys that could not be collected are made again so often at most.
 const MAX_COLLECTIONS: usize = 6;
+/// The surveys of so many ranks take the leader a while, so it collects most of them while the last are made.
+const EARLY_COLLECTION_RANKS: u32 = 8192;
 /// Less work than this is not worth another server.
 pub(crate) const SERVER_EVENTS: u64 = 250_000;
 /// From this size on, a build's leader takes no tasks, so that its core is free and its loss loses nothing.
@@ -43,6 +46,8 @@ pub(crate) const SERVER_EVENTS: u64 = 250_000;
 const SPARE_LEADER_FROM: usize = 32;
 /// However busy the cluster is, a build that goes on from a snapshot may have a seat for so many.
 const MOST_SEAT_WINDOWS: usize = 8;
+/// Matching a window of so many events takes a core about half a second.
+const LONG_WINDOW_EVENTS: u64 = 1 << 20;
 
 struct Leader {
     server: Arc<Server>,
@@ -51,6 +56,7 @@ struct Leader {
     sealed: SealedTrace,
     events: u64,
     crowd: Crowd,
+    is_snapshot: bool,
     /// The latest.
     stage: StageId,
     set_aside: SetAside,
@@ -89,6 +95,7 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         sealed,
         events,
         crowd: Crowd::on(&server),
+        is_snapshot: input.is_snapshot,
         stage,
         set_aside,
         placement,
@@ -234,6 +241,7 @@ impl Leader {
         let mut servers = self.servers();
         // Otherwise the two other holders of its chunks would each read half as much again, and all would wait.
         if matches!(roster, Roster::Readers)
+            && self.earlier.is_none()
             && self.is_large(&servers)
             && servers.iter().all(|member| member.id != self.server.id)
         {
@@ -316,18 +324,38 @@ impl Workers for Leader {
         let ((mut reading, seats), mut all) = (self.read(inputs)?, Collected::default());
         for _ in 0..MAX_COLLECTIONS {
             let servers = self.servers();
-            self.run("reading the ranks", (seats.clone(), &servers), &mut reading, &all.tasks)
-                .await?;
-            let shares = std::mem::take(&mut reading.shares);
-            all.merge(
-                tasks::collect(self.server.clone(), Collect(self.stage, shares.clone())).await?,
-            );
+            let (server, stage) = (self.server.clone(), self.stage);
+            let collect = |shares, is_last| {
+                tasks::collect(server.clone(), Collect { stage, shares, is_last })
+            };
+            let is_wide = self.sealed.seal().ranks >= EARLY_COLLECTION_RANKS;
+            let early_shares = (is_wide && all.tasks.is_empty()).then(|| reading.early_shares());
+            let early = async {
+                match OptionFuture::from(early_shares).await {
+                    Some(Ok(shares)) => collect(shares, false).await,
+                    _ => Ok(Collected::default()),
+                }
+            };
+            let run = async {
+                let seats = (seats.clone(), &servers[..]);
+                self.run("reading the ranks", seats, &mut reading, &all.tasks).await?;
+                reading.end();
+                Ok(())
+            };
+            let ((), early) = tokio::try_join!(run, early)?;
+            all.merge(early);
+            all.tasks.sort_unstable();
+            let mut shares = std::mem::take(&mut reading.shares);
+            for tasks in shares.values_mut() {
+                tasks.retain(|task| all.tasks.binary_search(task).is_err());
+            }
+            all.merge(collect(shares.clone(), true).await?);
             if all.tasks.len() == reading.groups.len() {
                 return Ok(all.survey);
             }
             all.tasks.sort_unstable();
             for (server, tasks) in shares {
-                if all.tasks.binary_search(&tasks[0]).is_err() {
+                if tasks.first().is_some_and(|task| all.tasks.binary_search(task).is_err()) {
                     tracing::info!(%server, "its survey did not arrive, and is made again");
                     self.set_aside.add(server);
                 }
@@ -372,13 +400,22 @@ impl Workers for Leader {
             vec![member.id; recipe.stretches_at_once(member.cores, room_bytes, count) as usize]
         };
         let mut seats = Vec::from_iter(builders[..count].iter().flat_map(at_once));
-        if new.start > 0 {
+        // A second window is cheap beside a seat's warm-up. But at the end of a wide job, its user waits for it.
+        let is_wide = recipe.window_events() >= LONG_WINDOW_EVENTS;
+        let is_awaited = is_wide && !self.is_snapshot;
+        let fewest = if is_awaited { 1 } else { 2 };
+        let wanted = new.len().div_ceil(fewest);
+        if new.start > 0 && is_wide && wanted <= count {
+            // The job's last snapshot may still be building, and no server has the memory for both.
+            let first = if is_awaited { count - wanted } else { 0 };
+            seats = builders[first..][..wanted].iter().map(|member| member.id).collect();
+        } else if new.start > 0 && !is_awaited {
             // A seat's first window costs several later ones, so builds side by side share the seats out.
             let share = seats.len().div_ceil(self.server.control.catalogue().running_jobs().max(1));
             seats.truncate(share.max(new.len().div_ceil(MOST_SEAT_WINDOWS)));
         }
         let runs = Some(&self.placement).filter(|_| waits).and_then(|it| deal::as_held(it, &seats));
-        let runs = runs.unwrap_or_else(|| deal::evenly(0..new.len() as u32, &seats));
+        let runs = runs.unwrap_or_else(|| deal::evenly(0..new.len() as u32, &seats, fewest));
         let (windows, firsts) = deal::windows(&runs);
         self.builders = firsts.into_iter().map(|(first, id)| (new.start + first, id)).collect();
         let windows =

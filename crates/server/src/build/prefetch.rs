@@ -40,6 +40,7 @@ type Coming = oneshot::Receiver<Result<Vec<Bytes>, BuildError>>;
 
 pub(super) struct Prefetch {
     sliced: Sliced,
+    slicers: u64,
     /// About what one window's slices take.
     window_bytes: u64,
     /// Where the task ends, and where the builder's later tasks probably do.
@@ -55,7 +56,16 @@ impl Prefetch {
     pub fn new(sliced: Sliced, recipe: &Recipe) -> Self {
         let window_bytes = (recipe.window_events() * USUAL_EVENT_BYTES).max(1);
         let (task_end, until, turns, held, coming) = Default::default();
-        Self { sliced, window_bytes, task_end, until, turns, held, coming }
+        Self {
+            slicers: sliced.slicers().len() as u64,
+            sliced,
+            window_bytes,
+            task_end,
+            until,
+            turns,
+            held,
+            coming,
+        }
     }
 
     /// Begins a task.
@@ -108,7 +118,7 @@ impl Prefetch {
     fn fetch_long_spans(&mut self, server: &Arc<Server>) {
         // As a slicer, this server holds as much again of others' spans until they are sent.
         let window_bytes = 2 * self.window_bytes;
-        let worth = CALL_BYTES * self.sliced.slicer_count() as u64 / self.window_bytes;
+        let worth = CALL_BYTES * self.slicers / self.window_bytes;
         let most = worth.min(server.config.memory_bytes / MEMORY_PART / window_bytes) as u32;
         while self.turns.is_some()
             && self.coming.iter().filter(|span| span.memory.is_some()).count() < LONG_SPANS_AHEAD
@@ -121,6 +131,7 @@ impl Prefetch {
     }
 
     fn fetch(&mut self, server: &Arc<Server>, windows: Range<u32>, memory: Option<Reservation>) {
+        tracing::debug!(?windows, is_long = memory.is_some(), "fetching slices");
         let (mut sender, slices) = oneshot::channel();
         let (asker, sliced, turns) = (server.clone(), self.sliced.clone(), self.turns.clone());
         self.coming.push_back(Span { windows: windows.clone(), slices, memory });

@@ -7,6 +7,7 @@ use std::time::Duration;
 use ripplecast_control::Catalogue;
 use ripplecast_graph::{Partners, Recipe, StretchReport, StretchSpec};
 use ripplecast_trace::ServerId;
+use tokio::sync::oneshot;
 
 use super::Placement;
 use super::pass::{Seat, Tasks};
@@ -18,8 +19,7 @@ use super::teams;
 
 /// What it takes one core to read chunks from afar, or to fetch slices and send tiles. See journal/build-traffic.md.
 const MOVE_NS_AN_EVENT: u64 = 250;
-const MOST_READING_MOVE: Duration = Duration::from_secs(2);
-const MOST_MATCHING_MOVE: Duration = Duration::from_secs(4);
+const MOST_MOVE_COST: Duration = Duration::from_secs(2);
 
 /// Surveying or slicing.
 pub(super) struct Reading {
@@ -27,11 +27,24 @@ pub(super) struct Reading {
     pub groups: Vec<Vec<u32>>,
     pub shares: Shares,
     pub partners: Partners,
+    /// Is told the shares after so many more tasks.
+    early: Option<(usize, oneshot::Sender<Shares>)>,
 }
 
 impl Reading {
     pub fn new(groups: Vec<Vec<u32>>) -> Self {
-        Self { groups, shares: Shares::new(), partners: Partners::default() }
+        Self { groups, shares: Shares::new(), partners: Partners::default(), early: None }
+    }
+
+    /// Gives the shares so far when three in four tasks are done, unless [`Self::end`] comes first.
+    pub fn early_shares(&mut self) -> oneshot::Receiver<Shares> {
+        let (sender, shares) = oneshot::channel();
+        self.early = Some((self.groups.len() * 3 / 4, sender));
+        shares
+    }
+
+    pub fn end(&mut self) {
+        self.early = None;
     }
 
     /// Who read each group.
@@ -50,7 +63,7 @@ impl Tasks for Reading {
     /// Among many servers some are always idle, and they would all fetch from the one that is behind.
     fn move_cost(&self, events: u64, servers: usize) -> Duration {
         let ns = if servers > teams::MAX_DIRECT { MOVE_NS_AN_EVENT } else { 0 };
-        Duration::from_nanos(events.saturating_mul(ns)).min(MOST_READING_MOVE)
+        Duration::from_nanos(events.saturating_mul(ns)).min(MOST_MOVE_COST)
     }
 
     fn sizes(&self) -> Vec<u32> {
@@ -63,6 +76,10 @@ impl Tasks for Reading {
 
     fn accept(&mut self, task: u32, server: ServerId, done: Done) {
         self.shares.entry(server).or_default().push(task);
+        self.early.iter_mut().for_each(|(left, _)| *left = left.saturating_sub(1));
+        if let Some((_, sender)) = self.early.take_if(|(left, _)| *left == 0) {
+            sender.send(self.shares.clone()).ok();
+        }
         if let Done::Sliced(found) = done {
             self.partners.merge(found);
         }
@@ -121,7 +138,7 @@ impl Tasks for Matching {
     /// The seat that it was meant for has its slices already, and in a large build would send no tiles.
     fn move_cost(&self, events: u64, _: usize) -> Duration {
         let ns = if self.rest == Rest::Later { MOVE_NS_AN_EVENT } else { 0 };
-        (Duration::from_nanos(events.saturating_mul(ns)) / self.cores).min(MOST_MATCHING_MOVE)
+        (Duration::from_nanos(events.saturating_mul(ns)) / self.cores).min(MOST_MOVE_COST)
     }
 
     fn sizes(&self) -> Vec<u32> {

@@ -4,6 +4,7 @@
 //! they were made until they are collected, and are merged on their way back.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -74,6 +75,7 @@ struct Stage {
     encoded: OnceCell<Payload>,
     /// By task.
     surveys: Mutex<BTreeMap<u32, Survey>>,
+    surveyed_events: AtomicU64,
     freed_bins: Mutex<BTreeSet<u32>>,
     parked: Arc<Parked>,
 }
@@ -203,6 +205,7 @@ pub(super) async fn run(
                 let (own, key) = (server.clone(), (id.key, Kind::Survey, task.number));
                 let survey =
                     blocking(move || (recall::keep(&own, id.fence, key, &survey), survey).1).await;
+                stage.surveyed_events.fetch_add(survey.events(), Relaxed);
                 stage.surveys.lock().insert(task.number, survey);
                 Ok(Done::Surveyed)
             }
@@ -247,7 +250,12 @@ impl Collected {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Collect(pub StageId, pub Shares);
+pub(super) struct Collect {
+    pub stage: StageId,
+    pub shares: Shares,
+    /// Whether all the stage's tasks are done.
+    pub is_last: bool,
+}
 
 impl Request for Collect {
     const NAME: &'static str = "build.collect";
@@ -259,13 +267,15 @@ impl Request for Collect {
 /// Takes the surveys from their servers. Those of a server that fails or is late are left out.
 pub(super) async fn collect(
     server: Arc<Server>,
-    Collect(id, shares): Collect,
+    Collect { stage, shares, is_last }: Collect,
 ) -> Result<Collected, BuildError> {
     let _meter = Meter::start(&server.net, "collecting surveys");
     let (servers, mut all) = (Vec::from_iter(shares.keys().copied()), Collected::default());
-    let here = || take_surveys(&server, id, shares[&server.id].clone());
-    let onward =
-        |team: &[ServerId]| Collect(id, team.iter().map(|it| (*it, shares[it].clone())).collect());
+    let here = || take_surveys(&server, stage, shares[&server.id].clone(), is_last);
+    let onward = |team: &[ServerId]| {
+        let shares = team.iter().map(|id| (*id, shares[id].clone())).collect();
+        Collect { stage, shares, is_last }
+    };
     teams::ask_all(&server, (&servers, LEAST_COLLECTION), (here, onward), |it| all.merge(it)).await;
     Ok(all)
 }
@@ -274,16 +284,18 @@ async fn take_surveys(
     server: &Arc<Server>,
     id: StageId,
     tasks: Vec<u32>,
+    is_last: bool,
 ) -> Result<Collected, BuildError> {
     let (stage, own) = (stage(server, id)?, server.clone());
     let inputs = stage.inputs.get().map(Arc::as_ref);
     let is_whole = matches!(inputs, Some(Inputs::Survey { spec, .. }) if spec.resumes().is_none());
+    let events = stage.surveyed_events.load(Relaxed);
     let merged = move || {
-        let (mut all, mut surveys) =
-            (Collected::default(), std::mem::take(&mut *stage.surveys.lock()));
+        let mut all = Collected::default();
         for task in tasks {
             let earlier = || recall::kept(&own, id.fence.job, (id.key, Kind::Survey, task));
-            if let Some(survey) = surveys.remove(&task).or_else(earlier) {
+            let here = stage.surveys.lock().remove(&task);
+            if let Some(survey) = here.or_else(earlier) {
                 all.merge(Collected { tasks: vec![task], survey });
             }
         }
@@ -291,7 +303,7 @@ async fn take_surveys(
     };
     let all = blocking(merged).await;
     // The server is idle from now until the leader has made its plan.
-    if is_whole && gather::is_worth_connecting(server, all.survey.events()) {
+    if is_last && is_whole && gather::is_worth_connecting(server, events) {
         let connect = gather::connect_ahead(server.clone(), Some(id.fence.job));
         server.spawn(tokio::time::sleep(REPLY_HEAD_START).then(|()| connect));
     }
