@@ -64,8 +64,7 @@ impl Disguise {
                 });
             }
             Self::Renumbered => {
-                let mut numbers: Vec<u32> = (0..table.ranks.len() as u32).collect();
-                rng.shuffle(&mut numbers);
+                let numbers = new_numbers(seed, table.ranks.len() as u32);
                 let has_peer = |message: &&mut Message| message.peer != NO_PEER;
                 messages(table).filter(has_peer).for_each(|it| it.peer = numbers[it.peer as usize]);
                 let mut ranks: Vec<_> =
@@ -104,6 +103,13 @@ impl Disguise {
             }
         }
     }
+}
+
+/// By rank, its number under [`Disguise::Renumbered`].
+pub(crate) fn new_numbers(seed: u64, ranks: u32) -> Vec<u32> {
+    let mut numbers = Vec::from_iter(0..ranks);
+    Rng::with_seed(seed).shuffle(&mut numbers);
+    numbers
 }
 
 fn rows(table: &mut Table) -> impl Iterator<Item = &mut Row> {

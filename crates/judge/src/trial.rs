@@ -4,6 +4,8 @@ use std::fmt;
 
 use anyhow::{Context, Result};
 
+use crate::disguise::new_numbers;
+use crate::generate::APART;
 use crate::json::list;
 use crate::real::listing;
 use crate::score::Ask;
@@ -156,11 +158,25 @@ pub fn disguise_of(seed: u64) -> Disguise {
     }
 }
 
+/// The seed for a disguise. The truth is about the first model's steps, and of two models of one size that never meet,
+/// the one with rank 0 is the step group that answers.
+fn keeping_the_first_group(seed: u64, program: &Program) -> u64 {
+    let [first, second] = &program.groups[..] else { return seed };
+    let may_swap = disguise_of(seed) == Disguise::Renumbered
+        && program.features.contains(&APART)
+        && first.ranks.len() == second.ranks.len();
+    let keeps = |&seed: &u64| {
+        let numbers = new_numbers(seed, program.ranks());
+        !may_swap || first.ranks.iter().any(|&rank| numbers[rank as usize] == 0)
+    };
+    (seed..).find(keeps).expect("half of all seeds do")
+}
+
 /// A seed's table in its disguise. If that keeps the marks, the same steps are asked about.
 pub fn disguised(seed: u64, case: &Case, plain: &Report) -> (Table, Truth) {
     let marked = disguise_of(seed) != Disguise::HiddenMarks;
     let (mut table, mut truth) = (case.disturbed.table.clone(), case.truth(marked));
-    disguise_of(seed).apply(seed, &mut table, &mut truth);
+    disguise_of(seed).apply(keeping_the_first_group(seed, &case.program), &mut table, &mut truth);
     if marked && case.program.shape != Shape::Farm {
         truth.ask = Ask::Steps(plain.gains.iter().map(|&(step, _)| step).collect());
         truth.beside.clear();
