@@ -150,12 +150,18 @@ impl Checker<'_> {
         let sound = self.answers.rows(&["--mend", "of=all"].map(String::from))?;
         let mean_ns =
             members.iter().map(|&rank| load_ns(&sound, rank)).sum::<f64>() / members.len() as f64;
-        let (mut taken_ns, mut above_ns) = (0., 0.);
-        for own in changes.chunk_by(|left, right| left.rank == right.rank) {
-            let [all_ns, sound_ns] = [&self.rows, &sound].map(|rows| load_ns(rows, own[0].rank));
-            taken_ns += own.iter().map(|it| it.taken_ns).sum::<i64>() as f64 * sound_ns / all_ns;
-            above_ns += sound_ns - mean_ns;
-        }
+        let place = |it: &Change| (it.rank, it.region, it.phase);
+        let faults = self.changes(None, &sound);
+        let faults_ns = BTreeMap::from_iter(faults.iter().map(|it| (place(it), it.taken_ns)));
+        // The flags take their share off a cell's faults too.
+        let off_sound_ns = |it: &Change| {
+            let all_ns = self.cells.get(it.rank, it.region, it.phase).map_or(0, Cell::work_ns);
+            let fault_ns = faults_ns.get(&place(it)).copied().unwrap_or(0);
+            it.taken_ns as f64 * (1. - fault_ns as f64 / all_ns.max(1) as f64)
+        };
+        let taken_ns = changes.iter().map(off_sound_ns).sum::<f64>();
+        let heavy = changes.chunk_by(|left, right| left.rank == right.rank);
+        let above_ns = heavy.map(|own| load_ns(&sound, own[0].rank) - mean_ns).sum::<f64>();
         self.hold(Claim::Mend, !is_whole || (taken_ns - above_ns).abs() <= above_ns / 10., || {
             format!(
                 "it takes {taken_ns} off ranks that have {above_ns} above the mean: {}",
