@@ -46,6 +46,10 @@ fn round_of(rule: &Rule) -> Option<u32> {
     if let Change::Mend(scope) = &rule.change { Some(scope.round) } else { None }
 }
 
+fn comes_before_mends(rule: &Rule) -> bool {
+    rule.changes_lengths() && rule.times != Times::Doubted
+}
+
 /// The rounds that some rules have.
 pub(crate) fn rounds(rules: &[Rule]) -> BTreeSet<u32> {
     rules.iter().filter_map(round_of).collect()
@@ -55,7 +59,7 @@ pub(crate) fn rounds(rules: &[Rule]) -> BTreeSet<u32> {
 pub(crate) fn scenario_to_keep(scenario: &Scenario, rules: &[Rule]) -> Option<Arc<Scenario>> {
     let is_changed = Reshape::of(scenario).is_some()
         || scenario.costs == Some(Costs::Model)
-        || rules.iter().any(Rule::changes_lengths);
+        || rules.iter().any(comes_before_mends);
     let (jitter, noise_clock, seed, seeds) = Default::default();
     (rounds(rules).len() > usize::from(!is_changed))
         .then(|| Arc::new(Scenario { jitter, noise_clock, seed, seeds, ..scenario.clone() }))
@@ -66,7 +70,7 @@ impl Model {
     fn has_recorded_work(&self, rules: &Rules) -> bool {
         self.costs() == Costs::Anchored
             && self.plan().reshaping.is_none()
-            && !rules.rules.iter().any(Rule::changes_lengths)
+            && !rules.rules.iter().any(comes_before_mends)
     }
 
     /// Whether the first variant's loss table is the recording's.

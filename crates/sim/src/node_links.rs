@@ -93,7 +93,9 @@ impl NodeLinks {
                 let needs_all =
                     !matches!(kind, Collective::Bcast | Collective::Scatter | Collective::Scan);
                 let is_sure = needs_all && nodes as usize == plan.nodes.len();
-                let always_ns = if is_sure { own_ns } else { open_ns };
+                // A link does not say which nodes it has, so at the low end any may have theirs.
+                let may_gain = self.change.is_low_end() && own_ns < 0;
+                let always_ns = if is_sure || may_gain { own_ns } else { open_ns };
                 Extras { always_ns, beside_large_ns: always_ns, own_ns, is_large: false }
             }
             _ => {

@@ -156,7 +156,7 @@ impl Model {
         bytes += share(mended, others.map(|it| &it.mended), text_bytes);
         for (at, own) in rules.iter_mut().enumerate() {
             let (other, selection_bytes) =
-                (others.map(|it| &it.rules[at]), own.selection.size_bytes());
+                (others.and_then(|it| it.rules.get(at)), own.selection.size_bytes());
             bytes += size_of::<Rule>() + size_of::<Balance>();
             bytes += share(&mut own.selection, other.map(|it| &it.selection), selection_bytes);
             match &mut own.change {

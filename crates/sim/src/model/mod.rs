@@ -5,6 +5,7 @@
 mod notes;
 mod segments;
 mod sources;
+mod unseen_links;
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -379,6 +380,10 @@ impl Model {
         };
         let edges = end.filter(|&end| plan.windows.iter().any(|window| window.has_end(end)));
         let end = end.filter(|_| Self::rests_on_fit(&plan, scenario));
+        if nodes.is_some() && end == Some(End::Low) {
+            let recorded = slowest_links(&plan, nodes.as_ref());
+            rules.extend(unseen_links::rules(&recorded, &changes.node_network(recorded)));
+        }
         let node_links = nodes.map(|nodes| {
             NodeLinks::new(&plan, nodes, LinkChange::new(&plan, changes.of_node_links(), end))
         });

@@ -77,6 +77,8 @@ pub(crate) enum Times {
     Recorded,
     /// It mends what the other changes have made of the trace, before noise.
     Predicted,
+    /// An end of the range has it besides the scenario's own, and no `--mend` is measured with it.
+    Doubted,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]

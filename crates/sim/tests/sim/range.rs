@@ -31,8 +31,10 @@ pub fn slower_network(seed: u64) -> Fault {
 /// What each of the seeds gives that are asked for, or else of the `usual` ones.
 pub fn each_seed<T: Send>(usual: &str, score: fn(u64) -> T) -> Vec<T> {
     let seeds = std::env::var("RIPPLECAST_RANGED").unwrap_or(usual.into());
-    let (first, last) = seeds.split_once("..").expect("seeds are FIRST..LAST");
-    let seeds = first.parse::<u64>().unwrap()..=last.parse().unwrap();
+    let seeds = seeds.split(',').flat_map(|text| {
+        let (first, last) = text.split_once("..").unwrap_or((text, text));
+        first.parse::<u64>().unwrap()..=last.parse().unwrap()
+    });
     let share = &|lane| seeds.clone().skip(lane).step_by(THREADS).map(score);
     // A build cannot run on a thread of rayon's that is waiting inside another.
     std::thread::scope(|scope| {

@@ -70,8 +70,7 @@ fn ranges_hold_where_quicker_work_uncovers_a_transfer_or_slow_links_are_mended()
             );
         }
         let misses = of_kind.clone().filter(|own| !holds(&own.2)).count();
-        let is_of_node = matches!(kind, RemedyKind::NodeBandwidth | RemedyKind::NodeLatency);
-        do_hold &= misses <= of_kind.clone().count().div_ceil(if is_of_node { 10 } else { 50 });
+        do_hold &= misses <= of_kind.clone().count().div_ceil(50);
         // The flights of a slow node tell its bandwidth, so most figures are right too.
         let off = of_kind.clone().filter(|own| own.2.error() > 0.1).count();
         do_hold &= kind != RemedyKind::NodeBandwidth || 3 * off <= of_kind.count();
@@ -86,6 +85,15 @@ fn the_range_holds_the_gain_of_a_nodes_mended_latency() {
     for seed in [139_002_149, 139_002_429, 139_002_469, 139_002_349, 139_002_329] {
         let (kind, _, prediction) = prediction(seed).unwrap();
         assert!(kind == RemedyKind::NodeLatency && holds(&prediction), "{seed}");
+    }
+}
+
+/// The first two gain in waits for overlapped halos, and the third in collectives of some ranks. In the last two the
+/// fit took the node's latency for that of all links.
+#[test]
+fn the_range_holds_the_gain_of_time_that_no_edge_of_the_node_has() {
+    for seed in [144_000_424, 144_000_033, 144_002_059, 144_000_604, 144_001_959] {
+        assert!(holds(&prediction(seed).unwrap().2), "{seed}");
     }
 }
 
