@@ -258,6 +258,15 @@ impl<'a> Wait<'a> {
         let link = Link::new(LinkKind::Relay(group), off_node, half.bytes);
         let earliest_ns =
             self.earliest_ns(&Link { kind: LinkKind::Collective(group), ..link }, lag);
+        // In a pipeline, later ranks enter scans all the time, so only a close entry into the same one tells.
+        let is_scan = group.kind == Collective::Scan;
+        let close_ns = || {
+            self.call.end_ns
+                - self.window.network.cost_ns(&Link { kind: LinkKind::Collective(group), ..link })
+                - TELLING_NS
+        };
+        let earliest_ns =
+            if is_scan && lag == Lag::Short { earliest_ns.max(close_ns()) } else { earliest_ns };
         let link = match self.kind.op.is_file_call() {
             true => self.window.collective_link(half, group.kind, self.kind.op),
             false => link,
@@ -266,6 +275,7 @@ impl<'a> Wait<'a> {
         own.filter(|own| matches!(own.role, Role::Collective(_)) && own.comm == half.comm)
             .filter_map(instance)
             .take_while(|instance| !instance.is_whole() || instance.last.start_ns >= earliest_ns)
+            .take(if is_scan { 1 } else { usize::MAX })
             .enumerate()
             .filter_map(|(ahead, instance)| {
                 let (suspect, source) = self.last_entry(instance, earliest_ns, link, lag)?;
