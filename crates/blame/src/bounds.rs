@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use ripplecast_sim::loss::thresholds::{DEVIATIONS, FEWEST, MOST_SCATTER};
+use ripplecast_sim::loss::thresholds::{DEVIATIONS, ERRORS, FEWEST, MOST_SCATTER};
 use ripplecast_sim::loss::{Column, Delay, LossTable, StepReference, TimeKind};
 use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::RankId;
@@ -126,6 +126,20 @@ impl Entry<'_> {
         matches!(self, Self::Delay(delay) if is_rare(delay))
             && (lost_ns as f64) < share * self.reference_ns() as f64
     }
+}
+
+/// Whether all that a delay's rank lost in its column lies in one short stretch that only just passes the scatter, as a
+/// few high draws in a row do.
+pub(crate) fn may_be_high_draws(table: &LossTable, delay: &Delay) -> bool {
+    let alike = table.delays_of(delay.rank).iter().filter(|it| it.column == delay.column);
+    let alike = alike.take(FAR_STEPS as usize).collect_vec();
+    let sum = |of: fn(&Delay) -> i64| alike.iter().map(|it| of(it)).sum::<i64>() as f64;
+    let extent = alike[alike.len() - 1].phases.end().0 + 1 - alike[0].phases.start().0;
+    let steps = sum(|it| it.steps().into());
+    let share = MARGIN * table.bound.share * ERRORS / DEVIATIONS / steps.sqrt();
+    steps >= FEWEST as f64
+        && extent < FAR_STEPS
+        && sum(|it| it.excess_ns) < share * sum(|it| it.reference.ns)
 }
 
 impl Incident<'_> {

@@ -162,6 +162,18 @@ pub(crate) fn of_level_in(
     evidence
 }
 
+/// For some of a rank's cells that are no entry, with their sum and that of the peers' medians.
+pub(crate) fn of_cells(
+    (plan, table): (&GraphPlan, &LossTable),
+    (rank, column, phases): (RankId, Column, Vec<RangeInclusive<Phase>>),
+    sums: [Amount; 2],
+    excess_ns: i64,
+) -> Evidence {
+    let mut evidence = new(plan, table.peers_of(rank), column, Reference::Peers);
+    add(&mut evidence, sums, excess_ns);
+    Evidence { rank: Some(rank), steps: steps_of(plan, phases), ..evidence }
+}
+
 /// One for each group of peers, column and usual step.
 pub(crate) fn of_slowdowns<'a>(
     (plan, table): (&GraphPlan, &LossTable),

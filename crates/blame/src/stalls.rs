@@ -19,7 +19,7 @@ use ripplecast_trace::{Nanos, RankId, Step};
 use crate::answer::{
     AlikeSteps, CauseKind, Interval, Stall, StallKind, Stalls, StallsQuery, Verdict, Why,
 };
-use crate::bounds::{Bounds, OTHER_KIND, routine_ns};
+use crate::bounds::{Bounds, OTHER_KIND, may_be_high_draws, routine_ns};
 use crate::denial::{Claim, Scope};
 use crate::diagnose::LEAST_PARTS;
 use crate::incident::{Entry, Incident};
@@ -402,6 +402,7 @@ impl<'a> Listing<'a> {
                 listing.add_step(step, routine_ns, usual_wait_ns)?;
             }
             listing.add_series();
+            listing.drop_high_draws();
         }
         Ok(listing)
     }
@@ -622,6 +623,21 @@ impl<'a> Listing<'a> {
                 }
             }
         }
+    }
+
+    /// Beside a far larger loss, what may be a rank's scatter goes into the note on slight steps.
+    fn drop_high_draws(&mut self) {
+        let (table, group) = (self.table, self.run.summary.group());
+        let most_ns = self.items.iter().map(|item| item.excess_ns).fold(0, i64::max);
+        self.items.retain(|item| match item.what {
+            What::Step(step, _) if OTHER_KIND * item.excess_ns as f64 <= most_ns as f64 => {
+                let largest = table.delays_in(group.phase_at(step)).max_by_key(|it| it.step_ns());
+                !largest.is_some_and(|it| {
+                    2 * it.step_ns() >= item.excess_ns && may_be_high_draws(table, it)
+                })
+            }
+            _ => true,
+        });
     }
 
     /// Adds the incidents that lie in no step of the group, unless a listed step began with them.

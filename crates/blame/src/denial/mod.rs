@@ -119,7 +119,6 @@ impl Run {
         doubts.extend(self.slower_members(table, scope));
         if claim == Claim::Healthy {
             doubts.extend(self.slower_majorities(table, scope)?);
-            doubts.extend(self.slowest_of_few(table, scope));
             doubts.extend(self.above_quickest(
                 table,
                 scope,
@@ -135,6 +134,7 @@ impl Run {
         if claim != Claim::Partial {
             let surpluses = self.surpluses_within_steps(table, scope)?;
             doubts.extend(self.above_quickest(table, scope, surpluses));
+            doubts.extend(self.slowest_ranks(table, scope, claim));
             doubts.extend(self.slower_flights(scope)?);
             doubts.extend(self.slower_listeners(table, scope));
             doubts.extend(self.few_steps(table));

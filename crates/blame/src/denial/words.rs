@@ -28,7 +28,11 @@ pub(super) fn readings(doubt: &Doubt) -> String {
              they have more to do."
         ),
         (DoubtKind::Rank, _) => format!(
-            "The work of {who} took {excess} longer than that of its few peers: it is slow, or it has more to do."
+            "The work of {who} took about {excess} longer than that of like ranks: {}.",
+            match doubt.ranks[..] {
+                [[first, last]] if first == last => "it is slow, or it has more to do",
+                _ => "they are slow, or they have more to do",
+            }
         ),
         (DoubtKind::Member, _) => format!(
             "The steps of {who} took {excess} longer than those of other ranks with the same work: they are \

@@ -11,6 +11,7 @@ use ripplecast_sim::{Scenario, SimError};
 use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::{Nanos, RankId};
 
+use super::beneath::Beneath;
 use super::case::Case;
 use super::lines::Line;
 use super::suspects::{Entries, Spared, Suspect};
@@ -41,6 +42,9 @@ pub(super) struct Candidate {
     pub wake_ns: i64,
     /// See [`Suspect::hidden_ns`].
     pub hidden_ns: i64,
+    pub beneath: Beneath,
+    /// See [`Case::is_unproven`].
+    pub is_unproven: bool,
     /// If it is work of which `mend` takes only the part that others can do, the clauses for all of it.
     pub all_work: Option<Scenario>,
     /// The phases and the clauses of each of its spells.
@@ -469,6 +473,8 @@ impl Case<'_> {
             farm_errors_ns,
             wake_ns: suspect.wake_ns,
             hidden_ns: suspect.hidden_ns,
+            beneath: suspect.beneath,
+            is_unproven: suspect.entries == Entries::Calls && self.is_unproven(&suspect.line),
             all_work: None,
         };
         if is_work { self.shared_with_peers(found, &own) } else { Ok(found) }

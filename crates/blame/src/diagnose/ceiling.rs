@@ -19,7 +19,7 @@ use crate::stats::median_ns;
 
 /// The stretch around the highest value that lies furthest above all others, if it does so wholly, and clearly in the
 /// mean. The highest of the others comes with it.
-fn highest_stretch(values: &[i64]) -> Option<(Range<usize>, i64)> {
+pub(super) fn highest_stretch(values: &[i64]) -> Option<(Range<usize>, i64)> {
     let highest = |values: &mut dyn Iterator<Item = &i64>| {
         let each = values.scan(0, |most, &value| Some(std::mem::replace(most, value.max(*most))));
         each.collect_vec()
@@ -43,6 +43,15 @@ fn highest_stretch(values: &[i64]) -> Option<(Range<usize>, i64)> {
         }
     }
     found
+}
+
+/// Each value as the middle one of three in a row, since a single stall is no load.
+pub(super) fn without_spikes(values: &[i64]) -> Vec<i64> {
+    let middle = |at: usize| {
+        let first = at.saturating_sub(1).min(values.len().checked_sub(FEWEST)?);
+        values[first..first + FEWEST].iter().copied().sorted_unstable().nth(1)
+    };
+    (0..values.len()).filter_map(middle).collect()
 }
 
 /// Ranks that pass the ceiling in some steps.
@@ -116,12 +125,7 @@ impl Case<'_> {
     ) -> Option<Passing> {
         let heaviest_ns =
             above_ns.iter().zip(medians_ns).map(|(ns, median_ns)| ns + median_ns).collect_vec();
-        // A single stall is no load.
-        let middle = |step: usize| {
-            let first = step.saturating_sub(1).min(heaviest_ns.len() - FEWEST);
-            heaviest_ns[first..first + FEWEST].iter().copied().sorted_unstable().nth(1)
-        };
-        let loads_ns = (0..heaviest_ns.len()).filter_map(middle).collect_vec();
+        let loads_ns = without_spikes(&heaviest_ns);
         let (steps, ceiling_ns) = highest_stretch(&loads_ns)?;
         // Only a load that many ranks carry in most steps could be taken for a fault, and a fault for it.
         let is_uneven = |ns: i64| ns as f64 >= (1. + WIDE_GAP) * even_ns as f64;

@@ -5,6 +5,7 @@
 //! that of a replay without any entry, so what the findings do not give back is stated as unexplained.
 
 mod alike_members;
+mod beneath;
 mod bottlenecks;
 mod calls;
 mod candidate;
@@ -31,6 +32,7 @@ mod stages;
 mod stretches;
 mod suspects;
 mod thresholds;
+mod unbooked_ranks;
 mod wake;
 mod words;
 
@@ -122,6 +124,7 @@ impl Case<'_> {
             bottlenecks
                 .extend((self.steps.is_none() || !self.is_own_work(&found)?).then_some(found));
         }
+        bottlenecks.extend(self.unbooked_ranks(&replay)?);
         let ideal = Mend::scenario(&ideal);
         pricer.remember(ideal.clone(), replay.gain_ns);
         let with =

@@ -18,7 +18,7 @@ use super::candidate::{Candidate, most};
 use super::case::Case;
 use super::lines::{Line, Span, divide, sum};
 use super::price::{Pricer, together};
-use super::thresholds::{FEWEST, LEAST_PARTS, ONE_REGION};
+use super::thresholds::{FEWEST, LEAST_PARTS, ONE_REGION, SPELL_STEPS};
 use super::words;
 use crate::answer::{Finding, FindingKind};
 use crate::flights::Slower;
@@ -53,14 +53,34 @@ impl Case<'_> {
         self.flights.prove(phases_of(&span.phases), span.step_ns * i64::from(span.steps()))
     }
 
+    /// Whether a loss in calls is of few ranks, and flights do not prove most of it. It may then be waits that have no edge.
+    pub fn is_unproven(&self, line: &Line) -> bool {
+        let phases = line.spans.iter().flat_map(|span| span.phases.clone()).map(Phase);
+        let is_of_most =
+            |phase: &Phase| self.table.slowdowns_in(*phase).any(|it| it.column.kind.is_call());
+        let proven_ns = phases.clone().map(|phase| self.flights.lost_ns(phase..=phase));
+        2 * proven_ns.sum::<i64>() < line.lost_ns
+            && 2 * phases.filter(is_of_most).count() < line.steps as usize
+    }
+
+    /// Whether such a loss comes in most steps from the first to the last, and so is those ranks' usual time.
+    pub fn is_usual_in_calls(&self, line: &Line) -> bool {
+        let group = &self.plan.groups[self.plan.group_at(Phase(*line.extent().start()))];
+        let steps = group.steps.len();
+        steps >= SPELL_STEPS as usize
+            && line.extent().count() + 2 >= steps
+            && 2 * line.steps as usize > steps
+            && self.is_unproven(line)
+    }
+
     /// The parts of a loss in calls in which flights may have been slower, and in which they were not.
     pub fn by_flights(&self, line: Line) -> [Option<Line>; 2] {
         let (slower, usual) = line.spans.into_iter().partition(|span| self.may_be_slower(span));
         [slower, usual].map(|spans: Vec<_>| (!spans.is_empty()).then(|| Line::new(spans)))
     }
 
-    /// `None` if the table has most of it.
-    fn unbooked<'s>(&self, slower: &'s Slower) -> Option<Unbooked<'s>> {
+    /// With what the table has of it: on all ranks, and besides on the rank that has most.
+    fn booked<'s>(&self, slower: &'s Slower) -> Option<(&'s Slower, [i64; 2])> {
         let group = &self.plan.groups[self.plan.group_at(slower.phase)];
         // Start-up sets up connections.
         let counts = group.steps.is_empty() || Stage::of(self.plan, slower.phase) == Stage::Steps;
@@ -68,9 +88,10 @@ impl Case<'_> {
         let entries = Entry::all_in(self.table, slower.phase)
             .filter(|it| it.column().kind.is_call() && it.column().region == slower.region);
         let mut ranks_ns = by_rank(entries);
-        let booked_ns =
-            ranks_ns.remove(&None).unwrap_or(0) + ranks_ns.into_values().max().unwrap_or(0);
-        (2 * booked_ns < slower.ns).then_some((slower, booked_ns))
+        Some((
+            slower,
+            [ranks_ns.remove(&None).unwrap_or(0), ranks_ns.into_values().max().unwrap_or(0)],
+        ))
     }
 
     /// About what a rank spends in the calls of some regions and phases, held or not.
@@ -147,17 +168,12 @@ impl Case<'_> {
         }
     }
 
-    /// The slower flights that the table lacks, if they cost enough after either of some other mends.
-    pub fn slower_flights(
-        &self,
-        pricer: &mut Pricer,
-        others: [&Scenario; 2],
-    ) -> Result<Vec<Candidate>> {
+    /// One for each of the largest losses among some slower flights.
+    fn candidates_of(&self, flights: &[Unbooked]) -> Vec<Candidate> {
         let least_ns = (self.judged_ns / LEAST_PARTS).max(1);
-        let unbooked = self.flights.slower.iter().filter_map(|it| self.unbooked(it)).collect_vec();
         let group_of = |(slower, _): &Unbooked| self.plan.group_at(slower.phase);
         let mut found = Vec::new();
-        for all in unbooked.chunk_by(|one, next| group_of(one) == group_of(next)) {
+        for all in flights.chunk_by(|one, next| group_of(one) == group_of(next)) {
             let (group, span) = (group_of(&all[0]), |&(slower, booked_ns): &Unbooked| Span {
                 phases: slower.phase.0..=slower.phase.0,
                 step_ns: slower.excess_ns - booked_ns,
@@ -172,14 +188,58 @@ impl Case<'_> {
                 }
             }
         }
+        found
+    }
+
+    /// Whether some findings, mended after the first of any pair, gain enough more than its second does.
+    fn gain_more(
+        &self,
+        pricer: &mut Pricer,
+        found: &[Candidate],
+        pairs: &[[&Scenario; 2]],
+    ) -> Result<bool> {
         if found.is_empty() {
-            return Ok(found);
+            return Ok(false);
         }
         let with = |other| together([other].into_iter().chain(found.iter().map(|it| &it.mend)));
-        let gains_ns =
-            pricer.gains_ns(others.map(|other| [other.clone(), with(other)]).as_flattened())?;
-        let is_costly = gains_ns.chunks(2).any(|pair| pair[1] - pair[0] >= least_ns);
-        Ok(if is_costly { found } else { Vec::new() })
+        let each = pairs.iter().flat_map(|&[before, rival]| [with(before), rival.clone()]);
+        let gains_ns = pricer.gains_ns(&each.collect_vec())?;
+        Ok(gains_ns
+            .chunks(2)
+            .any(|pair| pair[0] - pair[1] >= (self.judged_ns / LEAST_PARTS).max(1)))
+    }
+
+    /// The slower flights that the table lacks, if they cost enough after either of some other mends. The first of
+    /// those has all entries.
+    ///
+    /// A loss that began early is a delay on some of its ranks, and the usual time of the others. Mending those delays
+    /// gains little, so the flights then stand in for them.
+    pub fn slower_flights(
+        &self,
+        pricer: &mut Pricer,
+        others: [&Scenario; 2],
+    ) -> Result<Vec<Candidate>> {
+        let booked = self.flights.slower.iter().filter_map(|it| self.booked(it)).collect_vec();
+        let is_unbooked = |slower: &Slower, ns: i64| 2 * ns < slower.ns;
+        let unbooked = booked.iter().map(|&(slower, [all_ns, most_ns])| (slower, all_ns + most_ns));
+        let unbooked = unbooked.filter(|it| is_unbooked(it.0, it.1)).collect_vec();
+        let mut found = self.candidates_of(&unbooked);
+        if !self.gain_more(pricer, &found, &others.map(|other| [other; 2]))? {
+            found.clear();
+        }
+        let of_some = booked.iter().map(|&(slower, [all_ns, _])| (slower, all_ns));
+        let of_some = of_some.filter(|it| is_unbooked(it.0, it.1)).collect_vec();
+        if of_some.len() == unbooked.len() {
+            return Ok(found);
+        }
+        let not_calls = TimeKind::ALL.into_iter().filter(|kind| !kind.is_call()).collect_vec();
+        let rest = [Mend::levels(), Mend::slowdowns(), Mend::delays().kinds(&not_calls)];
+        let rest =
+            rest.map(|mend| self.in_judged_steps(mend)).into_iter().chain(self.tracer_mend());
+        let rest = Mend::scenario(&rest.collect_vec());
+        let rival = together([others[0]].into_iter().chain(found.iter().map(|it| &it.mend)));
+        let whole = self.candidates_of(&of_some);
+        Ok(if self.gain_more(pricer, &whole, &[[&rest, &rival]])? { whole } else { found })
     }
 
     /// Makes one finding of those that one slower network gives in several regions or step groups. They gain only together.

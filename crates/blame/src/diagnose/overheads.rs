@@ -6,6 +6,7 @@ use ripplecast_sim::{Clause, Scenario};
 use ripplecast_tile::RegionId;
 use ripplecast_trace::{Nanos, RankId};
 
+use super::beneath::Beneath;
 use super::candidate::{Candidate, most};
 use super::case::Case;
 use super::thresholds::{LEAST_PARTS, ONE_REGION, SLIGHT_PARTS};
@@ -24,6 +25,8 @@ impl Case<'_> {
             farm_errors_ns: [0; 2],
             wake_ns: 0,
             hidden_ns: 0,
+            beneath: Beneath::default(),
+            is_unproven: false,
             all_work: None,
             spells: Vec::new(),
         }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use itertools::Itertools;
-use ripplecast_sim::loss::{Amount, Column, Delay, Stage};
+use ripplecast_sim::loss::{Amount, Column, Delay, Stage, TimeKind};
 use ripplecast_trace::RankId;
 
 use super::case::Case;
@@ -129,6 +129,16 @@ impl<'a> Paces<'a> {
         let excess_ns = delays.clone().map(|delay| delay.excess_ns).sum::<i64>();
         let rise_ns = self.rises_ns(delays).iter().map(|rise| rise.1).sum::<i64>();
         2 * excess_ns > line.lost_ns && 4 * rise_ns.abs() < excess_ns
+    }
+
+    /// By how much more than their excess a rank's delays in a line's steps lie above its own other steps.
+    pub fn below_peers_ns(&self, rank: RankId, line: &Line) -> i64 {
+        let delays = self.case.table.delays_of(rank).iter().filter(|delay| {
+            delay.column.kind == TimeKind::Compute && line.has(delay.phases.start().0)
+        });
+        // Work that it has at no other time has no such pace.
+        let each = self.rises_ns(delays).into_iter().filter(|(delay, ns)| *ns < delay.spent.ns);
+        each.map(|(delay, rise_ns)| rise_ns - delay.excess_ns).sum()
     }
 
     /// Gives what a rank lost in each step of a span, without the rhythm. It is 0 unless most of that is a

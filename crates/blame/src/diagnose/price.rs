@@ -6,6 +6,7 @@ use ripplecast_trace::Nanos;
 
 use super::candidate::Candidate;
 use super::case::Case;
+use super::lines::Line;
 use super::sharing::add_reading_as_work;
 use super::thresholds::OTHER_KIND;
 use crate::Result;
@@ -72,18 +73,18 @@ impl Priced {
 
     /// A large excess is listed if the real job may gain that much, though no replay does.
     fn is_listed(&self) -> bool {
-        let Candidate { finding, line, least_ns, .. } = &self.candidate;
+        let Candidate { finding, line, least_ns, is_unproven, .. } = &self.candidate;
         if finding.judged_cost_ns.is_some() {
             return true;
         }
-        // Scattered slow calls that a late rank hides would mostly go with it.
+        // Scattered or unproven slow calls that a late rank hides would mostly go with it.
         let is_scattered =
             line.as_ref().is_some_and(|it| 3 * it.steps as usize <= 2 * it.extent().count());
         let is_in_calls = finding
             .evidence
             .iter()
             .any(|it| matches!(it.time, TimeSpent::Calls | TimeSpent::Transfers));
-        if is_in_calls && is_scattered {
+        if is_in_calls && (is_scattered || *is_unproven) {
             return finding.gain_ns.0 >= *least_ns;
         }
         let most_ns = finding.gain_range_ns.map_or(0, |[_, most]| most.0);
@@ -201,20 +202,26 @@ impl<'a> Pricer<'a> {
         Ok(all)
     }
 
-    /// A costlier finding in other steps, or in another group's, without which one would gain much.
-    fn distant_hider(&mut self, all: &[Priced], at: usize) -> Result<Option<usize>> {
+    /// A costlier finding without which one would gain much, or else the nearest that shares its steps.
+    fn hider(&mut self, all: &[Priced], at: usize, line: &Line) -> Result<Option<usize>> {
         let Candidate { finding, mend, least_ns, .. } = &all[at].candidate;
-        let may_hide = |&other: &usize| {
-            all[other].candidate.line.is_some() && all[other].scenario.mend.len() <= MOST_AHEAD
-        };
-        let tried = Vec::from_iter((0..at).rev().filter(may_hide).take(MOST_AHEAD));
+        let others = (0..at).rev().filter(|&other| all[other].scenario.mend.len() <= MOST_AHEAD);
+        let others = others.filter_map(|other| Some((other, all[other].candidate.line.as_ref()?)));
+        let (sharing, distant): (Vec<_>, Vec<_>) =
+            others.partition(|(_, own)| 2 * own.shared_steps(line) >= line.steps.min(own.steps));
+        let nearest = sharing.first().map(|it| it.0);
+        if sharing.len() == 1 {
+            return Ok(nearest);
+        }
+        let tried = if sharing.is_empty() { distant } else { sharing };
+        let tried = Vec::from_iter(tried.into_iter().map(|it| it.0).take(MOST_AHEAD));
         let pairs = tried
             .iter()
             .map(|&it| &all[it].scenario)
             .flat_map(|ahead| [ahead.clone(), together([ahead, mend])]);
         let gains_ns = self.gains_ns(&Vec::from_iter(pairs))?;
         let frees = |pair: &[i64]| pair[1] - pair[0] >= (finding.alone_ns.0 / 2).max(*least_ns);
-        Ok(gains_ns.chunks(2).position(frees).map(|place| tried[place]))
+        Ok(gains_ns.chunks(2).position(frees).map(|place| tried[place]).or(nearest))
     }
 
     /// Gives those that are listed their last prices. A fault that a costlier one hides is priced with that
@@ -234,18 +241,11 @@ impl<'a> Pricer<'a> {
             let Candidate { finding, line: Some(line), mend, .. } = &all[at].candidate else {
                 continue;
             };
-            let shares = |other: &Priced| {
-                let other = other.candidate.line.as_ref();
-                other.is_some_and(|it| 2 * it.shared_steps(line) >= line.steps.min(it.steps))
-            };
-            let hider =
-                all[..at].iter().rposition(|it| shares(it) && it.scenario.mend.len() <= MOST_AHEAD);
             let is_hidden = OTHER_KIND * (finding.gain_ns.0 as f64) < finding.alone_ns.0 as f64;
             if !is_hidden || finding.farm_gain_ns.is_some() {
                 continue;
             }
-            if let Some(hider) = if hider.is_some() { hider } else { self.distant_hider(all, at)? }
-            {
+            if let Some(hider) = self.hider(all, at, line)? {
                 let both = together([&all[hider].scenario, mend]);
                 all[at].scenario = both;
                 all[at].candidate.finding.behind = Some(hider as u32);

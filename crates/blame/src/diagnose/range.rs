@@ -15,6 +15,7 @@ use ripplecast_tile::{End, Phase};
 use ripplecast_trace::Nanos;
 use ripplecast_trace::file_waits::may_hide_files;
 
+use super::beneath::Beneath;
 use super::case::Case;
 use super::lines::Line;
 use super::price::{Priced, Pricer, together};
@@ -205,6 +206,19 @@ impl Pricer<'_> {
         }
         if SURE_PARTS * candidate.hidden_ns > gain_ns.max(0) {
             ends_ns.push((gain_ns - candidate.hidden_ns).max(0));
+        }
+        let Beneath { less_ns, more_ns } = candidate.beneath;
+        if let Some(line) = line.filter(|line| ERROR_PARTS * less_ns > line.lost_ns) {
+            let share = (1. - less_ns as f64 / line.lost_ns as f64).max(0.);
+            ends_ns.push((share * gain_ns as f64) as i64);
+        }
+        if let Some(line) = line.filter(|_| ERROR_PARTS * more_ns > gain_ns.max(0)) {
+            let is_of_most = finding.kind == FindingKind::Slowdown;
+            let phases = if is_of_most { &[line.extent()][..] } else { &phases };
+            // Other ranks may set the pace by then.
+            let idle = case.during(Mend::by(1.).ranks(case.plan, &finding.ranks), phases);
+            let most_ns = self.gain_with(all, at, &idle)?.min(gain_ns + more_ns);
+            ends_ns.extend((ERROR_PARTS * (most_ns - gain_ns) > gain_ns.max(0)).then_some(most_ns));
         }
         // Lost time in calls may be waits that no edge shows. Those go with the fault that they waited for,
         // which then leaves as much less to a finding behind it.

@@ -12,17 +12,18 @@ use ripplecast_sim::loss::{Column, Delay, Slowdown, Stage, TimeKind};
 use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::RankId;
 
+use super::beneath::Beneath;
 use super::calls::Calls;
 use super::case::Case;
 use super::ceiling::within;
 use super::lines::{Line, Span, divide, sum};
 use super::noise::Noise;
 use super::paces::Paces;
-use super::stretches;
 use super::thresholds::{
     ALIKE, DENSE_SHARE, FEW_RANKS, FEWEST, MOVING_STEPS, ONE_MOVER, OTHER_KIND, SLIGHT_PARTS,
     SPELL_STEPS, WIDEST_LINE,
 };
+use super::{MOST_PRICED, stretches};
 use crate::ranges::joined;
 use crate::slow::in_any;
 
@@ -74,6 +75,7 @@ pub(super) struct Suspect {
     pub wake_ns: i64,
     /// The ordinary transfers that it may hide, which would show without it.
     pub hidden_ns: i64,
+    pub beneath: Beneath,
     /// Whether what its ranks lost in calls is a part of it.
     pub has_calls: bool,
     /// Whether it is all of some nodes' ranks, in the same steps. A program's work does not keep to those bounds.
@@ -98,6 +100,7 @@ impl Suspect {
             echo: Vec::new(),
             wake_ns: 0,
             hidden_ns: 0,
+            beneath: Beneath::default(),
             has_calls: true,
             is_of_nodes: false,
             is_stretch: false,
@@ -122,6 +125,7 @@ impl Suspect {
             echo: joined(all.iter().flat_map(|it| it.echo.clone()).sorted_by_key(|it| *it.start())),
             wake_ns: all.iter().map(|it| it.wake_ns).sum(),
             hidden_ns: all.iter().map(|it| it.hidden_ns).sum(),
+            beneath: Beneath::default(),
             has_calls: all.iter().all(|it| it.has_calls),
             is_of_nodes: all.iter().all(|it| it.is_of_nodes),
             is_stretch: all.iter().all(|it| it.is_stretch),
@@ -259,7 +263,7 @@ impl Case<'_> {
                 let goes_on = known.ranks == new.ranks
                     && known.line.steps as usize >= FEWEST
                     && *early.start().max(late.start()) <= early.end().min(late.end()) + 2
-                    && are_alike(known.line.step_ns(), new.line.step_ns(), ALIKE);
+                    && are_alike(known.line.step_ns(), new.line.step_ns(), OTHER_KIND);
                 goes_on
                     || is_alike
                         && is_near
@@ -624,7 +628,7 @@ impl Case<'_> {
         };
         self.of_calls(usual).iter().for_each(|calls| _ = is_no_wake(calls));
         let of_calls = self.of_calls(slower).into_iter().filter(is_no_wake).collect_vec();
-        apart.extend(of_calls);
+        apart.extend(of_calls.into_iter().filter(|it| !self.is_usual_in_calls(&it.line)));
         apart.sort_by_key(|it| (Reverse(it.line.lost_ns), it.ranks[0]));
         let usual = Noise::new(self, apart.iter().chain(&load).chain(&left));
         let mut noise = apart.extract_if(.., |it| usual.has(it)).collect_vec();
@@ -634,6 +638,9 @@ impl Case<'_> {
         let stretches =
             stretches_of(apart.iter().filter(|it| it.line.lost_ns >= self.least_ns(it)));
         apart.iter_mut().for_each(|suspect| suspect.spare(&stretches));
+        for suspect in apart.iter_mut().take(2 * MOST_PRICED) {
+            suspect.beneath = self.beneath(suspect, &paces);
+        }
         Suspects { apart, folded_ns, load_ns, noise }
     }
 }

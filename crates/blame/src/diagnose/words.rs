@@ -12,6 +12,9 @@ use crate::answer::{
     Diagnosis, Evidence, Finding, FindingKind, OffCpuCause, Outside, Reference, TimeSpent,
 };
 
+/// An ordinary cost of so many times all that was lost comes first.
+const DWARFING: i64 = 10;
+
 fn sum(evidence: &[Evidence], of: fn(&Evidence) -> i64) -> i64 {
     evidence.iter().map(of).sum()
 }
@@ -347,10 +350,7 @@ pub(super) fn answer(diagnosis: &Diagnosis, (mended, lead): (usize, Option<usize
         format!(" {what} {}{range}.", share(finding.farm_gain_ns.unwrap_or(finding.gain_ns)))
     };
     let Some(lead) = lead else {
-        let scatter = match diagnosis.bound.share {
-            ..0.05 => String::new(),
-            share => format!(", beyond a scatter of up to {}", percent(1. + share)),
-        };
+        let bar = percent(1. + diagnosis.bound.share);
         let other = if majority.is_some() { "other " } else { "" };
         let largest = majority
             .or(findings.first())
@@ -364,7 +364,7 @@ pub(super) fn answer(diagnosis: &Diagnosis, (mended, lead): (usize, Option<usize
             false if diagnosis.doubt.is_some() => format!("{took}.{doubt}{more}{largest}"),
             false => format!(
                 "{took}.{more}{largest} No {other}fault was found, and under 1% of it was lost to ranks that \
-                 were slower than their peers or to steps that were slower than usual{scatter}."
+                 were over {bar} slower than their peers or to steps that stand out from the usual one."
             ),
         };
     };
@@ -399,6 +399,15 @@ pub(super) fn answer(diagnosis: &Diagnosis, (mended, lead): (usize, Option<usize
         .first()
         .filter(|it| it.gain_ns.0 > 2 * gain_ns.0.max(lead.shown_gain_ns().0) && is_ordinary(it));
     let larger = majority.filter(|it| it.gain_ns > *gain_ns).or(largest);
+    let found_ns = gain_ns.0.max(lead.shown_gain_ns().0);
+    let dwarfs = larger.is_some_and(|it| it.gain_ns.0 > DWARFING * found_ns);
     let larger = larger.map_or(String::new(), unmended);
-    format!("{}. {sums}{left}.{range}{more}{larger}{doubt}", capitalised(&lead.text))
+    match dwarfs {
+        true => format!(
+            "{} Besides, {}. {sums}{left}.{range}{more}{doubt}",
+            larger.trim_start(),
+            lead.text
+        ),
+        false => format!("{}. {sums}{left}.{range}{more}{larger}{doubt}", capitalised(&lead.text)),
+    }
 }

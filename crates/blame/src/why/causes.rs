@@ -283,6 +283,15 @@ impl<'a> Search<'a> {
             causes.retain(|cause| cause.kind != CauseKind::Bottleneck);
         }
         self.trace_back(&mut causes, origin, wanted_ns);
+        // Some rank's scatter lengthens most steps a little, and is not to be named before a loss.
+        let is_scatter = |cause: &Cause| {
+            cause.kind == CauseKind::ManySmallDelays
+                && is_unbooked(cause)
+                && cause.excess_ns.0 < self.bounds.notable_ns
+        };
+        if causes.iter().any(|cause| is_loss(cause.kind) && !is_scatter(cause)) {
+            causes.retain(|cause| !is_scatter(cause));
+        }
         // Only more pieces, or other ranks that take as long, show that longer work is no stall.
         for cause in causes.iter_mut().filter(|it| it.kind == CauseKind::MoreWork) {
             if cause.events <= cause.usual_events && cause.ranks == 1 {

@@ -502,3 +502,39 @@ fn the_slowest_of_a_few_uneven_ranks_gets_both_readings() {
         assert_eq!(doubt.map(|it| (it.kind, it.ranks)), Some((DoubtKind::Rank, vec![[3, 3]])));
     }
 }
+
+fn with_two_slower(permille: i64) -> Built {
+    Built::new(&Job::run(10, 40, |job| {
+        for rank in 0..10 {
+            let more = if [2, 3].contains(&rank) { permille } else { 0 };
+            job.rank(rank).region("work").compute((1_000 + more) * MS / 100);
+        }
+        job.allreduce();
+    }))
+}
+
+#[test]
+fn ranks_that_are_between_one_and_two_percent_slower_get_both_readings() {
+    for permille in [12, 15, 19] {
+        let built = with_two_slower(permille);
+        let (found, why) = (built.run.diagnose().unwrap(), built.why(20));
+        assert!(!found.answer.contains("under 1%") && why.verdict != Verdict::Healthy);
+        let doubt = found.doubt.unwrap();
+        assert_eq!((doubt.kind, doubt.ranks), (DoubtKind::Rank, vec![[2, 3]]));
+        assert_near(doubt.excess_ns.0, 40 * permille * MS / 100, MS / 2);
+    }
+    assert_eq!(with_two_slower(8).run.diagnose().unwrap().doubt, None);
+}
+
+/// No rank lies clear of the others, and the slowest is 1.8% above the median. A step of its counts from 2% more.
+#[test]
+fn a_denial_states_from_what_share_on_a_rank_counts_as_slower() {
+    let built = Built::new(&Job::run(37, 40, |job| {
+        (0..37).for_each(|at| {
+            _ = job.rank(at).region("work").compute(9_820_000 + 10_000 * i64::from(at))
+        });
+        job.allreduce();
+    }));
+    let answer = built.run.diagnose().unwrap().answer;
+    assert!(answer.contains("lost to ranks that were over 4% slower"), "{answer}");
+}

@@ -274,3 +274,14 @@ fn each_spell_has_its_own_gain() {
         assert_near(all.iter().find(|it| it.0 == steps).unwrap().1.0, lost_ms * MS, 3 * MS);
     }
 }
+
+#[test]
+fn a_cost_that_dwarfs_all_lost_time_comes_first() {
+    for (call_ns, is_first) in [(16 * MS, true), (MS, false)] {
+        let work = |rank, _| ("work", if rank == 3 { 10_400 * US } else { 10 * MS });
+        let trace = crate::sizes::job([8, 4, 40], work, |_, _| call_ns);
+        let answer = Built::new(&trace).run.diagnose().unwrap().answer;
+        assert_eq!(answer.starts_with("Communication takes"), is_first, "{answer}");
+        assert!(answer.contains("ank 3 computed 4% longer"), "{answer}");
+    }
+}

@@ -370,11 +370,57 @@ fn a_sound_non_blocking_reduce_is_no_fault() {
     });
 }
 
-/// One of the misses in fresh-programs-are-misread.
+/// A rank draws high eight times in a row in the first. In the second, one draw comes beside a slower network.
 #[test]
-#[should_panic(expected = "a wrong rank is named")]
-fn scatter_is_no_series_of_stalls() {
-    assert_ne!(score(132000958).0, Outcome::WrongRank, "a wrong rank is named");
+fn scatter_is_no_series_of_stalls_and_no_first_cause() {
+    assert_outcomes("132000958,143001170", |all| all.iter().all(|it| it.1 == Outcome::Right));
+}
+
+/// Without regions, its two models are peers, and the slow ranks are of the one with more pieces.
+#[test]
+fn slow_ranks_that_have_more_pieces_than_the_median_peer_are_not_denied() {
+    assert_outcomes("140002831", |all| all[0].1 <= Outcome::CannotTell);
+}
+
+#[test]
+fn renumbered_models_that_never_meet_are_asked_about_their_own_steps() {
+    assert_outcomes("140000139,143000339,143000947", |all| {
+        all.iter().all(|it| it.1 == Outcome::Right)
+    });
+}
+
+fn assert_diagnosed(seeds: &str) {
+    for_each_seed(seeds, |seed| {
+        let (_, marks, false_claims) = diagnosed(&Mixed::draw(seed));
+        let misses = Vec::from_iter(marks.iter().filter(|it| it.mark.is_miss()));
+        assert!(
+            misses.is_empty() && false_claims.is_empty(),
+            "{seed}: {misses:?} {false_claims:?}"
+        );
+    });
+}
+
+/// It is a delay on some ranks, and the usual time of the others.
+#[test]
+fn a_network_that_turned_slow_early_is_priced_in_full() {
+    assert_diagnosed("140000077,140000308,140000877");
+}
+
+/// The first step of the first loses more than the others. The second has a scan in a pipeline.
+#[test]
+fn a_slower_network_is_found_in_all_its_steps() {
+    assert_diagnosed("140000179,140000804");
+}
+
+#[test]
+fn unproven_time_in_a_few_ranks_calls_is_no_slower_network() {
+    assert_diagnosed("144000260,144000345,144000425");
+}
+
+/// Its other ranks pause between polls while they wait for a stall.
+#[test]
+fn the_flags_of_a_heavy_role_leave_it_the_mean_beside_faults() {
+    assert_diagnosed("140001673");
 }
 
 /// In the first two, steps with two writes lose twice as much. In the third, one rank's calls show most of a slower network.
@@ -386,12 +432,9 @@ fn one_slower_file_system_or_network_is_one_finding() {
     });
 }
 
-/// One of the misses of `diagnose` in fresh-programs-are-misread.
 #[test]
-#[should_panic(expected = "a slowdown is invented")]
 fn a_fault_under_a_travelling_load_makes_no_slowdown_of_most_ranks() {
-    let marks = diagnosed(&Mixed::draw(140000211)).1;
-    assert!(marks.iter().all(|marked| marked.mark != Mark::Invented), "a slowdown is invented");
+    assert_diagnosed("140000211");
 }
 
 /// One of two writes is slow in the first, and all three are in the others.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::f64::consts::TAU;
 
-use ripplecast_blame::answer::{CauseKind, Diagnosis, FindingKind};
+use ripplecast_blame::answer::{CauseKind, FindingKind};
 use ripplecast_trace::Step;
 
 use crate::books::scatter_ns;
@@ -98,27 +98,80 @@ fn ranks_that_pass_the_crest_of_a_deep_and_quick_wave_are_named_and_priced() {
     }
 }
 
-/// In every step, each rank but the slow ones is drawn to be light or heavy. So the median leaps between the two.
-fn light_or_heavy() -> Diagnosis {
-    let built = loaded([128, 60], 50 * US, |rank, step| match rank {
-        24..40 => 0.8 * if step >= 50 { 1.55 } else { 1. },
-        _ => 0.3 + 0.7 * f64::from(drawn([13, rank, step]) > 0.),
-    });
-    built.run.diagnose().unwrap()
+/// In every step, each rank is drawn to be light or heavy, so the median leaps between the two. Ranks 24..39 may keep
+/// a steady load. From step 50 on they, and the others, go at some pace.
+fn light_or_heavy(are_steady: bool, [pace, others]: [f64; 2]) -> Built {
+    loaded([128, 70], 50 * US, |rank, step| {
+        let load = 0.3 + 0.7 * f64::from(drawn([13, rank, step]) > 0.);
+        let [pace, others] = if step >= 50 { [pace, others] } else { [1.; 2] };
+        match rank {
+            24..40 if are_steady => 0.8 * pace,
+            24..40 => load * pace,
+            _ => load * others,
+        }
+    })
 }
 
 #[test]
-fn a_median_that_leaps_between_light_and_heavy_ranks_is_no_slowdown() {
-    let found = faults(&light_or_heavy());
-    assert!(found.iter().all(|fault| fault.0 != FindingKind::Slowdown), "{found:?}");
+fn ranks_that_pass_a_load_that_leaps_between_light_and_heavy_are_named_and_priced() {
+    for (are_steady, pace) in [(true, 1.55), (true, 1.9), (false, 1.3), (false, 1.55)] {
+        let [sound, slowed] = [1., pace].map(|pace| light_or_heavy(are_steady, [pace, 1.]));
+        let (found, lost_ns) =
+            (slowed.run.diagnose().unwrap(), slowed.total_ns() - sound.total_ns());
+        let planted = (FindingKind::Slow, Vec::from_iter(24..40), [50, 69]);
+        assert!(faults(&found).contains(&planted), "{are_steady} {pace}: {found:?}");
+        assert!(faults(&found).iter().all(|fault| fault.0 != FindingKind::Slowdown), "{found:?}");
+        let named = found.findings.iter().find(|it| it.kind == FindingKind::Slow).unwrap();
+        assert_near(named.gain_ns.0, lost_ns, lost_ns / 10);
+        assert!(found.lost_ns >= named.gain_ns);
+    }
 }
 
-/// The open part of new-fault-hides-in-uneven-load.
 #[test]
-#[should_panic(expected = "the slow ranks are not named")]
-fn ranks_that_pass_a_load_that_leaps_between_light_and_heavy_are_named() {
-    let planted = (FindingKind::Slow, Vec::from_iter(24..40), [50, 59]);
-    assert!(faults(&light_or_heavy()).contains(&planted), "the slow ranks are not named");
+fn no_rank_of_such_a_load_is_named_if_none_or_all_turn_slow() {
+    for (are_steady, pace) in itertools::iproduct!([true, false], [1., 1.3]) {
+        let found = faults(&light_or_heavy(are_steady, [pace; 2]).run.diagnose().unwrap());
+        assert!(found.iter().all(|fault| fault.0 != FindingKind::Slow), "{pace}: {found:?}");
+    }
+}
+
+#[test]
+fn light_ranks_among_few_that_turn_slow_are_no_slowdown_of_most() {
+    for (ranks, light) in [(5, 2), (6, 2), (7, 3)] {
+        let [sound, few, all] = [(0, 1.), (light, 1.4), (ranks, 1.13)].map(|(slow, pace)| {
+            loaded([ranks, 100], 20 * US, |rank, step| {
+                (3. + 0.2 * f64::from(rank)) * if rank < slow && step >= 50 { pace } else { 1. }
+            })
+        });
+        for (built, is_of_all) in [(few, false), (all, true)] {
+            let (found, lost_ns) =
+                (built.run.diagnose().unwrap(), built.total_ns() - sound.total_ns());
+            let has_slowdown = found.findings.iter().any(|it| it.kind == FindingKind::Slowdown);
+            assert_eq!(has_slowdown, is_of_all, "{ranks}: {found:?}");
+            let late = found.findings.iter().filter(|it| it.first_step == Some(Step(50)));
+            assert_near(late.map(|it| it.gain_ns.0).sum(), lost_ns, lost_ns / 10);
+        }
+    }
+}
+
+/// The job's own pace is 15% slower in every other spell of 40 steps. In one twin a fault of
+/// 40% meets only quick steps, and in the other a smaller one meets only slow steps.
+#[test]
+fn twins_of_a_fault_on_quick_steps_and_a_smaller_one_on_slow_steps_are_both_in_range() {
+    let job = |own: f64, fault: f64| {
+        loaded([4, 640], 20 * US, |_, step| {
+            let pace = if step >= 520 { own * fault } else { 1. + 0.15 * f64::from(step / 40 % 2) };
+            pace * (1. + 0.03 * drawn([7, 0, step]))
+        })
+    };
+    let twins = [(1., 1.61), (1.15, 1.4)];
+    let [first, second] = twins.map(|(own, fault)| job(own, fault).run.diagnose().unwrap());
+    for (found, (own, fault)) in [first, second].into_iter().zip(twins) {
+        let lost_ns = job(own, fault).total_ns() - job(own, 1.).total_ns();
+        let late = found.findings.iter().filter(|it| it.last_step == Some(Step(639)));
+        let [least, most] = late.max_by_key(|it| it.gain_ns).unwrap().gain_range_ns.unwrap();
+        assert!((least.0..=most.0).contains(&lost_ns), "{lost_ns} for {own}: {found:?}");
+    }
 }
 
 /// Loads rise from rank to rank. In the first job only the lightest turn slow, and move the median. In its

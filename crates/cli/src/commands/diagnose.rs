@@ -107,7 +107,7 @@ pub fn list_findings<'a>(
             _ => table.row(&[
                 &number,
                 &format!("{about}{}", time(gain)),
-                &format!("{share:.1}%"),
+                &if (0. ..0.05).contains(&share) { "<0.1%".into() } else { format!("{share:.1}%") },
                 &format!("{}{range}", finding.text),
             ]),
         }

@@ -19,8 +19,6 @@ use super::thresholds::{FEWEST, STEP_PARTS, USUAL_PARTS};
 
 /// A rank rose with the median if it did by one part in so many of that.
 const RISE_PARTS: i64 = 3;
-/// Among fewer ranks, a few hiccups in the usual steps could outvote a slowdown of all.
-const FEWEST_RANKS: u32 = 8;
 /// So many usual steps are read: the last before the slow ones, or else the first after them.
 const USUAL_STEPS: usize = 16;
 /// Under half of the ranks move the median by at most its distance from the heaviest rank. That is taken to be up
@@ -48,9 +46,12 @@ impl Rise {
         let extent = rows[0]..=rows[rows.len() - 1];
         let lightest = slow.iter().map(|step| step.0).min_by_key(|slowdown| slowdown.usual.ns)?;
         let usual = series.iter().filter(|median| {
-            !extent.contains(&median.row)
+            rows.binary_search(&median.row).is_err()
                 && median.amount.ns <= lightest.usual.ns + lightest.excess_ns / RISE_PARTS
         });
+        // Those among the slow ones may have had their cause too, but a median that leaps all the time leaves no others.
+        let has_others = usual.clone().any(|median| !extent.contains(&median.row));
+        let usual = usual.filter(|median| !has_others || !extent.contains(&median.row));
         let distance = |row: u32| row.abs_diff(row.clamp(*extent.start(), *extent.end()));
         let usual = usual.k_smallest_by_key(USUAL_STEPS, |median| {
             (median.row > *extent.end(), distance(median.row))
@@ -89,12 +90,14 @@ impl Rise {
         }
     }
 
-    /// How many more of a bundle's ranks rose than did not.
+    /// How many more of a bundle's ranks rose than did not. Where work only moves, about as many fall as rise, so
+    /// one that fell as far counts twice.
     pub fn votes(&self, sums: &OwnSums) -> i64 {
         let compared = sums.iter().filter(|both| both.iter().all(|&[_, count]| count > 0));
         let vote = |both: &[[i64; 2]; 2]| {
             let [slow_ns, usual_ns] = both.map(|[ns, count]| ns as f64 / count as f64);
-            if slow_ns >= self.least_ratio * usual_ns { 1 } else { -1 }
+            let has_fallen = self.least_ratio * slow_ns <= usual_ns;
+            if slow_ns >= self.least_ratio * usual_ns { 1 } else { -1 - i64::from(has_fallen) }
         };
         compared.map(vote).sum()
     }
@@ -123,7 +126,7 @@ impl LossTable {
             let doubtful = stretches.filter(|slow| {
                 let lasts =
                     slow.len() >= FEWEST && place(slow[slow.len() - 1].1) + 2 >= series.len();
-                slow[0].1.ranks >= FEWEST_RANKS
+                slow[0].1.ranks as usize >= FEWEST
                     && (lasts || slow.iter().map(|step| step.0.excess_ns).sum::<i64>() >= least_ns)
                     && 2 * slow.iter().filter(may_be_moved).count() > slow.len()
             });
