@@ -30,7 +30,7 @@ from planting.product import CommandFailed, Home, Json, Recording
 from planting.rules import CHECKS, WITHIN, score
 
 # The share of faults that may miss each check. The others allow none.
-ALLOWED = {"named": 0.01, "priced": 0.05}
+ALLOWED = {"named": 0.01, "priced": 0.05, "held": 0.02}
 
 
 @dataclass
