@@ -24,7 +24,7 @@ use crate::Server;
 
 /// The sim crate's `range` and `remedies` tests measure this.
 const RANGE_HOLDS: &str = "The range of a slower network held the truth in over 98% of fresh test \
-    programs, that of a faster one in over 95%, and that of one node's mended links in about 90%. \
+    programs, that of a faster one in about 94%, and that of one node's mended links in over 98%. \
     A miss by under a twentieth of the change counted as held. Their network was simulated, \
     and had no contention.";
 /// `ripplecast-judge changes` measures this.
