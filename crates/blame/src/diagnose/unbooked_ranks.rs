@@ -16,10 +16,11 @@ use super::candidate::Candidate;
 use super::case::Case;
 use super::ceiling::{highest_stretch, without_spikes};
 use super::lines::{Line, Span};
-use super::thresholds::{FEWEST, LATE_PARTS, OTHER_KIND};
+use super::thresholds::{ALIKE, FEWEST, LATE_PARTS};
 use super::words;
 use crate::answer::{Evidence, FindingKind};
 use crate::mended::Replay;
+use crate::stats::median_ns;
 use crate::{Mend, Result, evidence};
 
 /// The ranks are chosen by up to so many steps at the start of the stretch, and as many beside it.
@@ -43,23 +44,34 @@ fn heavy_ns(loads: &Loads, ranks: &[RankId]) -> f64 {
     *all_ns.select_nth_unstable(last - last / 4).1 as f64
 }
 
+/// By step.
+fn heaviest_ns(loads: &Loads) -> Vec<i64> {
+    let steps = loads.values().next().map_or(0, Vec::len);
+    (0..steps).filter_map(|step| loads.values().map(|own| own[step]).max()).collect()
+}
+
 /// The ranks that pass the heaviest load of the other steps, and the share of their compute that is new.
 fn passing(inside: &Loads, beside: &Loads) -> Option<(Vec<RankId>, f64)> {
-    let steps = beside.values().next()?.len();
-    let heaviest_ns = (0..steps).filter_map(|step| beside.values().map(|own| own[step]).max());
-    let ceiling_ns = *without_spikes(&heaviest_ns.collect_vec()).iter().max()?;
+    let ceiling_ns = *without_spikes(&heaviest_ns(beside)).iter().max()?;
     let passes = |rank: &RankId| {
         let bar_ns = (1. + WIDE_GAP / 2.) * ceiling_ns as f64;
         let over = inside[rank].iter().filter(|&&ns| ns as f64 > bar_ns).count();
         over >= (inside[rank].len() / 4).max(2)
     };
-    let (ranks, others): (Vec<_>, Vec<_>) = inside.keys().copied().partition(passes);
-    let [rise, of_others] = [&ranks, &others]
-        .map(|ranks| heavy_ns(inside, ranks) / heavy_ns(beside, ranks).max(1.) - 1.);
-    // Where all ranks turn slow, the heavy ones pass the ceiling too.
-    let are_few = !ranks.is_empty() && ranks.len() < others.len();
-    (are_few && rise >= WIDE_GAP && rise > OTHER_KIND * of_others)
-        .then(|| (ranks, (1e3 * rise / (1. + rise)).round() / 1e3))
+    let ranks = inside.keys().copied().filter(passes).collect_vec();
+    let mean_ns = |loads: &Loads| {
+        let all_ns = loads.values().flatten().map(|&ns| ns as f64);
+        all_ns.clone().sum::<f64>() / all_ns.count() as f64
+    };
+    // Where all ranks turn slow, the heavy ones pass the ceiling too, but the mean rises as far as the heaviest does.
+    let (of_heaviest, of_mean) = (
+        median_ns(heaviest_ns(inside)) as f64 / median_ns(heaviest_ns(beside)).max(1) as f64 - 1.,
+        mean_ns(inside) / mean_ns(beside) - 1.,
+    );
+    let are_few =
+        (1..inside.len().div_ceil(2)).contains(&ranks.len()) && ALIKE * of_mean < of_heaviest;
+    let rise = heavy_ns(inside, &ranks) / heavy_ns(beside, &ranks).max(1.) - 1.;
+    (are_few && rise >= WIDE_GAP).then(|| (ranks, (1e3 * rise / (1. + rise)).round() / 1e3))
 }
 
 impl Case<'_> {
