@@ -3,7 +3,7 @@
 **Found by** the judge, in programs to which nothing had been adjusted.
 
 **The misses of [0.6.0](fresh-programs-of-0.6.0.md).** Its false statements in 132000000..132004999 were run again after the causes were mended. Six were [errors of scoring](judge-errors.md).
-Of the rest, all are now right or undecided, but for these: `stalls` lists a rank's scatter after the planted stalls in 132000958, file calls are mispriced in 132002086 and 132004657, and losses of servers are understated in 132002077 and 132004292.
+Of the rest, all are now right or undecided, but for the losses of servers in 132002077 and 132004292, below.
 Its other seeds with a range that missed, or an understated loss, were not run again.
 
 **Seeds 140000000..140003499,** at commit `382bc482`, less 140000000:
@@ -29,11 +29,13 @@ That is 25 losses denied, wrong ranks or faults invented in 3,500 programs, or 9
 | 132002086, 132004657 | Steps with two writes lost twice as much, and so were a finding of their own | Right: file calls are told apart by what each call lost |
 | 140001284 | A loss in one rank's calls was taken for its links' only from four steps on, but is a `slow` finding from three | Right |
 | 140001419 | [The flags left a rank out](bug-new-fault-hides-in-uneven-load.md) | Right, and so is the fresh 144000443 |
-| 140000211 | Eight slow ranks of 66 lift the median of a travelling load, in a finding of 0.9%. The wave probably lifts about half of the others too, so that [the ranks' own changes](bug-gains-mispriced.md) do not refute it | **Open**: `judged::a_fault_under_a_travelling_load_makes_no_slowdown_of_most_ranks` |
-| 140000804, 140003066 | A slower network is not found, in a pipeline and among polls. The second answer gives that time as unexplained | **Open**, and not traced |
-| 140001673 | The flags of a heavy role take 18% less off its ranks than they lie above the mean | **Open**, and not traced |
-| 140000179 | The finding lacks the first of six slow steps, and its range ends 9% too low | **Open** |
-| 140000077, 308, 794, 824 and 877 | All have a network that turns slow in the first tenth of the run. It is named, but `lost_ns` has under 70% of its cost | **Open**, and not traced |
+| 140000211 | Eight slow ranks of 66 lift the median of a travelling load, and the wave lifts about half of the others, so [the ranks' own changes](bug-gains-mispriced.md) did not refute it | Right: a rank that fell as far counts twice against a slowdown |
+| 140000804 | In a pipeline some later rank enters a scan at any time, so slow scans got edges by chance, and mending them gained nothing | Right: only a close entry into the same scan holds one |
+| 140003066 | A slower network makes each rank's poll fail once more, which costs a pause of 100 us. No flight can be shown to be slower, as it ends at some time within the pause | **Open.** The answer gives that time as unexplained, and denies nothing |
+| 140001673 | [The checker's error](judge-errors.md#two-later-errors) | Right |
+| 140000179 | The first of six slow steps lost more than the others, and so was parted from them | Right |
+| 140000077, 308, 794, 824 and 877 | A network that turns slow early is a delay on some ranks and the usual time of the others, so the table has only a part of it | Right: the slower flights stand in for those entries |
+| 144000260, 345 and 425 | Waits that have no edge, in the calls of a few ranks, passed for a slower network | Right: such a loss needs flights that prove most of it |
 | 132002077, 132004292 | Most of a server's writes are slow. The answer gives that time with both readings, and `lost_ns` leaves it out | As it was |
 
 ## `stalls` and `why`, traced
@@ -45,14 +47,16 @@ That is 25 losses denied, wrong ranks or faults invented in 3,500 programs, or 9
 | 140003413 | The last found step has two rounds of the usual four, so it is short though they are slow | Both readings |
 | 140001785 | Estimated clocks took a transfer for waiting, which the replay still has to make | A wait's gain is at most what its call gets back |
 | 140000903 | Without regions, an excess of pauses between polls was located in a block of work | Pauses are removed by a clause, and never by event |
-| 140000139 | After renumbering, group 0 is the other of two models that never meet. The judge asks it about the first model's steps, and "healthy" is true of it | An error of scoring, by a model's reading. The scoring is unchanged, and awaits a second reader |
-| 140002831 | Without regions, `diagnose` finds no fault either. Two models have the same steps, so they are probably each other's peers, and four slower ranks stay within their spread | **Open** |
-| 132000958 | Eight high draws in a row pass for a stretch of 2% | **Open** |
+| 140000139 | [The judge's error](judge-errors.md#two-later-errors) | Right |
+| 140002831 | Without regions two models are each other's peers. The slow ranks have more pieces than the median, which the table takes for more work | Both readings, with those ranks: they are compared with ranks that have as many. The judge counts that as undecided |
+| 132000958 | Eight high draws in a row pass for a stretch of 2% | Right: beside a far larger loss, they go into the note on slight steps. **Open** in the run without the fault, where `stalls` still lists them |
 
 **Seeds 143000000..143001499** then had 1,485 right, 13 undecided and 2 wrong ranks, with no loss denied and no claim rejected. Both wrong ranks are beside a jump.
-In 143001482 ties gave the jump too small a size, which is mended. In 143001170 no length is off by 50 us, but a rank's scatter of 39.7 us comes before a slower network's 38.0 us in one step's causes. That is **open**, and was right before these changes.
-Of the 13, 11 were undecided before too. Two of those, 143000339 and 143000947, have the error of scoring above. The other two are sound jobs with a doubt about a slower member.
+In 143001482 ties gave the jump too small a size, which is mended. In 143001170 no length is off by 50 us, but a rank's scatter of 39.7 us comes before a slower network's 38.0 us in one step's causes. A cause that may be scatter now gives way to a loss, and it is right.
+Of the 13, 11 were undecided before too. Two of those, 143000339 and 143000947, had the error of scoring above. The other two are sound jobs with a doubt about a slower member.
 
 After the last change, all 124 programs with a jump in 143002000..143004999 were right.
 
-**Expected failure.** `judged::scatter_is_no_series_of_stalls` in `crates/blame`.
+**Tried, and dropped.** Ranks with delays abstained from the vote on a slowdown, or had to rise by half of it: both lost true slowdowns. Dropping every slight stretch from `stalls` would lose the planted ones of 2%.
+
+**Expected failure.** `judged::a_slower_network_among_polls_is_found` in `crates/blame`.

@@ -1,4 +1,4 @@
-# A new fault hid in an uneven load (partly fixed)
+# A new fault hid in an uneven load
 
 **Found by** a tester (a model). Sixteen ranks with four fifths of the greatest load turned 55% slower, and set the length of every later step. `diagnose` said "No rank stands out as a fault".
 
@@ -15,8 +15,13 @@ Measuring from the mean was tried first. The fault lifts the mean too, which lef
 **Flags that left a rank out.** The judge's 140001419 and 144000443 were missed though the ceiling found their ranks. The flags selected delays by size, and in the first the band ended just below one rank's, so mending gained nothing.
 Ranks that pass the ceiling now have all their delays in those steps mended.
 
-**Open.** Loads that are drawn anew in every step, evenly from a tenth of the greatest or more, now have a test and hold. But if each rank is drawn to be either light or over three times as heavy, ranks that pass the heavy ones by 24% are not named.
-The table's bar for a delay is then over twice the median, so they have no entries, and the ceiling sees only entries. A cure needs each step's heaviest ranks in the table. No answer denies the fault: it is part of the imbalance.
-The expected failure is `moving::ranks_that_pass_a_load_that_leaps_between_light_and_heavy_are_named`.
+**A load that leaps.** If each rank is drawn to be either light or over three times as heavy, ranks that passed the heavy ones by 24% were not named.
+The table's bar for a delay is then over twice the median, so they have no entries, and the ceiling saw only entries.
 
-**Tests.** `moving::ranks_that_pass_the_crest_of_a_moving_load_are_named_and_priced`, its like for a deep and quick wave and for loads that are drawn anew in every step, and `judged::a_late_fault_under_a_travelling_load_is_found_and_priced`. The judge draws such jobs from seed 139000000 on.
+They do show as a stretch of steps that are longer than all others, even in a replay without the table's entries. The cells of up to 32 steps in it and beside it are then read again (`diagnose/unbooked_ranks.rs`),
+and the ranks that pass the heaviest load are priced against their own earlier pace. A job without such a stretch pays nothing, so this was chosen over keeping each step's heaviest ranks in the table.
+Where all ranks turn slow the heavy ones pass the ceiling too, so none is named if the mean rose as far. Asking whether the other ranks rose failed under a deep wave, since those are the ranks in its trough.
+
+**Limit.** A rank that stays under 112% of the heaviest load of the other steps is still part of the imbalance, as the manual says. No answer denies it.
+
+**Tests.** `moving::ranks_that_pass_the_crest_of_a_moving_load_are_named_and_priced`, its like for a deep and quick wave and for loads that are drawn anew in every step or leap, `moving::no_rank_of_such_a_load_is_named_if_none_or_all_turn_slow`, and `judged::a_late_fault_under_a_travelling_load_is_found_and_priced`. The judge draws such jobs from seed 139000000 on.

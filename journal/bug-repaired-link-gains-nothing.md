@@ -26,6 +26,24 @@ The last two are two truths: the hidden links may be as slow as the node's, or s
 
 **Fresh seeds** 144000000..144002999: 875 of 939 hold (93%). The worst kind is a node's latency in ordinary programs, with 259 of 289 (90%), so the run's note says about 90%.
 Fourteen of its misses were read. Their time lies where no edge between nodes has it: in inner ranks of a reduction that have no edge, in scans and waits that are under an eighth over their cost or begin long after their causes, and in a fit on the node that took the link's time.
-Some of those ranges still gain nothing. Reaching that time would need the engine to take a gain out of a call's residual.
+Some of those ranges gained nothing.
+
+**Closed by no longer asking where the time lies.** At the low end of a node's quicker links, every call's residual gains too, and if the links were sick, so does every edge (`sim/src/model/unseen_links.rs`).
+A range cannot then promise nothing while calls take time. The figure and the high end are as they were. These were tried on the 63 ranges of those seeds that missed:
+
+| At the low end | Holds |
+|---|---|
+| The collectives of the node's ranks gain | 3 |
+| And residuals, by eight times the links' share | 36 |
+| And all edges and calls, where a latency falls by 20 us or to nothing | 53, with all 36 of latency |
+
+Fresh seeds 145000000..145002999 then gave the counts below. The price is width, so the range says little more than that the gain is at most the calls' time.
+
+| Mended | Before, on 144000000..144002999 | Now | Median width, of the change |
+|---|---|---|---|
+| A node's latency | 480 of 526 | 525 of 525 | From about 100% to 114% |
+| A node's bandwidth | 395 of 413 | 389 of 393 | From 52% and 84% to 70% and 90%, in the two kinds of program |
+
+More bandwidth on all links has no such rule, and held in 416 of 443 there. That is under the test's bar of 98%, so the test fails on those seeds, and the run's note says 94%.
 
 **Tests.** `remedies::` and `twins::mending_the_node_that_every_call_waits_for_may_gain_all_or_nothing` in `crates/sim`.

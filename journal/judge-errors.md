@@ -20,3 +20,12 @@ Six were the judge's, and one was not. Seeds are less 132000000.
 - **One slow write of two** may be a bottleneck, if it is not called ordinary, names the servers, and is priced within a tenth. Three or more writes get no such leave.
 
 `score::tests` in `crates/judge` and `judged::servers_whose_writes_cannot_be_compared_must_still_be_named` in `crates/blame` have answers on both sides of these rules.
+
+## Two later errors
+
+A model found both in the rows. Neither change has had a second reader yet.
+
+| Seeds | The error | The change |
+|---|---|---|
+| 140000139, 143000339, 143000947 | Of two models of one size that never meet, the one with rank 0 answers. Renumbering gave rank 0 to the second, which was then asked about the first one's steps | The shuffle keeps rank 0 in the first model. So no disguise now tests the other order |
+| 140001673 | The checker scaled what a heavy role's flags take by each rank's sound share of all its compute. That is wrong for flags of some regions, and counts the pauses of ranks that poll for a stall | It takes the faults off cell by cell |

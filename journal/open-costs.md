@@ -63,5 +63,5 @@ Of those 1,000 programs on sound machines, 6 got a slow node. Slower networks he
 
 ## What remains
 
-The range of one node's mended links held in 87% then, and [now does in 93%](bug-repaired-link-gains-nothing.md). All its fresh misses promised too little. Those of earlier seeds that were examined had one of three causes:
+The range of one node's mended links held in 87% then, and [now does in over 99%](bug-repaired-link-gains-nothing.md). All its misses promised too little. Those of earlier seeds that were examined had one of three causes:
 a call's excess was under 20 us and an eighth of its cost, a small job's fit had taken the slow node's costs for all links', or a node's own line had taken latency for bandwidth.

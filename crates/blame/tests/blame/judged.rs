@@ -400,6 +400,13 @@ fn assert_diagnosed(seeds: &str) {
     });
 }
 
+/// One of the misses in fresh-programs-are-misread.
+#[test]
+#[should_panic(expected = "Missed")]
+fn a_slower_network_among_polls_is_found() {
+    assert_diagnosed("140003066");
+}
+
 /// It is a delay on some ranks, and the usual time of the others.
 #[test]
 fn a_network_that_turned_slow_early_is_priced_in_full() {
