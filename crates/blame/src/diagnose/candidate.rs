@@ -474,7 +474,10 @@ impl Case<'_> {
             wake_ns: suspect.wake_ns,
             hidden_ns: suspect.hidden_ns,
             beneath: suspect.beneath,
-            is_unproven: suspect.entries == Entries::Calls && self.is_unproven(&suspect.line),
+            // A pause between polls hides when a flight ended.
+            is_unproven: suspect.entries == Entries::Calls
+                && self.table.polled.is_empty()
+                && self.is_unproven(&suspect.line),
             all_work: None,
         };
         if is_work { self.shared_with_peers(found, &own) } else { Ok(found) }

@@ -232,13 +232,21 @@ impl Case<'_> {
         if of_some.len() == unbooked.len() {
             return Ok(found);
         }
+        let whole = self.candidates_of(&of_some);
+        // Only a loss in most steps can be some ranks' usual time.
+        let is_usual = |it: &Candidate| {
+            let steps = self.plan.groups[it.finding.group as usize].steps.len();
+            steps > 0 && it.line.as_ref().is_some_and(|line| 2 * line.steps as usize > steps)
+        };
+        if !whole.iter().any(is_usual) {
+            return Ok(found);
+        }
         let not_calls = TimeKind::ALL.into_iter().filter(|kind| !kind.is_call()).collect_vec();
         let rest = [Mend::levels(), Mend::slowdowns(), Mend::delays().kinds(&not_calls)];
         let rest =
             rest.map(|mend| self.in_judged_steps(mend)).into_iter().chain(self.tracer_mend());
         let rest = Mend::scenario(&rest.collect_vec());
         let rival = together([others[0]].into_iter().chain(found.iter().map(|it| &it.mend)));
-        let whole = self.candidates_of(&of_some);
         Ok(if self.gain_more(pricer, &whole, &[[&rest, &rival]])? { whole } else { found })
     }
 
