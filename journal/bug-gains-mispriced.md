@@ -1,4 +1,4 @@
-# Gains are mispriced (two truths, one trace)
+# Gains are mispriced (open)
 
 **Found by** a tester of the answers (a model) that had not written the code, and by `benches/planted.py`.
 
@@ -35,12 +35,25 @@ The pass runs only for slowdowns that may be worth a finding, and are within fou
 | The pass, on steps in a row | With scatter, the older rules cut the stretch into pieces too small for it, and "8% longer in 24 steps" stayed. Pieces up to eight steps apart are now one |
 | Only where ranks have delays | Where each rank is drawn to be light or heavy, the scatter is too wide for delays, and a median that leapt was "227% longer" |
 | Usual steps from both sides | They mix two deals of the work, so more ranks seem to have risen, and a later deal was one more slowdown |
-| For any number of ranks | In the LAMMPS trace of four ranks, a slowdown that was planted on all (144000014 or 144000023) lost 145 of its 505 steps, and was no longer named. The pass now needs eight ranks, so smaller groups keep the old error. That trace was not run again |
+| Only from eight ranks | Six ranks then kept the old error, with 218 ms for 80. The pass now runs from three, and a rank that fell counts twice. That costs one fault in the LAMMPS trace of four ranks: 144000023 loses 145 of its 505 steps, and is no longer named |
 
 If all ranks rise by under a third of what the median does, that rise is in no finding. `moving::light_ranks_that_turn_slow_are_no_slowdown_of_most_ranks` has twelve such jobs, each beside one in which all ranks turn slow.
 
-**Real traces are still open.** On fresh seeds 144000000..144000029, `benches/planted.py` prices 79 of 90 faults within 25%, both before and after that pass. Six of the eleven misses slow all ranks of a LAMMPS trace.
-Most are the two truths above, as far as earlier seeds show, but these were not read. The judge's `diagnose` on 144000000..144000499 has the same misses as before, less one.
+**The pace beneath a fault** is the two truths above: a large fault on the job's quick steps gives the rows of a smaller one on its slow steps, and a light rank's fault begins below the median.
+So a finding's range now reaches from the slowest to the quickest pace that its ranks keep at other times (`diagnose/beneath.rs`).
+`moving::twins_of_a_fault_on_quick_steps_and_a_smaller_one_on_slow_steps_are_both_in_range` builds both. `benches/planted.py` has a further check, `held`, for a fault that is priced or whose cost lies in a range.
 
-**Expected failures,** in `tests/known_issues/explanations`. `gains-mispriced.real.py` plants seed 144000009 in the LAMMPS trace of eight ranks: a slowdown of all that costs 18.5 ms gains 11.1.
-`gains-mispriced.py` has the moved median on six ranks: 218 ms for 80. On the two LAMMPS traces, a second reader (a model) counted 9 of 60 faults mispriced and 1 not named, with the seeds above and the bar of eight ranks.
+**Real traces are still open.** Seeds 144000000..144000029 give 90 faults in three traces. Their misses were read, with the clean trace beside them:
+
+| Trace and seeds, less 144000000 | Cause | Now |
+|---|---|---|
+| MITgcm: 4 | The finding was priced behind the nearest costlier one, and another hid it | Priced: hiders are tried |
+| LAMMPS on 4 ranks: 6, 14, 15, 24 | The job's own slow spells lie beneath the fault, and the benchmark's truth has only the planted part | Held |
+| LAMMPS on 4 ranks: 23 | The fault covers the job's only quick steps, so most of them look usual | **Not named** |
+| LAMMPS on 4 ranks: 3 | A rise of 10% stays under the ceiling of the load | **Not named** |
+| LAMMPS on 8 ranks: 9 | The fault's first 50 steps stay under the table's bar, and the range has only steps within the finding | **Not held**: 0.7 to 12.3 ms for 18.5 |
+| LAMMPS on 8 ranks: 15, 27 | Delays of light ranks lie partly below the median, and the findings have only 51 of 54 steps, and 49 of 62 | **Not held**: up to 10.4 ms for 12.0, and 6.7 for 10.2 |
+
+So 81 are priced, for 80 before, and 85 are named and held. 88 are named, for 89. A cure for the last three would let the range take in the steps next to a finding, or in its period, that lie above the ranks' quickest pace.
+
+**Expected failure.** `tests/known_issues/explanations/gains-mispriced.real.py` plants seed 144000009.

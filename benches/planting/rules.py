@@ -4,7 +4,7 @@ A recording has faults of its own, so each figure is what the planted one added 
 
 named         Findings at its time, on its ranks and no others, gain a tenth of its cost
 priced        One of those, or all, are within 25% of it, plus what was found on those ranks before
-held          It is priced, or the range of one of those findings, or of all, holds its cost
+held          It is priced, or it is named and the range of one of those, or of all, holds its cost
 shown by why  None of five steps that it lengthened is healthy
 in lost_ns    That grows by the cost, to within 25%
 explained     Under 25% of it goes to unexplained_ns
@@ -73,10 +73,12 @@ def score_findings(clean: Recording, fault: Planted, diagnosis: Json) -> dict[st
     said = f"its findings gain {ms(sum(gains))}"
     ranges = [own["gain_range_ns"] or [own["gain_ns"]] * 2 for own in found]
     ranges.append([sum(ends[at] for ends in ranges) for at in (0, 1)])
-    is_held = is_priced or any(least <= fault.cost_ns <= most for least, most in ranges)
+    is_named = sum(gains) >= NAMED * fault.cost_ns
+    is_in_range = any(least <= fault.cost_ns <= most for least, most in ranges)
+    is_held = is_priced or (is_named and is_in_range)
     ends = ", ".join(f"{ms(least)} to {ms(most)}" for least, most in ranges)
     return {
-        "named": "" if sum(gains) >= NAMED * fault.cost_ns else said,
+        "named": "" if is_named else said,
         "priced": "" if is_priced else said,
         "held": "" if is_held else f"their ranges, and the sum of those, are {ends}",
     }
