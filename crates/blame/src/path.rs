@@ -392,10 +392,16 @@ impl Run {
         }
     }
 
+    /// One thread follows the first leg first. Each window then starts from the one before, and fetches no checkpoint.
     pub(crate) fn pieces_here(&self, legs: &[Leg]) -> Result<Vec<Piece>> {
-        let mut pieces = Vec::new();
-        self.follow(legs, |_, piece| pieces.push(piece))?;
-        Ok(pieces)
+        let (mut each, together) =
+            (Vec::new(), if rayon::current_num_threads() > 1 { legs.len() } else { 1 });
+        for some in legs.chunks(together.max(1)) {
+            let mut pieces = Vec::new();
+            self.follow(some, |_, piece| pieces.push(piece))?;
+            each.push(pieces);
+        }
+        Ok(each.into_iter().rev().flatten().collect())
     }
 }
 

@@ -64,7 +64,8 @@ impl Level {
 pub struct Bounds {
     pub(super) flight: Level,
     pub(super) stay: Level,
-    /// No call was blocked for longer after a flight had set out, and after all its causes.
+    /// No call that was blocked for over [`SCATTER_NS`], and whose last flight was on this path, was blocked for longer
+    /// after that had set out. And no call at all was blocked for longer after all its causes.
     pub(super) longest_ns: [i64; 2],
     /// The least of its lower bounds, or [`NONE`].
     pub(super) shortest_ns: i64,
@@ -201,8 +202,10 @@ impl LinkBounds {
         all
     }
 
-    /// Those of the paths on which a flight may have been slower, ascending.
+    /// Those of the paths whose calls may have been held, ascending. A call that is held has outlasted its last flight
+    /// too, so there are none unless some path shows that.
     pub(super) fn limits(&self, plan: &GraphPlan, medians_ns: &Medians) -> Vec<(Path, Limit)> {
+        let mut is_any_held = false;
         let limit = |&(path, bounds): &(Path, Bounds)| {
             let levels_ns = [bounds.at_most_ns(), bounds.stay_ns()];
             let mut own_ns = levels_ns.map(with_scatter);
@@ -217,10 +220,12 @@ impl LinkBounds {
             let quickest_ns = [0, 1].map(|at| any_ns[at].min(levels_ns[at] + SCATTER_NS));
             let unseen_ns = if bounds.may_wait_unseen { UNSEEN_WAIT_NS } else { 0 };
             let doubt_ns = plan.clock_slack_ns + unseen_ns;
-            let is_passed = (0..2).all(|at| bounds.longest_ns[at] > quickest_ns[at]);
-            is_passed.then_some((path, Limit { quickest_ns, own_ns, any_ns, doubt_ns }))
+            let [outlasts, stays] = [0, 1].map(|at| bounds.longest_ns[at] > quickest_ns[at]);
+            is_any_held |= outlasts && stays;
+            stays.then_some((path, Limit { quickest_ns, own_ns, any_ns, doubt_ns }))
         };
-        self.paths.iter().filter_map(limit).collect()
+        let all = self.paths.iter().filter_map(limit).collect();
+        if is_any_held { all } else { Vec::new() }
     }
 }
 

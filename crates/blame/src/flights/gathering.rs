@@ -52,7 +52,7 @@ struct BoundsRow {
 impl Default for BoundsRow {
     fn default() -> Self {
         let ([flight, stay], [blocked, at_least_ns]) = ([Levels::NONE; 2], [[0; LANES]; 2]);
-        let (longest_ns, shortest_ns) = ([[i64::MIN; LANES]; 2], [NONE; LANES]);
+        let (longest_ns, shortest_ns) = ([[0; LANES]; 2], [NONE; LANES]);
         Self {
             flight,
             stay,
@@ -102,7 +102,6 @@ impl Sum for Gathering {
         for flight in call.flights {
             let at_most_ns = less(call.end_ns, &flight.earliest_ns);
             let at_least_ns = less(&call.blocked_until_ns, &flight.latest_ns);
-            let if_blocked_ns = choose(blocked, |lane| at_least_ns[lane], &[0; LANES]);
             let (counted, mut left) = (self.counted.pop().unwrap_or(0), flight.mask);
             while left != 0 {
                 let (at, mask) = self.paths.next((call, flight), &mut left, |_, _| {});
@@ -119,8 +118,6 @@ impl Sum for Gathering {
                     at_least_ns: sum_ns,
                     ..
                 } = row;
-                *flight_ns =
-                    choose(mask, |lane| flight_ns[lane].max(if_blocked_ns[lane]), flight_ns);
                 *call_ns = choose(mask, |lane| call_ns[lane].max(stay_ns[lane]), call_ns);
                 if mask & long != 0 {
                     *shortest_ns = choose(
@@ -130,6 +127,11 @@ impl Sum for Gathering {
                     );
                 }
                 if mask & counted != 0 {
+                    *flight_ns = choose(
+                        mask & counted,
+                        |lane| flight_ns[lane].max(at_least_ns[lane]),
+                        flight_ns,
+                    );
                     *blocked = choose(mask & counted, |lane| blocked[lane] + 1, blocked);
                     *sum_ns = choose(
                         mask & counted,

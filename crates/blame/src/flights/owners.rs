@@ -21,8 +21,8 @@ use super::closing::Path;
 use super::packing::{Figures, pack, unpack};
 use crate::{Result, Run};
 
-/// While ranks times readers are fewer, the server that was asked owns all shards.
-const SHARED_RANKS: usize = 65_536;
+/// Sending and merging one rank's paths takes about as long as reading so many events.
+const RANK_EVENTS: u64 = 32;
 
 /// Stands for one shard's list on any server.
 pub type ListName = (ChunkHash, ShardId);
@@ -188,11 +188,11 @@ impl Run {
     fn have_owned(&self, owning: &Owning) -> Result<(Lists, Levels)> {
         let plan = &self.summary.plan;
         let shards = Vec::from_iter((0..plan.shards.len() as u32).map(ShardId));
-        let Listed { owners, levels, .. } =
-            match plan.ranks() as usize * (owning.read.len() - 1) < SHARED_RANKS {
-                true => self.own_here(owning, shards)?,
-                false => self.gather_owned(owning, shards)?,
-            };
+        let events = u64::from(plan.ranks()) * (owning.read.len() as u64 - 1) * RANK_EVENTS;
+        let Listed { owners, levels, .. } = match events < self.homes().least_events {
+            true => self.own_here(owning, shards)?,
+            false => self.gather_owned(owning, shards)?,
+        };
         Ok((
             Lists { name: owning.name, windows: windows_of(&owning.read), keepers: owners },
             levels,

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use itertools::Itertools;
 use rayon::prelude::*;
 use ripplecast_sim::{Alone, DETAIL_BYTES_PER_EVENT, Read, RecordedCalls, Walk};
 use ripplecast_tile::{Decoder, GraphPlan, Part, ShardId, WindowId};
@@ -141,13 +142,14 @@ impl Run {
                 let walk = walk.insert(near.map_or_else(|| self.replayer.walk(window), Ok)?);
                 detail = self.step(walk, true)?.detail;
             }
-            let shards = first_shard..first_shard + readers.len() as u32;
-            let tiles = self.replayer.source().read(&Read {
-                window,
-                shards: shards.clone(),
-                part: Part::Detail,
-            })?;
-            let each = shards.into_par_iter().zip(readers.par_iter_mut().zip(tiles));
+            let mut wanted = readers.iter().positions(|reader| is_wanted(&reader.sum, window));
+            let first = wanted.next();
+            let wanted = first.map_or(0..0, |first| first..wanted.next_back().unwrap_or(first) + 1);
+            let shards = first_shard + wanted.start as u32..first_shard + wanted.end as u32;
+            let read = Read { window, shards: shards.clone(), part: Part::Detail };
+            let tiles =
+                if shards.is_empty() { Vec::new() } else { self.replayer.source().read(&read)? };
+            let each = shards.into_par_iter().zip(readers[wanted].par_iter_mut().zip(tiles));
             each.filter(|(_, (reader, _))| is_wanted(&reader.sum, window)).try_for_each_init(
                 || (Decoder::default(), None),
                 |(decoder, alone), (at, (reader, tile))| -> Result<()> {

@@ -79,8 +79,8 @@ impl Cluster for Server {
 
 #[test]
 fn owners_of_shards_give_the_same_flights_even_if_one_is_cut_off() {
-    let trace = Spec::new(Pattern::Particles, 4_096, 24, 5).in_memory();
-    let built = Built::windowed(&trace, Some(250_000));
+    let trace = Spec::new(Pattern::Particles, 512, 60, 5).in_memory();
+    let built = Built::windowed(&trace, Some(50_000));
     let flights = built.run.flights().unwrap();
     assert!(flights.worst().is_some(), "the pattern has late messages");
     for cut_off in [None, Some(1)] {
@@ -92,9 +92,9 @@ fn owners_of_shards_give_the_same_flights_even_if_one_is_cut_off() {
 
 #[test]
 fn holders_follow_the_legs_of_a_step_with_many_cuts() {
-    let mut spec = Spec::new(Pattern::Solver, 256, 6, 5);
+    let mut spec = Spec::new(Pattern::Solver, 768, 6, 5);
     spec.stalls.push(Stall { rank: RankId(77), step: Step(3), length: Nanos(300 * MS) });
-    let recorded = Built::windowed(&spec.in_memory(), Some(40_000));
+    let recorded = Built::windowed(&spec.in_memory(), Some(60_000));
     for flags in [&[][..], &[("jitter", "share=5%")], &[("slow-compute", "by=20%")]] {
         let built = recorded.under(flags);
         for step in [3, 4] {

@@ -46,10 +46,11 @@ pub(super) fn holders(graph: &Graph, windows: &Range<u32>) -> Vec<ServerId> {
 }
 
 /// A second holder with only some shards would fetch the others' tiles, which takes longer than the share.
-/// And a task that reads no tiles finds what its earlier passes left only on the first.
+/// A task that reads no tiles finds what its earlier passes left only on the first, and huge shares have all its rows.
 fn readers(graph: &Graph, task: &Task, windows: &Range<u32>) -> Vec<ServerId> {
     let (mut holders, row) = (holders(graph, windows), graph.placement.row(middle(windows)));
-    holders.truncate(if task.reads_tiles() { row.whole_holders().len().max(1) } else { 1 });
+    let may_move = task.reads_tiles() && !task.has_huge_shares();
+    holders.truncate(if may_move { row.whole_holders().len().max(1) } else { 1 });
     holders
 }
 
@@ -67,7 +68,12 @@ pub(super) fn of_holders(graph: &Graph, task: &Task) -> Vec<Share> {
         let (size, first) = (size.clamp(PART_EVENTS.start, MOST_SHARE_EVENTS), shares.len());
         for part in held {
             match shares[first..].last_mut() {
-                Some(last) if last.events + part.events / 2 < size => last.extend(part),
+                // Each of a holder's rows has its copy on another server.
+                Some(last)
+                    if last.events + part.events / 2 < size && last.servers == part.servers =>
+                {
+                    last.extend(part)
+                }
                 _ => shares.push(part.clone()),
             }
         }

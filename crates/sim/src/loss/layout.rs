@@ -23,6 +23,9 @@ const EPOCH_CELLS: usize = 1 << 18;
 const EPOCH_ROWS: [usize; 2] = [64, 2_048];
 /// A part has about so many events, unless one shard has more in an epoch.
 const PART_EVENTS: u64 = 16_000_000;
+/// Where the first epoch goes on for so many events without a cut, it is divided all the same. Few of its ranges then
+/// lie on two servers.
+const UNCUT_EVENTS: u64 = 16_000_000;
 /// A band has up to so many events, unless that leaves it fewer rows than this. It also reads the
 /// window that it shares with the next.
 const BAND_EVENTS: u64 = 48_000_000;
@@ -266,7 +269,19 @@ impl<'a> Layout<'a> {
 
     /// The ranges in which the first epoch is read. Their ends divide pieces.
     fn first_ranges(&self) -> Vec<Range<u32>> {
-        self.ranges(&Vec::from_iter(0..self.plan.shards.len() as u32), &self.first_epoch())
+        let (shards, mut all) = (Vec::from_iter(0..self.plan.shards.len() as u32), Vec::new());
+        for Range { start: first, end } in self.ranges(&shards, &self.first_epoch()) {
+            let (mut start, mut uncut) = (first, 0);
+            for at in first..end {
+                let window = &self.plan.windows[at as usize];
+                uncut = if window.cut { 0 } else { uncut + window.events };
+                if uncut >= UNCUT_EVENTS || at + 1 == end {
+                    all.push(start..at + 1);
+                    (start, uncut) = (at + 1, 0);
+                }
+            }
+        }
+        all
     }
 
     /// No piece crosses a cut, so there they can be divided further among their holders or snapshots.
