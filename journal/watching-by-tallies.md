@@ -44,6 +44,7 @@ Another 231 looks were unsuited, 175 of them for ranks with other steps or none.
 
 ## What went wrong
 
+- **Sums and the look at the same steps first chose the same idle examiner,** since both ask at the same moment. On one core the sums would have waited for the look. They now search the examiners from the other end.
 - **Walking did not help the judge's programs.** In all 41 looks whose messages crossed steps, other channels were open at the two seams.
 
 ## What stands in the way
@@ -55,3 +56,16 @@ Another 231 looks were unsuited, 175 of them for ranks with other steps or none.
 ## On separate machines
 
 **The question.** One loaded machine cannot give a job of 65,536 ranks its 200 holders and an idle core. How soon is its slow rank named on one-core machines, does its look fit their memory, and how many client cores does the load need?
+
+60 one-core servers with TLS and `--memory 3GiB` had a fifth of the centre's load, from five clients of four cores. Each run was made once, on the same machines. The earlier design was not run on them.
+
+| `benches/watching.py` | Slow rank named after | Hang named after | False alarms |
+|---|---|---|---|
+| `--jobs 4 --ranks 140000 --seed 51`: 17,184 to 65,536 ranks | 13.5 to 15.6 s | 12.3 to 15.5 s | None |
+| `--jobs 40 --ranks 144000 --seed 52`. As ranks turned slow, the leader and another were killed and one was paused. A fourth was killed a minute later | Median 14.4 s, 95% 27.7, worst 31.6 | 13.9 s, 16.6, 16.6 | None |
+
+- At 65,536 ranks the sums took 9 to 13 s, and the look 28 to 43. Both fitted the memory. The findings were up to 51 s old meanwhile, and said so.
+- In the first run the median server took 34% of its core, with uploads and building ahead. In the second, all looks together lasted 1,240 s, or a tenth of the cores' time.
+- The second run's tail came with the faults: for about 20 s, gathering an excerpt took 4 to 13 s in place of 1. Probably holders waited for the paused one's list of chunks. No upload failed, and all 40 jobs were sealed within 5.6 s.
+- The clients were 39 to 60% busy at 7,000 ranks a core, and at most 2 s late.
+- A hang's wait was not shortened. It is the 10 s for which all ranks must stand, up to 5 s until their next save, and about 1 s.

@@ -102,7 +102,8 @@ impl Agenda {
         self.steady.take_if(|steady| !(is_next && is_even && is_like(steady)));
         if self.steady.is_none() {
             // With nothing to compare them to, any steps may have risen.
-            let may_have_risen = self.means_ns.is_empty() && self.unjudged.is_some();
+            let may_have_risen =
+                self.means_ns.is_empty() && self.unjudged.is_some() && self.looked_from.is_none();
             let first = first_over(lowest_ns).map(|it| it.0).filter(|_| !may_have_risen);
             if first.is_some() || may_have_risen || mean_ns > lowest_ns * (1. + RISE.0) {
                 let longest_ns = lengths.clone().map(|it| it.1).fold(0., f64::max);
