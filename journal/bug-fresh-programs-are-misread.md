@@ -57,6 +57,16 @@ Of the 13, 11 were undecided before too. Two of those, 143000339 and 143000947, 
 
 After the last change, all 124 programs with a jump in 143002000..143004999 were right.
 
+**Seeds from 145000400** ran after those changes, in a release build with the code of commit `402f2615` in `blame`, `sim`, `graph` and `judge`, but before that commit's base had its changes to windows, merges and layout. Nothing was adjusted to them.
+The commands are those of [Accuracy](../docs/accuracy.md#random-programs). A busy machine allowed only a few hundred, which is too few to show a rate of 3 false statements in 5,000.
+
+| Question | Programs | Result | Misses, **open** and not traced |
+|---|---|---|---|
+| `diagnose` | 400 | All 421 faults found, 366 gains within 10%, 86 ranges held, and 66 clean jobs had no fault | 145000498: five steps of an early slow network, judged alone, are understated |
+| `stalls`, `why` | 500 | 491 right, 8 undecided, and no wrong rank | 145000830: a false healthy, where one of two models turns slow early |
+
+An earlier build had run 145000000..145000399. It gave 145000063's slow rank as an uneven load, and the range of a farm's stall missed in 145000257. Both are **open**. A network's range missed in 145000298, which is mended.
+
 **Tried, and dropped.** Ranks with delays abstained from the vote on a slowdown, or had to rise by half of it: both lost true slowdowns. Dropping every slight stretch from `stalls` would lose the planted ones of 2%.
 
 **Expected failure.** `judged::a_slower_network_among_polls_is_found` in `crates/blame`.

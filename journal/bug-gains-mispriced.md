@@ -56,4 +56,6 @@ So a finding's range now reaches from the slowest to the quickest pace that its 
 
 So 81 are priced, for 80 before, and 85 are named and held. 88 are named, for 89. A cure for the last three would let the range take in the steps next to a finding, or in its period, that lie above the ranks' quickest pace.
 
+On fresh seeds 145000000..145000029 all 90 are named, 84 are priced and 89 held. Before these changes 83 were priced, and no more held. The miss, 145000008, is of the kind of 144000009.
+
 **Expected failure.** `tests/known_issues/explanations/gains-mispriced.real.py` plants seed 144000009.
