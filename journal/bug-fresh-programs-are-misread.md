@@ -63,7 +63,7 @@ The commands are those of [Accuracy](../docs/accuracy.md#random-programs). A bus
 | Question | Programs | Result | Misses, **open** and not traced |
 |---|---|---|---|
 | `diagnose` | 400 | All 421 faults found, 366 gains within 10%, 86 ranges held, and 66 clean jobs had no fault | 145000498: five steps of an early slow network, judged alone, are understated |
-| `stalls`, `why` | 500 | 491 right, 8 undecided, and no wrong rank | 145000830: a false healthy, where one of two models turns slow early |
+| `stalls`, `why` | 500 | 491 right, 8 undecided, and no wrong rank | 145000830: in a trace of calls alone, `why` names three of five slow ranks, which is scored as a false healthy |
 
 An earlier build had run 145000000..145000399. It gave 145000063's slow rank as an uneven load, and the range of a farm's stall missed in 145000257. Both are **open**. A network's range missed in 145000298, which is mended.
 
