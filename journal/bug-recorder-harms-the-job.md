@@ -26,10 +26,23 @@ usage alone takes long enough. Of 300 calls, in three runs on a loaded machine, 
 A start runs one or two more processes. A rank whose agent is held up takes up to 60 MiB more, and keeps it.
 A rank that makes over about a million calls while its agent is held up loses the rest of its recording, where it used to wait 5 s. With a ring of 32 MiB, a tester lost one to a stop of 2.5 s at 170,000 calls a second.
 
-## Open: `record`'s library is in its spool
+## `record`'s library was only in its spool
 
-`record` runs nothing on the job's other hosts, so they can load the library only from a shared folder. If that stops answering reads, each process that the job starts from then on hangs in the linker, before any code of Ripplecast runs.
-Ranks that are running go on. The same holds under the prolog for a launcher that goes by ssh, and where `/var/tmp` runs no programs. A search path with a local folder first does not help, since the linker then looks in the shared one for every other library.
-Naming a local copy before the shared one, as [the prolog does with its spare](bug-private-tmp-loses-recorder.md), would help on one host, and make every process of the others print an error.
+If the spool stopped answering reads, each process that the job started from then on hung in the linker, before any code of Ripplecast ran. `record` runs nothing on the job's other hosts, so those can load the library only from a shared folder.
+
+| Who starts | Now | Test, in `record::hung_folders` |
+|---|---|---|
+| A command of the job's script | Loads a copy in the host's `/var/tmp`. Its soname is the spool's path, which `LD_PRELOAD` names second, so the linker never opens that | `under_record_a_script_and_its_launches_go_on_if_the_spool_gives_no_file` |
+| `mpirun`, `mpiexec` or `srun` | Before its `main`, the library has a child read the spool's copy. The launcher passes that on if it answers in 3.5 s, and otherwise warns and runs unrecorded. So does one that goes by ssh under the prolog | The same |
+| A rank's own command | Loads nothing, since `MPI_Init` takes the spool's copy out of `LD_PRELOAD`. A job of one rank keeps it, since it may launch the real job | `a_ranks_own_commands_go_on_if_the_spool_gives_no_file` |
+| Another launcher's rank on another host | The linker prints an error for the first path, and loads the second | `a_host_without_records_copy_loads_the_spools` |
+
+A search path with a local folder first does not help, since the linker then looks in the shared one for every other library.
+
+**Cost.** 1.7 MB in `/var/tmp` while `record` runs. After `--env` the copy stays until it is a day old and 16 newer ones exist. A longer job then falls back on the spool's, with the linker's error.
+
+## Open: a host without a copy
+
+A process still hangs if it has only the spool's copy to load: a rank that starts after its launcher's check or under another launcher, a lone rank's command, and any process where `/var/tmp` runs no programs, or where the spool's path has a space or over 170 bytes.
 
 **Expected failure.** `tests/known_issues/cluster/recorder-harms-the-job.library.py`.

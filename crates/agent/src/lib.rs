@@ -97,7 +97,7 @@ pub mod variable {
     pub const SPOOL_LIMIT: &str = "RIPPLECAST_SPOOL_LIMIT";
     /// A file that stands for a job of which nothing has been recorded. An agent removes it.
     pub const UNRECORDED: &str = "RIPPLECAST_UNRECORDED";
-    /// The library for hosts on which the prolog has not run.
+    /// The library for hosts that have no copy of their own.
     pub const SHARED_LIBRARY: &str = "RIPPLECAST_SHARED_LIBRARY";
     /// The cluster of the job's own commands, and of `record`.
     pub const CLUSTER: [&str; 3] = ["RIPPLECAST_URL", "RIPPLECAST_TOKEN", "RIPPLECAST_CA"];

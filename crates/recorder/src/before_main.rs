@@ -5,6 +5,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::preload::{keep_both, launcher};
+use crate::{probe, sys};
 
 /// When the process had loaded its libraries.
 pub static LOADED_NS: AtomicU64 = AtomicU64::new(0);
@@ -20,13 +21,19 @@ unsafe extern "C" fn at_load(
     arguments: *mut *const c_char,
     variables: *mut *const c_char,
 ) {
-    LOADED_NS.store(crate::sys::now_ns(), Relaxed);
+    LOADED_NS.store(sys::now_ns(), Relaxed);
     // SAFETY: both arrays end in a null pointer, and the process has one thread.
     unsafe {
         let Some((syntax, start)) = launcher(&read(arguments, 2)) else { return };
         let before = [arguments, variables].map(|array| read(array, usize::MAX));
         let [mut words, mut settings] = before.clone();
-        keep_both(syntax, &mut words[start..], &mut settings);
+        let answers = |shared: &str| {
+            probe::answers(shared) || {
+                sys::warn(&format!("this launch is not recorded: {shared} does not answer"));
+                false
+            }
+        };
+        keep_both(syntax, &mut words[start..], &mut settings, answers);
         for ((array, old), new) in
             [arguments, variables].into_iter().zip(before).zip([words, settings])
         {

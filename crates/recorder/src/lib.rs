@@ -24,6 +24,7 @@ mod nested;
 mod options;
 mod point;
 mod preload;
+mod probe;
 mod python;
 mod session;
 mod sizes;

@@ -34,13 +34,15 @@ pub fn launcher(words: &[OsString]) -> Option<(Syntax, usize)> {
 }
 
 /// Adds this library to the settings among a launcher's `arguments`, and in its `variables`.
+/// `answers` says whether a shared copy of it can be read.
 pub fn keep_both(
     syntax: Syntax,
     arguments: &mut [OsString],
     variables: &mut [OsString],
+    answers: impl FnOnce(&str) -> bool,
 ) -> Option<()> {
     let own = variables.iter().position(|it| it.as_bytes().starts_with(SETTING.as_bytes()))?;
-    if let Some(setting) = setting_beyond_slurm(syntax, arguments, variables, own) {
+    if let Some(setting) = setting_for_other_hosts(syntax, arguments, (variables, own), answers) {
         variables[own] = setting.into();
     }
     let inherited = variables[own].to_str()?[SETTING.len()..].to_owned();
@@ -89,13 +91,13 @@ pub fn keep_both(
     None
 }
 
-/// The prolog's copy of the library is only on hosts where Slurm has started a task. A launcher that
-/// goes by ssh gets the shared one in its variable `own`.
-fn setting_beyond_slurm(
+/// `record`'s copy of the library is only on its own host, and the prolog's on those where Slurm has started a task.
+/// A launcher that may go to others gets the shared one in its variable `own`, or none if that would hang its ranks.
+fn setting_for_other_hosts(
     syntax: Syntax,
     arguments: &[OsString],
-    variables: &[OsString],
-    own: usize,
+    (variables, own): (&[OsString], usize),
+    answers: impl FnOnce(&str) -> bool,
 ) -> Option<String> {
     let settings = || variables.iter().filter_map(|it| it.to_str());
     let shared = settings().find_map(|it| it.strip_prefix("RIPPLECAST_SHARED_LIBRARY="))?;
@@ -105,11 +107,27 @@ fn setting_beyond_slurm(
     let by_ssh = choices.any(|it| matches!(it.rsplit('=').next(), Some("ssh" | "rsh" | "pdsh")));
     let setting = variables[own].to_str()?;
     let copies = copies_in(&setting[SETTING.len()..])?;
-    (by_ssh && matches!(syntax, Syntax::AnyMpirun) && !shared.contains([':', ' ']))
-        .then(|| setting.replace(&copies, shared))
+    let is_of_record = settings().any(|it| it.starts_with("RIPPLECAST_SPOOL="));
+    let goes_beyond = match syntax {
+        Syntax::AnyMpirun => is_of_record || by_ssh,
+        Syntax::Slurm => is_of_record,
+        Syntax::Hydra | Syntax::Plain(..) => false,
+    };
+    (goes_beyond && copies != shared && !shared.contains([':', ' '])).then(|| {
+        match answers(shared) {
+            true => setting.replace(&copies, shared),
+            false => format!("{SETTING}{}", without_copies(&setting[SETTING.len()..])),
+        }
+    })
 }
 
-/// This library's part of a value of `LD_PRELOAD`. Under the prolog, that has a spare.
+/// The user's own part of a value of `LD_PRELOAD`.
+pub fn without_copies(value: &str) -> String {
+    let others = value.split([':', ' ']).filter(|it| !it.is_empty() && !it.ends_with(LIBRARY_FILE));
+    Vec::from_iter(others).join(":")
+}
+
+/// This library's part of a value of `LD_PRELOAD`. That may have a spare.
 fn copies_in(value: &str) -> Option<String> {
     let is_own = |path: &&str| path.ends_with(LIBRARY_FILE);
     let own = value.split([':', ' ']).skip_while(|path| !is_own(path)).take_while(is_own);
@@ -161,7 +179,7 @@ fn a_launchers_settings_gain_the_library_and_a_programs_arguments_stay() {
         let given = [line.replace('+', ""), variables.replace(":+x", "").replace('+', "")];
         let [mut arguments, mut settings] = given.map(|it| words(&it));
         let (syntax, start) = launcher(&arguments).unwrap();
-        keep_both(syntax, &mut arguments[start..], &mut settings);
+        keep_both(syntax, &mut arguments[start..], &mut settings, |_| true);
         let expected = [line.replace('+', "@:"), variables.replace(":+", ":").replace('+', "@:")];
         assert_eq!([arguments, settings], expected.map(|it| words(&it)));
     }
@@ -181,7 +199,24 @@ fn only_a_launcher_that_goes_by_ssh_gets_the_shared_library() {
         let mut variables = words(&format!(
             "LD_PRELOAD=/tmp/@:/spare/@:x RIPPLECAST_SHARED_LIBRARY=/shared/@ {variable}"
         ));
-        keep_both(Syntax::AnyMpirun, &mut words(options), &mut variables);
+        keep_both(Syntax::AnyMpirun, &mut words(options), &mut variables, |_| true);
         assert_eq!(variables[..1], words(&format!("LD_PRELOAD=/{folder}/@:x")), "{options}");
+    }
+}
+
+#[test]
+fn under_record_every_launcher_gets_the_shared_library_unless_that_hangs() {
+    for syntax in [Syntax::Slurm, Syntax::AnyMpirun] {
+        for (answers, expected) in [(true, "LD_PRELOAD=/s/@:x"), (false, "LD_PRELOAD=x")] {
+            let named = |word: &str| OsString::from(word.replace('@', LIBRARY_FILE));
+            let mut variables = [
+                "LD_PRELOAD=/tmp/@:/s/@:x",
+                "RIPPLECAST_SHARED_LIBRARY=/s/@",
+                "RIPPLECAST_SPOOL=/s",
+            ]
+            .map(named);
+            keep_both(syntax, &mut [], &mut variables, |_| answers);
+            assert_eq!(variables[0], named(expected));
+        }
     }
 }

@@ -15,7 +15,7 @@ use crate::lock::BiasedLock;
 use crate::mpi::Mpi;
 use crate::spin::Spin;
 use crate::wire::{Slot, VERSION, mark, mode, record, verb};
-use crate::{callbacks, handover, linker, stubs, sys};
+use crate::{callbacks, handover, linker, preload, stubs, sys};
 
 /// Polls that find nothing are one event while they follow each other this closely.
 pub const POLL_GAP_NS: u64 = 500;
@@ -426,6 +426,9 @@ unsafe fn begin(link: Link, start_ns: impl FnOnce() -> u64) -> Result<(), String
     if !stubs::are_complete() {
         return Err("some of its calls would be missed".to_owned());
     }
+    if ranks > 1 {
+        spare_children();
+    }
     let main_thread = sys::thread_id();
     let session = Session {
         link: link.among(ranks),
@@ -452,6 +455,17 @@ unsafe fn begin(link: Link, start_ns: impl FnOnce() -> u64) -> Result<(), String
         write(record::CONCURRENT, 0, &[]);
     }
     Ok(())
+}
+
+/// A command that a rank runs is not recorded, so it need not load the library from a folder that may hang.
+/// A lone rank may be a driver that launches the real job.
+fn spare_children() {
+    if let [Ok(all), Ok(shared)] = ["LD_PRELOAD", "RIPPLECAST_SHARED_LIBRARY"].map(std::env::var)
+        && all.split([':', ' ']).any(|path| path == shared)
+    {
+        // SAFETY: for a variable that is set, the C library swaps one pointer and frees nothing.
+        unsafe { std::env::set_var("LD_PRELOAD", preload::without_copies(&all)) };
+    }
 }
 
 pub unsafe fn finalize(entry: &Entry, arguments: Arguments, now_ns: u64) -> c_int {

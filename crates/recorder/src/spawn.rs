@@ -7,9 +7,11 @@ use std::ffi::{c_int, c_void};
 use std::io;
 use std::process::Command;
 
+pub const ANY_KIND_OF_CHILD: c_int = 0x4000_0000;
+
 unsafe extern "C" {
     /// `clone`, under the name that sanitizers leave alone.
-    fn __clone(
+    pub fn __clone(
         run: extern "C" fn(*mut c_void) -> c_int,
         stack: *mut u128,
         flags: c_int,
@@ -17,7 +19,7 @@ unsafe extern "C" {
         ...
     ) -> c_int;
     fn pthread_sigmask(how: c_int, new: &[u64; 16], old: *mut [u64; 16]) -> c_int;
-    fn waitpid(process: c_int, status: *mut c_int, options: c_int) -> c_int;
+    pub fn waitpid(process: c_int, status: *mut c_int, options: c_int) -> c_int;
 }
 
 struct Errand {
@@ -37,7 +39,6 @@ pub fn orphan(command: Command) -> io::Result<()> {
     const SET_MASK: c_int = 2;
     /// `CLONE_VM` and `CLONE_VFORK`: it borrows this thread's memory, and this thread waits.
     const LIKE_VFORK: c_int = 0x100 | 0x4000;
-    const ANY_KIND_OF_CHILD: c_int = 0x4000_0000;
     let (mut errand, mut stack) = (Errand { command, result: Ok(()) }, vec![0u128; 1 << 14]);
     let (top, mut mask) = (stack.as_mut_ptr_range().end, [0; 16]);
     // SAFETY: the stack and the errand outlast the go-between, which runs no handler of the program's.

@@ -74,9 +74,20 @@ pub fn has_handler(signal: u32) -> bool {
     action[0] > IGNORE
 }
 
+const CLOSE_RANGE: i64 = 436;
+
+/// Before Linux 5.9, only the standard three.
+pub fn close_all_files() {
+    const CLOSE: i64 = 3;
+    // SAFETY: they touch no memory, and the caller uses no file that it had.
+    unsafe {
+        (0i64..3).for_each(|file| _ = syscall(CLOSE, file));
+        syscall(CLOSE_RANGE, 3i64, i64::from(u32::MAX), 0i64);
+    }
+}
+
 /// For all but the standard three. Before Linux 5.11 it does nothing, and the agent closes them.
 pub fn close_files_on_exec() {
-    const CLOSE_RANGE: i64 = 436;
     const ON_EXEC: i64 = 4;
     // SAFETY: it touches no memory, and closes nothing yet.
     unsafe { syscall(CLOSE_RANGE, 3i64, i64::from(u32::MAX), ON_EXEC) };

@@ -1,6 +1,7 @@
-"""Under `record`, a process that starts while the spool gives no file hangs in the linker.
+"""On a host without a copy of the library, a process that starts while the spool gives no file hangs.
 
-A pipe without a writer stands in for the library on a file system that hangs.
+A pipe without a writer stands in for the library on a file system that hangs. `record` makes
+no copy for a spool whose path has a space.
 """
 
 import subprocess
@@ -10,7 +11,7 @@ import kit
 DEPENDS_ON_TIMING = True
 JOB = """
 import os, subprocess, sys
-library = "spool/libripplecast_recorder.so"
+library = "a spool/libripplecast_recorder.so"
 if sys.argv[1] == "False":
     os.remove(library)
     os.mkfifo(library)
@@ -23,7 +24,7 @@ except subprocess.TimeoutExpired:
 
 
 def check() -> tuple[bool, str, str]:
-    record = [kit.BINARY, "record", "--name", "t", "--offline", "--spool", "spool", "--"]
+    record = [kit.BINARY, "record", "--name", "t", "--offline", "--spool", "a spool", "--"]
     job = ["python3", "-c", JOB, str(kit.CONTROL)]
     said = subprocess.run([*record, *job], capture_output=True, text=True).stdout.strip()
     assert said in ("started", "held"), said

@@ -18,9 +18,18 @@ pub const LIBRARY_FILE: &str = "libripplecast_recorder.so";
 pub type Variables = Vec<(&'static str, OsString)>;
 
 /// Says how to load the library, which is in the spool because every host has to see that anyway.
-/// With a `trace`, ranks upload to it while they run.
-pub fn variables(spool: &Path, trace: Option<&str>) -> anyhow::Result<Variables> {
-    let mut variables = loading_from(spool, None)?;
+/// This host loads its `own` copy instead. With a `trace`, ranks upload to it while they run.
+pub fn variables(
+    spool: &Path,
+    own: Option<&OsStr>,
+    trace: Option<&str>,
+) -> anyhow::Result<Variables> {
+    let shared = spool.join(LIBRARY_FILE).into_os_string();
+    let mut variables = match own {
+        Some(own) => loading_from(own.as_ref(), Some(shared.clone()))?,
+        None => loading_from(spool, None)?,
+    };
+    variables.push((variable::SHARED_LIBRARY, shared));
     variables.push((variable::SPOOL, spool.into()));
     variables.push((variable::TRACE, trace.unwrap_or_default().into()));
     Ok(variables)

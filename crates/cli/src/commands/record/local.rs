@@ -1,9 +1,10 @@
-//! What `slurm prolog` keeps on each host, so that no job depends on the spools' file system.
+//! What `record` and `slurm prolog` keep on a host, so that no job depends on the spools' file system.
 
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use ripplecast_agent::{LIBRARY, library_in_place_of};
@@ -16,6 +17,9 @@ use crate::files;
 
 /// Beside the shared library, a link whose target is the name of the folder of each host's copy.
 const COPY_NAME: &str = "name-of-copies";
+
+/// `record --env` cannot tell when its job ends. So many jobs' copies stay, and any that are this young.
+const KEPT_JOBS: (usize, Duration) = (16, Duration::from_secs(24 * 3600));
 
 /// Where tasks load the library from.
 #[derive(Serialize, Deserialize)]
@@ -42,6 +46,41 @@ fn own_folder() -> anyhow::Result<PathBuf> {
     make_private(folder_in("/var/tmp")).or_else(|_| make_private(folder_in("/tmp")))
 }
 
+/// Gives the library's folder, which has that `name` within `own`.
+fn provide_in(own: &Path, name: &Path, bytes: &[u8]) -> anyhow::Result<PathBuf> {
+    let is_loadable = !rustix::fs::statvfs(own)?.f_flag.contains(StatVfsMountFlags::NOEXEC);
+    ensure!(is_loadable, "no library can be loaded from {}", own.display());
+    launch::provide_library(&own.join(name), bytes).map(|()| own.join(name))
+}
+
+/// Makes a copy that stands in for the library in a `spool`, and gives its folder.
+///
+/// Its name is secret, since a launcher that the library does not know passes it on to other hosts.
+pub fn copy_for_job(spool: &Path) -> anyhow::Result<OsString> {
+    let shared = spool.join(launch::LIBRARY_FILE);
+    ensure!(!shared.as_os_str().as_encoded_bytes().contains(&b' '), "LD_PRELOAD splits at spaces");
+    let library = library_in_place_of(&shared).context("the library has no room for a path")?;
+    let jobs = make_private(own_folder()?.join("jobs"))?;
+    let age = |job: fs::DirEntry| {
+        Some((job.metadata().ok()?.modified().ok()?.elapsed().ok()?, job.path()))
+    };
+    let mut earlier = Vec::from_iter(fs::read_dir(&jobs)?.flatten().filter_map(age));
+    earlier.sort();
+    for (_, old) in earlier.iter().skip(KEPT_JOBS.0).filter(|(age, _)| *age > KEPT_JOBS.1) {
+        let _ = fs::remove_dir_all(old);
+    }
+    Ok(provide_in(&jobs, ripplecast_api::request_key().as_ref(), &library)?.into())
+}
+
+/// Removes a [job's copy](copy_for_job) when it is dropped.
+pub struct JobsCopy(pub Option<OsString>);
+
+impl Drop for JobsCopy {
+    fn drop(&mut self) {
+        let _ = self.0.as_ref().map(fs::remove_dir_all);
+    }
+}
+
 /// Makes this host's copies of the library in `shared`.
 ///
 /// A launcher passes the path on to other hosts, so it is the same on all. It is secret, so that nobody
@@ -53,11 +92,7 @@ pub fn copy_library(shared: &Path) -> anyhow::Result<Copies> {
         made => made?,
     }
     let name = fs::read_link(link)?;
-    let provide = |own: PathBuf, bytes: &[u8]| {
-        let is_loadable = !rustix::fs::statvfs(&own)?.f_flag.contains(StatVfsMountFlags::NOEXEC);
-        ensure!(is_loadable, "no library can be loaded from {}", own.display());
-        launch::provide_library(&own.join(&name), bytes).map(|()| own.join(&name))
-    };
+    let provide = |own: PathBuf, bytes: &[u8]| provide_in(&own, &name, bytes);
     // A host's ranks need to share this for MPI, also if each has temporary folders of its own.
     let memory = folder_in("/dev/shm");
     let spare = memory.join(&name).join(launch::LIBRARY_FILE);

@@ -43,6 +43,7 @@ use ripplecast_trace::{ChunkSink, StepChoice};
 use self::gap::Rest;
 use self::kept::Kept;
 use self::launch::quoted;
+use self::local::JobsCopy;
 use self::patience::Patience;
 use self::prepare::{Failure, Prepared, Task};
 pub use self::signals::JobFailed;
@@ -103,15 +104,17 @@ impl Record {
         reach::check_command(&self.command)?;
         let live = !self.offline && ClientConfig::from_env().is_some();
         let spool = self.spool_path()?;
-        let mut variables = launch::variables(&spool, live.then_some(name))?;
+        launch::loading_from(&spool, None)?;
         let task = Task::Spool { name: name.clone(), provenance, is_lasting: self.env };
         let mut patience = Patience::at_start();
-        let (prepared, ()) = match Prepared::new(&spool, &task, &mut patience) {
+        let (prepared, copy) = match Prepared::new(&spool, &task, &mut patience) {
             Err(Failure::Silent(cause) | Failure::Unusable(cause)) if !self.env => {
                 return self.run_unrecorded(&cause, output);
             }
             prepared => prepared?,
         };
+        let mut copy = JobsCopy(copy);
+        let mut variables = launch::variables(&spool, copy.0.as_deref(), live.then_some(name))?;
         let job = Job { name: name.clone(), spool: spool.clone(), steps: self.steps.choice() };
         let warn =
             |error: &anyhow::Error| note(format!("warning: it cannot be watched: {error:#}"));
@@ -134,6 +137,7 @@ impl Record {
             variables.extend(value.map(|value| (name, value)));
         }
         if self.env {
+            copy.0 = None;
             return output::print(launch::script(&variables).as_bytes());
         }
         let mut command = launch::command(&self.command, &variables);
@@ -143,7 +147,7 @@ impl Record {
         note(format!("Recording {name} through {}", spool.display()));
         let status = launch::run(command, Some(&spool)).inspect_err(|_| self.release(&spool))?;
         let concluded = self.conclude(&spool, listing, status, output);
-        drop(prepared);
+        drop((prepared, copy));
         match concluded {
             concluded if status.success() => concluded,
             Err(error) => Err(error.context(JobFailed(status))),

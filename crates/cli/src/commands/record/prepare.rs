@@ -32,7 +32,8 @@ pub const RESERVATION: &str = "ripplecast-reserved";
 
 #[derive(Serialize, Deserialize)]
 pub enum Task {
-    /// One job's spool, which stays reserved after the command if `is_lasting`.
+    /// One job's spool, which stays reserved after the command if `is_lasting`. The reply is the folder of
+    /// this host's copy of its library, if there can be one.
     Spool { name: String, provenance: Provenance, is_lasting: bool },
     /// A user's root for the spools of `slurm prolog`.
     Root,
@@ -157,7 +158,8 @@ fn perform(folder: &Path, task: Task) -> anyhow::Result<(Value, Box<dyn Any>)> {
         Task::Spool { name, provenance, is_lasting } => {
             let mut reservation = prepare_spool(folder, &name, &provenance)?;
             reservation.is_lasting = is_lasting;
-            (Value::Null, Box::new(Some(reservation).filter(|_| !is_lasting)))
+            let copy = to_value(local::copy_for_job(folder).ok())?;
+            (copy, Box::new(Some(reservation).filter(|_| !is_lasting)))
         }
         Task::Entry(job) => {
             let (entry, held) = Entry::make(&job)?;

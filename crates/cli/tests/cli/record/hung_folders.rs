@@ -8,7 +8,7 @@ use ripplecast_agent::variable::{HELD_JOB, HELD_MS};
 use rustix::fs::StatVfsMountFlags;
 
 use super::only_copy::{finish, site, start, wait_for_agents, with_fault};
-use super::{build, script};
+use super::{MPIS, build, launcher, script};
 use crate::support::{Site, eventually, succeeded};
 
 #[test]
@@ -147,4 +147,61 @@ fn a_program_that_is_replaced_during_the_job_is_no_hung_folder() {
         &format!("cp {tool} tool; ./tool record --name t --offline --spool s -- ./job"),
     ]);
     succeeded("record", shell.current_dir(site.path("")).output().unwrap());
+}
+
+/// Whoever opens a pipe without a writer hangs.
+const HANG_SPOOL: &str = "rm s/libripplecast_recorder.so; mkfifo s/libripplecast_recorder.so";
+
+#[test]
+fn under_record_a_script_and_its_launches_go_on_if_the_spool_gives_no_file() {
+    for is_in_shell in [false, true] {
+        let Some(site) = site(0) else { return };
+        let launch = "mpirun.mpich -n 2 ./steps 3";
+        let record = "record --name t --offline --spool s";
+        let tool = env!("CARGO_BIN_EXE_ripplecast");
+        let start =
+            if is_in_shell { format!("eval \"$({tool} {record} --env)\"") } else { ":".into() };
+        let lines = format!(
+            "{start}; echo $LD_PRELOAD > set; {launch}; {HANG_SPOOL}; {launch} && touch ended"
+        );
+        script(&site, "job", &lines);
+        let mut job = site.command(&format!("{record} -- ./job"));
+        if is_in_shell {
+            job = Command::new(site.path("job"));
+            job.envs(site.command("").get_envs().filter_map(|(name, value)| Some((name, value?))));
+        }
+        let said =
+            String::from_utf8(job.current_dir(site.path("")).output().unwrap().stderr).unwrap();
+        assert!(site.path("ended").exists() && !said.contains("ld.so"), "{said}");
+        assert_eq!(said.matches("this launch is not recorded").count(), 1, "{said}");
+        assert_eq!(site.json("import s --name t")["steps"], 3);
+        // `record` removes the host's copy, where it knows that the job has ended.
+        let set = fs::read_to_string(site.path("set")).unwrap();
+        let copy = std::path::Path::new(set.split(':').next().unwrap()).parent().unwrap();
+        assert_eq!(fs::remove_dir_all(copy).is_ok(), is_in_shell);
+    }
+}
+
+#[test]
+fn a_ranks_own_commands_go_on_if_the_spool_gives_no_file() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if build(&site, mpi, "commands") {
+            script(&site, "hang", &format!("{HANG_SPOOL}; touch ended"));
+            site.text(&format!(
+                "record --name t --spool s -- {} ./commands ./hang",
+                launcher(mpi, 2)
+            ));
+            assert!(site.path("ended").exists());
+        }
+    }
+}
+
+#[test]
+fn a_host_without_records_copy_loads_the_spools() {
+    let Some(site) = site(0) else { return };
+    // As a launcher that the library does not know leaves it on another host.
+    let job = "LD_PRELOAD=/nowhere/libripplecast_recorder.so:${LD_PRELOAD#*:} exec ./steps 3";
+    script(&site, "job", job);
+    assert_eq!(site.json("record --name t -- ./job")["steps"], 3);
 }

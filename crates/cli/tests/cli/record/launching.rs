@@ -26,7 +26,9 @@ fn a_shell_can_record_one_job_after_another() {
     shell.envs(site.command("").get_envs().filter_map(|(name, value)| Some((name, value?))));
     succeeded("job", shell.current_dir(site.path("")).output().unwrap());
     let set = fs::read_to_string(site.path("set")).unwrap();
-    assert!(set.ends_with("/b/libripplecast_recorder.so\n") && !set.contains(':'), "{set}");
+    let own =
+        set.strip_suffix(&format!(":{}\n", site.path("b/libripplecast_recorder.so").display()));
+    assert!(own.is_some_and(|own| own.contains("/.ripplecast-") && !own.contains(':')), "{set}");
     for spool in ["b", "b/job-2"] {
         assert_eq!(Recorded::new(&site, spool, 0).ops("main"), "barrier barrier barrier");
     }
