@@ -74,17 +74,19 @@ def diagnosed(ripplecast: str, job: str) -> dict[str, Any]:
 
 
 def rebind(ripplecast: str, jobs: list[str], rounds: int) -> None:
-    errors = []
-    for _ in range(rounds):
-        shared, free = (diagnosed(ripplecast, job) for job in jobs)
-        said, wrongly = (
-            sum(it["gain_ns"] for it in own["findings"] if it["kind"] == "binding") / 1e9
-            for own in (shared, free)
-        )
-        real = (shared["total_ns"] - free["total_ns"]) / 1e9
-        errors.append(100 * (said / real - 1))
-        print(f"of {shared['total_ns'] / 1e9:.2f} s: gains {real:.2f}, said {said:.2f}", end="")
-        print(f"; {wrongly:.2f} said of the spread job", flush=True)
+    """Other work only ever slows the spread job, so the gain is to its quickest run."""
+    runs = [[diagnosed(ripplecast, job) for job in jobs] for _ in range(rounds)]
+    shared_s, free_s = ([run[side]["total_ns"] / 1e9 for run in runs] for side in (0, 1))
+    said_s, wrongly_s = (
+        [
+            sum(it["gain_ns"] for it in run[side]["findings"] if it["kind"] == "binding") / 1e9
+            for run in runs
+        ]
+        for side in (0, 1)
+    )
+    errors = [100 * (said / (own - min(free_s)) - 1) for said, own in zip(said_s, shared_s)]
+    print(f"shared, s: {spread(shared_s)}; spread, s: {spread(free_s)}")
+    print(f"gain said, s: {spread(said_s)}; of the spread job: {spread(wrongly_s)}")
     print(f"error, %: {spread(errors, 1)}")
 
 

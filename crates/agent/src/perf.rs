@@ -142,6 +142,11 @@ impl Records {
         unsafe { libc::ioctl(self.timer.as_raw_fd(), 0x2402, 1) };
     }
 
+    pub fn set_period(&self, period_ns: u64) -> bool {
+        // SAFETY: PERF_EVENT_IOC_PERIOD reads one number.
+        unsafe { libc::ioctl(self.timer.as_raw_fd(), 0x4008_2404, &period_ns) == 0 }
+    }
+
     pub fn disable(&self) {
         // SAFETY: PERF_EVENT_IOC_DISABLE takes flags.
         unsafe { libc::ioctl(self.timer.as_raw_fd(), 0x2401, 0) };

@@ -38,6 +38,15 @@ impl Symbols {
             .as_ref()
     }
 
+    /// Whether it is among the linker's stubs for calls to other files.
+    pub fn is_stub(&mut self, path: &str, address: u64) -> bool {
+        let mut sections = self.elf(path).into_iter().flat_map(|elf| elf.sections());
+        sections.any(|it| {
+            address.wrapping_sub(it.address()) < it.size()
+                && it.name().is_ok_and(|name| name.starts_with(".plt"))
+        })
+    }
+
     /// The linker's name for the function that a call returns to at `address`.
     pub fn symbol(&mut self, path: &str, address: u64) -> Option<&'static str> {
         function_at(self.elf(path)?, address.wrapping_sub(1))?.name().ok()

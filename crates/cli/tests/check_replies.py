@@ -89,6 +89,8 @@ def runs() -> None:
     for question in ["why?step=6", "why?step=3&rank=1", "heat-map", "heat-map?by_rank=true"]:
         call("get", f"/v1/runs/sea/{question}")
     call("get", "/v1/runs/sea/timelines?ranks=9&from_ns=0&to_ns=1000000000")
+    for question in ["profile", "diagnose?start_up=true"]:
+        call("get", f"/v1/runs/recorded/{question}")
     for form in ["csv", "parquet", "perfetto", "goal"]:
         call("get", f"/v1/runs/sea/export?steps=6&format={form}")
     call("post", "/v1/tolerance", {"trace": "sea"})

@@ -203,9 +203,13 @@ impl<'a> JobHosts<'a> {
     pub fn new(run: &'a TraceSummary, diagnosis: &'a Diagnosis) -> Self {
         // Ranks that wait for each other are the program's fault.
         let hang = diagnosis.hang.as_ref().filter(|hang| !hang.is_deadlock);
-        let cost_ns = |finding: &Finding| {
+        // So is a job's own binding.
+        let binding = diagnosis.findings.iter().find(|it| it.kind == FindingKind::Binding);
+        let shares_cores = |node| binding.is_some_and(|binding| binding.nodes.contains(node));
+        let cost_ns = |finding: &'a Finding| {
             let all_ns = match finding.kind {
                 FindingKind::Hang => hang?.for_ns,
+                _ if finding.nodes.iter().all(shares_cores) => return None,
                 FindingKind::Stall if is_programs_output(run, finding) => return None,
                 FindingKind::Stall | FindingKind::Recurring | FindingKind::Slow => {
                     finding.farm_gain_ns.unwrap_or(finding.gain_ns)

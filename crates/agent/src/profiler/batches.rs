@@ -15,7 +15,7 @@ const CLOSE_EVERY: Nanos = Nanos(900_000_000);
 /// which then stands for up to so many periods.
 const FREE_SAMPLES: u64 = 400;
 const EVENTS_A_SAMPLE: u64 = 24;
-const MOST_PERIODS: i64 = 16;
+const MOST_PERIODS: i64 = 8;
 /// Samples wait for their lines while reading those has taken over this part of the job's time.
 const READING_PARTS: i64 = 400;
 /// At the job's end, lines are read for so long. The remaining samples get only their function.
@@ -24,7 +24,8 @@ const LAST_READING: Nanos = Nanos(200_000_000);
 const MOST_ADDRESSES: usize = 1 << 15;
 
 pub struct Batches {
-    least_period: Nanos,
+    /// That of the ticks.
+    pub least_period: Nanos,
     /// That of the open batch.
     period: Nanos,
     /// By activity, the time that no sample stands for yet.
@@ -164,7 +165,7 @@ impl Names {
 #[test]
 fn a_rank_with_few_events_keeps_fewer_samples_that_stand_for_as_much_time() {
     const PERIOD: Nanos = Nanos(10_000_000);
-    for (events_a_tick, kept) in [(100, 10_000..=10_000), (0, 900..=1300)] {
+    for (events_a_tick, kept) in [(100, 10_000..=10_000), (0, 1500..=1900)] {
         let (mut batches, mut all) = (Batches::new(PERIOD, Nanos(0)), Vec::new());
         for tick in 1..=10_000 {
             let at = Nanos(tick * PERIOD.0);

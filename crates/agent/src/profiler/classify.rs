@@ -119,7 +119,9 @@ impl Classifier {
         let (mut own, mut depth) = (None, 0);
         unwinder.go_outwards(state, |frame| {
             let (library, means) = *functions.entry(frame.function).or_insert_with(|| {
-                let library = library_of(&frame);
+                let is_stub =
+                    || symbols.is_stub(&frame.file, frame.entry).then_some(Library::Runtime);
+                let library = library_of(&frame).or_else(is_stub);
                 let means = match library {
                     Some(Library::OpenMp) => Some(Activity::ThreadWait),
                     Some(Library::Files) => Some(Activity::FileIo),

@@ -1,4 +1,4 @@
-//! Samples the main thread about a hundred times a second, for `profile`.
+//! Samples the main thread fifty to a hundred times a second, for `profile`.
 //!
 //! The kernel copies the running thread's registers at a timer's interrupt, and says where a blocked one
 //! is. So the rank gets no signal, and runs no code for this. All else is done on a thread of the agent,
@@ -12,7 +12,7 @@ use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use ripplecast_trace::Nanos;
 use ripplecast_trace::inside::{Activity, MainThread, Samples};
@@ -27,11 +27,13 @@ use crate::wire::Slot;
 
 /// Of the thread's time on a core. Neither this nor the next is round, so as not to keep step with a loop.
 const PERIOD: Nanos = Nanos(9_973_000);
-const LOOK_EVERY: Duration = Duration::from_micros(19_700);
+const LOOK_EVERY_NS: u64 = 19_700_000;
+/// Both are doubled in a job of this age, which has samples enough.
+const GROWN: Nanos = Nanos(3_000_000_000);
 /// The kernel's buffer holds the ticks of three times as many looks.
-const LOOKS_A_READING: u32 = 5;
+const LOOKS_A_READING: u64 = 5;
 /// Blocked time that no look has met goes to the next that does, up to this.
-const MOST_UNSEEN: Nanos = Nanos(60_000_000);
+const MOST_UNSEEN: Nanos = Nanos(120_000_000);
 /// How long the end of a rank waits for its last samples.
 const LAST_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -123,15 +125,25 @@ struct Worker {
 
 impl Worker {
     fn run(mut self, finished: &Receiver<()>, done: &Sender<(Option<Samples>, MainThread)>) {
-        for looks in 1u32.. {
-            let is_last = finished.recv_timeout(LOOK_EVERY) != Err(RecvTimeoutError::Timeout);
+        // By the time of day, so that a job without idle cores is held up once and not by each rank in turn.
+        let time_of_day_ns =
+            || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
+        let (began, mut last_reading, mut every_ns) = (now(), 0, LOOK_EVERY_NS);
+        loop {
+            let pause = Duration::from_nanos(every_ns - time_of_day_ns() % every_ns);
+            let is_last = finished.recv_timeout(pause) != Err(RecvTimeoutError::Timeout);
+            let reading = time_of_day_ns() / (every_ns * LOOKS_A_READING);
             let at = now();
             if let Some(found) = self.look(at) {
                 self.blocked_looks.push((at, found));
             }
-            if is_last || looks % LOOKS_A_READING == 0 {
+            if is_last || std::mem::replace(&mut last_reading, reading) != reading {
                 self.read_ticks();
                 self.settle_looks();
+                if at - began > GROWN {
+                    self.ticks.set_period(PERIOD + PERIOD);
+                    (self.batches.least_period, every_ns) = (self.ticks.period, 2 * LOOK_EVERY_NS);
+                }
                 let samples = self.batches.close(at, self.events.load(Relaxed), is_last);
                 if done.send((samples, self.sums_ns.in_ms())).is_err() || is_last {
                     return;
@@ -174,13 +186,14 @@ impl Worker {
 
     fn read_ticks(&mut self) {
         let Self { ticks, classifier, batches, sums_ns, last_tick, .. } = self;
+        let period = ticks.period;
         ticks.read(|Tick { at, weight, state, hidden, were_for_files }| {
             let found = classifier.classify(&state);
             *match found.as_ref().map(|found| found.activity) {
                 None => &mut sums_ns.in_mpi,
                 Some(Activity::ThreadWait) => &mut sums_ns.spinning,
                 Some(_) => &mut sums_ns.working,
-            } += PERIOD.0;
+            } += period.0;
             // Hidden ticks between two of one function at one activity are taken for the same.
             let before = std::mem::replace(last_tick, found.clone());
             let around =

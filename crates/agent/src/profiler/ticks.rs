@@ -11,6 +11,7 @@ use crate::perf::{self, Records};
 use crate::sampler::State;
 use crate::threads::schedstat;
 use crate::watch;
+use crate::wire::READ_EVERY_NS;
 
 /// Enough for the frames of a language's runtime above the program's own.
 const STACK_BYTES: usize = 8 << 10;
@@ -32,14 +33,17 @@ pub struct Tick<'a> {
 struct Counts {
     cpu_ns: u64,
     queued_ns: u64,
-    /// Calls that read or write, and the pages that they moved. Each takes about as long as a fault.
+    /// Calls that write, and the pages that were read or written. Each takes about as long as a fault.
     file_work: u64,
+    /// Calls that only read, and the most of those that the recorder's library can have made.
+    reads: u64,
+    own_reads: u64,
     faults: u64,
 }
 
 pub struct Ticks {
     records: Records,
-    period: Nanos,
+    pub period: Nanos,
     hides_kernel: bool,
     /// The last tick's time and count, unless ticks have been lost since.
     last: Option<(Nanos, u64)>,
@@ -71,10 +75,18 @@ impl Ticks {
         if self.hides_kernel {
             let mut buffer = [0; 512];
             let [read, written, reads, writes] = io.map(watch::io_counts).unwrap_or_default();
-            counts.file_work = (read + written) / 4096 + reads + writes;
+            (counts.file_work, counts.reads) = ((read + written) / 4096 + writes, reads);
+            counts.own_reads = crate::process::now().0 as u64 / READ_EVERY_NS;
             counts.faults = watch::field(watch::read(stat, &mut buffer), 10).unwrap_or(0) as u64;
         }
         counts
+    }
+
+    /// To be called just after a reading.
+    pub fn set_period(&mut self, period: Nanos) {
+        if period != self.period && self.records.set_period(period.0 as u64) {
+            (self.period, self.last) = (period, None);
+        }
     }
 
     /// The thread's time on a core or waiting for one, as of the last reading.
@@ -89,8 +101,9 @@ impl Ticks {
         let cpu_ns = since(|it| it.cpu_ns, &before).max(self.period.0 as u64);
         let stretch = 1. + since(|it| it.queued_ns, &before) as f64 / cpu_ns as f64;
         let weight = Nanos((self.period.0 as f64 * stretch) as i64);
-        let were_for_files =
-            since(|it| it.file_work, &before_tick) > since(|it| it.faults, &before_tick);
+        let of_late = |of| since(of, &before_tick);
+        let reads = of_late(|it| it.reads).saturating_sub(of_late(|it| it.own_reads) + 1);
+        let were_for_files = of_late(|it| it.file_work) + reads > of_late(|it| it.faults) + 1;
         self.counts[0] = now;
         self.records.take(|kind, words| {
             let (perf::SAMPLE, [at, count, state @ ..]) = (kind, words) else {

@@ -70,7 +70,12 @@ fn cure(finding: &Finding, diagnosis: &Diagnosis) -> Option<(AdviceKind, String,
                 "The nodes are slow, and their ranks have no more work than others. Their replacements are as quick as the rest.",
             ))
         }
-        (_, Some(OffCpuCause::Tracer)) | (Tracer | Hang | Imbalance, _) => None,
+        (Binding, _) => mend(
+            "Give each busy thread a core of its own",
+            "The job has that many cores, and its threads' work is as even as their times suggest.",
+        ),
+        (_, Some(OffCpuCause::Tracer | OffCpuCause::SharedCore))
+        | (Tracer | Hang | Imbalance, _) => None,
         (Stall | Recurring | Slow | Slowdown, Some(OffCpuCause::Preempted)) => mend(
             "Bind each rank to a core of its own, and keep other processes off those cores",
             "The ranks then keep their cores.",

@@ -129,7 +129,7 @@ fn notes(profile: &Profile, recording: &dyn Recording) -> Vec<String> {
     let few = match has_any {
         false if refused.is_some() => None,
         false => Some(
-            "There are no samples. Recordings have about 100 for each second of a rank, since release 0.7.0."
+            "There are no samples. Recordings have up to 100 for each second of a rank, since release 0.7.0."
                 .to_owned(),
         ),
         true => (profile.samples < FEW_SAMPLES).then(|| {

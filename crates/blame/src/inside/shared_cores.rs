@@ -24,6 +24,8 @@ const BUSY_PARTS: u64 = 50;
 const LEAST_PARTS: i64 = 20;
 /// Ranks whose shares lie so close have one clause.
 const SHARE_STEP: f64 = 0.04;
+/// Where ranks take turns, nearly all of a call is waiting for a partner's turn.
+const OF_CALLS_BETWEEN_RANKS: f64 = 0.95;
 const MOST_LISTED: usize = 64;
 
 type Ranked<'a> = (RankId, &'a ThreadTotals);
@@ -104,8 +106,11 @@ impl<'a> Crowd<'a> {
         (1. - needed_ms / compute_ms.max(1.)).max(0.)
     }
 
-    /// The same for its time in calls, if its waits for a core fell evenly.
+    /// The same for its time in calls. Among a rank's threads, its waits for a core fall evenly.
     fn call_share(&self, totals: &ThreadTotals) -> f64 {
+        if self.ranks().count() > self.cores.count() {
+            return OF_CALLS_BETWEEN_RANKS;
+        }
         let [cpu_ms, queued_ms] = [totals.each[0].cpu_ms, totals.each[0].queued_ms].map(f64::from);
         (1. - self.stretch(totals) * cpu_ms / (cpu_ms + queued_ms).max(1.)).max(0.)
     }
@@ -190,7 +195,7 @@ impl Run {
         const CALLS: [TimeKind; 3] = [TimeKind::Calls, TimeKind::Transfers, TimeKind::OffCpu];
         let (plan, table, total_ns) =
             (&self.summary.plan, self.losses()?, self.summary.outline.total());
-        let mut shares = BTreeMap::new();
+        let (mut shares, mut longest_ns) = (BTreeMap::new(), 0f64);
         for (crowd, rank) in
             crowds.iter().flat_map(|(_, crowd)| crowd.ranks().map(move |rank| (crowd, rank)))
         {
@@ -200,9 +205,9 @@ impl Run {
             let span_ns = (total_ns - plan.rank_start[rank.index()]).0.max(1);
             let computing =
                 columns.map(|(_, amount)| amount.ns).sum::<i64>() as f64 / span_ns as f64;
-            shares
-                .entry(rank)
-                .or_insert([crowd.compute_share(totals, computing), crowd.call_share(totals)]);
+            let own = [crowd.compute_share(totals, computing), crowd.call_share(totals)];
+            let [share, _] = *shares.entry(rank).or_insert(own);
+            longest_ns = longest_ns.max((1. - share) * computing * span_ns as f64);
         }
         let mends = |share: fn(&[f64; 2]) -> f64, kinds: &[TimeKind]| {
             self.mends_by_share(
@@ -212,10 +217,7 @@ impl Run {
         };
         let of_compute = mends(|own| own[0], &COMPUTE)?;
         let likely = [of_compute.clone(), mends(|own| own[1], &CALLS)?].concat();
-        // A rank that has no core holds a whole call up, so calls may shrink to next to nothing.
-        let most =
-            [of_compute.clone(), mends(|own| f64::from(own[1] > SHARE_STEP), &CALLS)?].concat();
-        let cuts = [&of_compute, &likely, &most].map(|mends| self.cuts(mends));
+        let cuts = [&of_compute, &likely].map(|mends| self.cuts(mends));
         let gains_ns = self.gains_of_cuts(cuts.into_iter().try_collect()?)?;
         let node_of = |rank| (plan.node_of(rank).id, plan.node_of(rank).host.clone());
         let finding =
@@ -228,7 +230,9 @@ impl Run {
             cpu_ns: of_ms(crowd.sum_ms(|it| it.cpu_ms)),
             queued_ns: of_ms(crowd.sum_ms(|it| it.queued_ms)),
         });
-        let range_ns = [gains_ns[0] / 100 * 85, (gains_ns[2] / 100 * 115).min(total_ns.0)];
+        // The replay shortens all blocks alike, though turns fell on only some. At best, no rank would wait.
+        let most_ns = (gains_ns[1] / 100 * 115).max(total_ns.0 - longest_ns as i64);
+        let range_ns = [gains_ns[0] / 100 * 85, most_ns.min(total_ns.0)];
         Ok(Finding {
             text: text(crowds, &finding.ranks),
             cause: Some(OffCpuCause::SharedCore),
@@ -267,7 +271,10 @@ impl Run {
         if crowds.is_empty() {
             return Ok(());
         }
-        let finding = self.shared_core_finding((&crowds, &threads), steps)?;
+        let mut finding = self.shared_core_finding((&crowds, &threads), steps)?;
+        if let Some([_, most_ns]) = &mut finding.gain_range_ns {
+            *most_ns = diagnosis.judged_ns.min(*most_ns).max(finding.gain_ns);
+        }
         if LEAST_PARTS * finding.gain_ns.0 >= diagnosis.judged_ns.0.max(1) {
             diagnosis.notes.insert(0, cure(&hosts, &crowds));
             insert(finding, diagnosis);

@@ -111,6 +111,11 @@ impl Parts {
     }
 }
 
+/// Chunks are clients' data, and sums of any times could overflow.
+fn is_plausible(start: &ProcessStart) -> bool {
+    [start.loading, start.before_init, start.init].iter().all(|time| (0..1 << 56).contains(&time.0))
+}
+
 /// Takes each rank with its first event's time, and the time at which the path comes out of `MPI_Init`.
 fn before_trace(ranks: &[(RankId, Nanos, ProcessStart)], path_start: Nanos) -> Option<Vec<Early>> {
     let entered = |&(_, first, start): &(RankId, Nanos, ProcessStart)| first - start.init;
@@ -173,8 +178,9 @@ impl Run {
         all.regions.retain(|_, region| region.ns() > 0);
         let starts = if recording.is_recorded() { recording.starts()? } else { Vec::new() };
         let known = (0..).map(RankId).zip(&plan.rank_start).zip(starts);
-        let known =
-            Vec::from_iter(known.filter_map(|((rank, &first), start)| Some((rank, first, start?))));
+        let known = Vec::from_iter(known.filter_map(|((rank, &first), start)| {
+            Some((rank, first, start.filter(is_plausible)?))
+        }));
         let path_start = match has_steps {
             true => Nanos(self.summary.span_ns(&phases).end - all.traced_ns()),
             false => plan.rank_start.iter().copied().max().unwrap_or_default(),

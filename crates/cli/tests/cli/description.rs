@@ -63,6 +63,12 @@ fn real_requests_and_replies_fit_the_description() {
         .unwrap();
     site.text("import t.csv --name noted");
     site.text("generate ocean --name wider --ranks 128 --steps 4");
+    let spool = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/record/spools/0.6.0");
+    succeeded(
+        "cp",
+        Command::new("cp").args(["-r", spool]).arg(site.path("spool")).output().unwrap(),
+    );
+    site.text("import spool --name recorded");
     let (binary, mut python) = (site.command(""), Command::new("python3"));
     python.envs(binary.get_envs().filter_map(|(name, value)| Some((name, value?))));
     python.arg(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/check_replies.py"));

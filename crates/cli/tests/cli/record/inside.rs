@@ -62,6 +62,8 @@ fn threads_on_one_core_are_found_with_their_binding_and_priced_by_their_flags() 
             Vec::from_iter(list(&finding["scenario"]).iter().map(|it| it.as_str().unwrap()));
         let mended = site.json(&format!("run bound {}", flags.join(" ")));
         assert_eq!(total_ns - int(&mended["total_ns"]), int(&finding["gain_ns"]));
+        let advice = site.json("advise bound");
+        assert_eq!(advice["advice"][0]["scenario"], finding["scenario"], "{advice}");
         let has_it = |line: &str| {
             list(&site.json(line)["findings"]).iter().any(|it| it["kind"] == "binding")
         };
@@ -226,5 +228,22 @@ fn a_host_that_allows_no_samples_still_has_its_threads_counted() {
         );
         assert_eq!((list(&profile["functions"]).len(), list(&profile["threads"]).len()), (0, 2));
         assert_eq!(site.json("diagnose t")["findings"][0]["cause"], "shared-core");
+    }
+}
+
+#[test]
+fn a_job_that_is_killed_has_its_threads_and_the_samples_of_its_whole_steps() {
+    let site = Site::cluster(3);
+    if record(&site, ("mpich", ""), "hybrid", &[]) {
+        let line =
+            format!("record --name t --partial -- {} ./hybrid bound dies", launcher("mpich", 2));
+        assert!(!site.command(&line).output().unwrap().status.success());
+        assert_eq!(site.json("diagnose t")["findings"][0]["cause"], "shared-core");
+        let profile = site.json("profile t");
+        assert_eq!(profile["functions"][0]["function"], "work");
+        assert!(
+            int(&profile["total_ns"]) <= 2 * int(&site.json("traces t")["total_ns"]),
+            "{profile}"
+        );
     }
 }

@@ -1,7 +1,9 @@
-/* Three threads a rank share each step's work. With "bound" they have one core, and with "late" rank 1 comes late to MPI. */
+/* Three threads a rank share each step's work. With "bound" they have one core, and with "late" rank 1 comes late to MPI.
+ * With a second word, rank 1 dies in step 25. */
 #define _GNU_SOURCE
 #include <mpi.h>
 #include <sched.h>
+#include <signal.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
@@ -31,6 +33,7 @@ int main(int argc, char **argv) {
         ripplecast_next_step();
 #pragma omp parallel num_threads(3)
         work(8000000);
+        if (argc > 2 && rank == 1 && step == 24) raise(SIGKILL);
         MPI_Barrier(MPI_COMM_WORLD);
     }
     return MPI_Finalize();
