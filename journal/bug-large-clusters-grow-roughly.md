@@ -10,6 +10,8 @@ build of a trace with no cuts gives the busiest server 107 to 192 peers, where t
 **Tried.** At most 24 servers for the tiles between two cuts. In the simulated cluster of 333, the busiest server then had 93 peers for 105, but the build took 12.9 s for 5.6.
 All tiles of a trace with no cuts would also have to fit on those servers' disks, however large the cluster. That is worse than the peers, so it was not kept. Nothing was tried for the elections.
 
+Sending those tiles through the slices' proxies left the busiest of 333 with 101 peers, and that build took 17.9 s. The same binary was not run without it, but it did not meet the bound, so it was taken out again.
+
 **Large traces exceed the bound on purpose.** Once each pair of servers has the slices of 100,000 events to exchange, they [go direct](build-traffic.md), and each of 300 servers
 has 295 peers for the build. Through proxies the hour took 33 s to match, and directly 26, though that build also skimmed its warm-ups. A proxy passes on as many bytes as it sends of its own, so the bound cannot be had for free.
 The connections are opened while the servers are idle, and the largest server peaked at 900 MiB.

@@ -54,6 +54,9 @@ A server's first full match took 2.6 s, and its second 1.3.
 
 I had expected templates to serve three steps in four then. They served none, and the cause was not found. A trace that an earlier release has built keeps the smaller windows, so that it still fits its servers.
 
+In the simulation of 70 servers (`ripplecast-seeded large-build`), a paused, a slow and a cut-off machine cost a large build 0.7, 1.9 and 1.1 s, and changed no digest.
+Where one task takes 5 s, as in `large-delays`, a killed builder still costs 4.4 s.
+
 ## A job that was uploaded as it ran
 
 `generate ocean --ranks 65536 --steps 250 --pace` on the 60 machines took **14.5 s from its seal to its first run, and 1.6 s to `why`.** The aim is 5 s.

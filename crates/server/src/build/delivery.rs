@@ -3,7 +3,6 @@
 //! Every cell waits for one holder to have it, and only for a moment for the others. One that lags
 //! gets a few windows in the background and goes without the rest, since it can fetch them later.
 //! One whose link is bad gets none, unless all are so. It then gets them through a third server.
-//! So do all, if they are many and the builder's slices came through proxies, which keeps its peers few.
 //! A builder's own copy counts only if its own link is good, or runs would have to fetch it from there.
 //!
 //! A large build is limited by what it sends. It gives each window to one holder, which is usually its
@@ -27,7 +26,6 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::peers::{self, PATIENT};
 use super::slices::Basis;
-use super::teams::Route;
 use super::tiles::KeepTiles;
 use super::{Cell, Placement, teams};
 use crate::Server;
@@ -40,8 +38,6 @@ const ONLY_COPY_GRACES: u32 = 3;
 const LAG_LASTS: Duration = Duration::from_secs(5);
 /// What may be on its way to a holder that lags.
 const MAX_BACKLOG_BYTES: u64 = 24 << 20;
-/// So many holders of a window are called directly.
-const MOST_DIRECT_HOLDERS: usize = 16;
 
 #[derive(Clone, Copy, Default)]
 struct Backlog {
@@ -84,21 +80,19 @@ pub(super) async fn deliver_once(
         let shelf = basis.shelf(made.window, made.seam, made.hash);
         let parcel = KeepTiles::new(shelf, 0, made.tiles.clone());
         let due = Instant::now() + ONLY_COPY_GRACES * grace(parcel.bytes());
-        if let Ok((_, Some(Ok(())))) =
-            timeout_at(due, send(server, (keeper, None), parcel, due)).await
-        {
+        if let Ok((_, Some(Ok(())))) = timeout_at(due, send(server, keeper, parcel, due)).await {
             return Ok(Some(keeper));
         }
     }
-    deliver(server, basis, (placement, &[]), made).await.map(|()| None)
+    deliver(server, basis, placement, made).await.map(|()| None)
 }
 
 /// A holder that is down goes without, since tiles can be made again, but a cell for which no holder
-/// has room ends the build. The builder has used the `routes` already.
+/// has room ends the build.
 pub(super) async fn deliver(
     server: &Arc<Server>,
     basis: Basis,
-    (placement, routes): (&Placement, &[Route]),
+    placement: &Placement,
     WindowTiles { window, seam, tiles, hash }: WindowTiles,
 ) -> Result<(), BuildError> {
     let (shelf, cells) = (basis.shelf(window, seam, hash), &placement.row(WindowId(window)).cells);
@@ -136,12 +130,7 @@ pub(super) async fn deliver(
     let bytes: u64 = parcels.values().flatten().map(|(_, tile)| tile.0.len() as u64).sum();
     let due = Instant::now() + grace(bytes);
     let mut awaited = Vec::from_iter(parcels.keys().copied().filter(|&it| !backlogs.lags(it)));
-    let routes = if parcels.len() > MOST_DIRECT_HOLDERS { routes } else { &[] };
-    let send = |(holder, tiles)| {
-        let route = routes.iter().find(|route| route.targets.contains(&holder));
-        let route = route.filter(|route| route.targets.len() > 1).cloned();
-        send(server, (holder, route), KeepTiles { shelf, tiles }, due)
-    };
+    let send = |(holder, tiles)| send(server, holder, KeepTiles { shelf, tiles }, due);
     let mut sent = FuturesUnordered::from_iter(parcels.into_iter().map(send));
     let mut replies = BTreeMap::new();
     let ping_at = if awaited.iter().any(|&it| it != server.id) { due } else { Instant::now() };
@@ -194,7 +183,7 @@ fn grace(bytes: u64) -> Duration {
 /// The parcel goes on its way whether or not anybody waits for the reply.
 fn send(
     server: &Arc<Server>,
-    (holder, route): (ServerId, Option<Route>),
+    holder: ServerId,
     parcel: KeepTiles,
     due: Instant,
 ) -> impl Future<Output = (ServerId, Option<Result<(), BuildError>>)> + use<> {
@@ -203,11 +192,7 @@ fn send(
     let backlogs = server.state::<Backlogs>();
     backlogs.of(holder, |backlog| backlog.bytes += bytes);
     server.spawn(async move {
-        let request = PassTiles { holder, parcel };
-        let reply = match route {
-            Some(route) => route.ask(&own, (&request, PATIENT), None, Result::is_ok).await,
-            None => hand_over(&own, request).await,
-        };
+        let reply = hand_over(&own, PassTiles { holder, parcel }).await;
         backlogs.of(holder, |backlog| {
             backlog.bytes -= bytes;
             backlog.lagged = Some(Instant::now()).filter(|&now| now > due).or(backlog.lagged);

@@ -243,7 +243,7 @@ pub(super) async fn serve(
                 let (sender, graph, window) = (server.clone(), graph.clone(), shelf.window);
                 let made = WindowTiles { window, seam, tiles: tiles.clone(), hash };
                 server.spawn(async move {
-                    _ = delivery::deliver(&sender, basis, (&graph.placement, &[]), made).await
+                    _ = delivery::deliver(&sender, basis, &graph.placement, made).await
                 });
             }
             keep_anywhere(&server, (shelf, *parts.start()), tiles)

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use super::gather::{self, Sliced};
 use super::prefetch::Prefetch;
 use super::rest::Rest;
-use super::{Placement, delivery, room, teams};
+use super::{Placement, delivery, room};
 use crate::Server;
 use crate::memory::{self, Reservation, User};
 
@@ -73,15 +73,11 @@ pub(super) async fn run(
             Builder::new(server, sliced, (network, rest.first_making(), spec), held).await?
         }
     };
-    let is_direct = gather::goes_direct(server, &recipe);
-    builder.slices.expect(end, until, is_direct);
-    let routes = if is_direct { Vec::new() } else { teams::routes(server, &sliced.slicers()) };
+    builder.slices.expect(end, until, gather::goes_direct(server, &recipe));
     let keepers = Mutex::new(BTreeSet::new());
     let deliver = |made| async {
         match rest {
-            Rest::Now => {
-                delivery::deliver(server, sliced.basis, (&placement, &routes), made).await?
-            }
+            Rest::Now => delivery::deliver(server, sliced.basis, &placement, made).await?,
             Rest::Later => {
                 let keeper = delivery::deliver_once(server, sliced.basis, &placement, made).await?;
                 keepers.lock().extend(keeper);

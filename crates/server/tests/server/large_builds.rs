@@ -69,3 +69,20 @@ async fn all_holders_get_all_parts_in_a_lull() {
     }
     join_all(servers.iter().map(|server| server.stop())).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wide_trace_whose_surveys_are_collected_in_two_rounds_has_the_same_graph() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = |index, first: Option<&Server>| Config {
+        server_events: 1000,
+        ..member(folder.path(), index, first)
+    };
+    let mut servers = vec![start(config(0, None)).await];
+    for index in 1..3 {
+        servers.push(start(config(index, Some(&servers[0]))).await);
+    }
+    let trace = Spec::new(Pattern::Ocean, 8192, 2, 9).in_memory();
+    upload(&servers[0], &trace);
+    assert_serves(&servers[0], &build_in_memory(&trace).unwrap()).await;
+    join_all(servers.iter().map(|server| server.stop())).await;
+}
