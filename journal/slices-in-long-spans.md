@@ -18,11 +18,13 @@ All seconds here are calculated for `ocean`, from the phases of that build: 5.6 
 
 ## What was wrong
 
+But for the last row, no change has been timed by itself.
+
 | Found by | Cause | Change |
 |---|---|---|
 | Builders waited for slices for a fifth of the stage, on one cluster | Each called all 295 slicers eight or nine times, 16 at once, and began the next round only after the slowest. A call of over 150 ms also opened a second connection for pings | Three rounds, whose calls follow each other without a pause. Pings begin after 1 s |
 | 2.6 bytes an event were sent, for 2.3 stored | Each four windows carried a pattern, and a warm-up's window took a round of its own | One pattern for each span |
-| 12.5 GB of tiles were sent, and 13 GB fetched by the first run | Any server that had finished took over a task at once, and a second holder kept its tiles. That relieves the owner little: receiving four windows' tiles takes about as long as making them from a template | Only from a builder that is 4 s behind, or after 2 s of idleness. The first holder gets the tiles |
+| 12.5 GB of tiles were sent, and 13 GB fetched by the first run | Any server that had finished took over a task at once, and a second holder kept its tiles. That relieves the owner little: by calculation, receiving four windows' tiles takes about as long as making them from a template | Only from a builder that is 4 s behind, or after 2 s of idleness. The first holder gets the tiles |
 | Reading and slicing had tails of 1 to 3 s, with a quarter more CPU time on the last servers | The leader took no tasks, so by calculation the two others of its copyset read 21 groups each, for 14 | In a large build the leader reads too |
 | On 60 machines, workers waited 0.8 s and 1.9 s for the leader, after the lead-in and after the survey | It collected 57 MB of surveys, and copied every rank's step times | It collects three quarters while the last are made. A lead-in sends no step times, and samples copy none |
 | `hotspot`'s steps were two windows each | The limit on memory ended a window at 55 of a step's 80 calls a rank | A window of that size reaches a fixed cut within 1.5 times |
@@ -40,8 +42,8 @@ One try each. With under 65 servers, slices come in short spans.
 | Slices and tiles sent while matching | 20.7 and 2.4 GB | 19.4 and 1.0 GB |
 | Matching: until half of the servers had finished, and all | 15.7 and 18.8 s | 16.2 and 21.2 s |
 
-**That was a loss.** The new binary ran first, on memory that had never been touched, and two of its servers were profiled. But one machine also stood still for most of the stage, and
-nobody took its windows for 4 s after they could have. So the wait is now 2 s, which was not measured there.
+**That was a loss.** The new binary ran first, on memory that had never been touched, and two of its servers were profiled. But one machine also finished only one task in the stage, and
+the others had to be idle for 4 s before they took its last ones. So the wait is now 2 s, which was not measured there.
 
 **A byte costs less than was thought.** Plain TCP among all 60 took 11 to 13 ns for each byte sent and received, with the tunnel and the host. Writes of 16 kB took 13 to 15.
 So larger writes have little to gain. Much of what [the phases](where-the-time-goes.md) call sending is fresh memory: clearing pages had 19% of one matching machine's time, 11 for the heap and 8 for the tiles' page cache.
@@ -73,6 +75,6 @@ A job with no step marks gains nothing from its snapshots: its steps end with th
 
 ## What stands in the way
 
-A server needs 24 to 25 CPU seconds for its share of `ocean`, in its own process, and about 6 more in the tunnel and the host. So 15 s is out of this design's reach, and 30 s needs fewer bytes and fewer fresh pages.
+A server needs 24 to 25 CPU seconds for its share of `ocean`, and by the shares of its phases about 6 more go to the tunnel and the host. So 15 s is out of this design's reach, and 30 s needs fewer bytes and fewer fresh pages.
 At 65,536 ranks no function has over 5% of a window that is matched in full, and `coupled`, `hotspot` and real programs match all their windows so.
 Only the first design above avoids that. It needs every rule of `graph/src/window` to work across servers, a graph that is published before its windows, and a run and a loss table that read no tiles.
