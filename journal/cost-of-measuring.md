@@ -88,6 +88,6 @@ On eight servers of one thread that `diagnose` gave the same answer, but took 40
 Each server sends all its million paths and gets their limits back, about 45 MB however short the trace. Through two levels of teams that predicts 45 to 90 s for the hour.
 Since then the limits are packed once and passed on as they came, which was not timed.
 
-The cure would be for each server to merge the paths of some ranks, and to keep their limits. That is not built. A pass that is broken off still begins anew.
+The cure was for each server to [merge the paths of some shards](sharing-questions.md#flights), and to keep their limits.
 
-A home keeps no `diagnose`. On a real trace of 13 million events with findings in calls, the first and the second each took 33 CPU seconds.
+A home then kept no `diagnose`. On a real trace of 13 million events with findings in calls, the first and the second each took 33 CPU seconds.

@@ -97,6 +97,6 @@ The first `why` needs the plan, each step's end, the loss table, and the tiles o
 4. **Then slice and match in the background,** as the ends are now. That leaves the first what-if at today's time, so feed matching with the edges of step 3, and delete linking, warm-ups and seams.
 
 Smaller steps that stay useful: snapshots still make their ends at once, because later builds have no slices of shared windows. A run at an end reads the likeliest tile and both ends, though it needs one program.
-Runs and questions do not know whether second holders have their copies yet. `query/shares.rs` should name one reader until they do.
+Runs do not know whether second holders have their copies yet. Questions [ask them](sharing-questions.md).
 
 [The next page](slices-in-long-spans.md) weighs this plan against others, with the phases that 300 machines showed.

@@ -109,9 +109,6 @@ struct List {
     /// The phases that each [`RUN`] of `lasting` spans. A long noisy job has thousands, mostly in order.
     #[serde(skip)]
     spans: OnceLock<Phases>,
-    /// Those of `single`. Each tile seeks them for each of its ranks, and they fit the processor's cache.
-    #[serde(skip)]
-    single_phases: OnceLock<Vec<Phase>>,
 }
 
 const RUN: usize = 32;
@@ -127,7 +124,7 @@ impl List {
         let is_single = |cut: &mut Cut| cut.phases.start() == cut.phases.end();
         let mut single = Vec::from_iter(lasting.extract_if(.., is_single));
         single.sort_by_key(|cut| *cut.phases.start());
-        Self { single, lasting, ..Self::default() }
+        Self { single, lasting, spans: OnceLock::new() }
     }
 
     fn all(&self) -> impl Iterator<Item = &Cut> {
@@ -136,12 +133,9 @@ impl List {
 
     #[inline]
     fn add_in_phase<'a>(&'a self, phase: Phase, cuts: &mut Vec<&'a Cut>) {
-        let phases = self
-            .single_phases
-            .get_or_init(|| self.single.iter().map(|cut| *cut.phases.start()).collect());
-        let first = phases.partition_point(|&own| own < phase);
-        let count = phases[first..].iter().take_while(|&&own| own == phase).count();
-        cuts.extend(&self.single[first..first + count]);
+        let first = self.single.partition_point(|cut| *cut.phases.start() < phase);
+        let own = self.single[first..].iter().take_while(|cut| *cut.phases.start() == phase);
+        own.for_each(|cut| cuts.push(cut));
         let mut add = |run: &'a [Cut]| {
             run.iter().filter(|cut| cut.phases.contains(&phase)).for_each(|cut| cuts.push(cut));
         };
