@@ -24,6 +24,7 @@ The first `why` then took 3.9 s on `ocean` and `solver`. Of `ocean`'s, 0.5 s wer
 
 **`split` still took 16.1 s, and our guess had been wrong.** We had blamed second holders. But 11.4 s were the census of the first epoch, which fetched 10.8 GB: without cuts, each of its parts read a few shards in the windows of 15 holders.
 The epoch is now also divided after 16 million events without a cut. That follows from the plan alone, so the table is the same on any cluster.
+On five local servers the parts then lay with their holders. It has not run on real machines.
 
 ## Flights
 
@@ -78,8 +79,9 @@ There, `why` about six what-ifs of `ocean` took 0.16 to 0.24 s, and about slower
 
 ## Real programs
 
-`diagnose`, `stalls` and the survey of `advise` now store their answers beside the table (`query/stored.rs`). `import` prints a diagnosis, so later commands find it.
+`diagnose`, `stalls`, the list of all steps and the survey of `advise` now store their answers beside the table (`query/stored.rs`). `import` prints a diagnosis, so later commands find it.
 On FD4, with 13 million events, the second `diagnose` in an embedded home took 0.04 s, where it had taken as long as the first.
+The first `nodes` needs each trace's diagnosis, so it is quick only where that has been stored. It was not timed over 14 traces.
 
 **The first still takes 34 CPU seconds,** and the aim was half a second in all. By its profile it replays the run about 80 times:
 

@@ -22,6 +22,8 @@ const REPLY_BYTES_PER_LINE: u64 = 600;
 const REPLY_BYTES_PER_NUMBER: u64 = 32;
 /// In a run of so many events, a list of more ranks is put together by the server that was asked for it.
 const FORWARDED_RANKS: usize = 16_384;
+/// The list of all steps replays the whole run. It is stored unless it has more.
+const STORED_STEPS: usize = 20_000;
 const LARGE_EVENTS: u64 = 250_000_000;
 
 /// A question as its client put it. Routing, forwarding and keeping its answer follow from this.
@@ -124,7 +126,12 @@ impl Question for StepsQuery {
             let work = Work::Detail { events: summary.events_in(summary.windows_of(&phases)) };
             opened.ask(&self, work, move |_, run| run?.steps_of(self.steps, ranks)).await
         } else if opened.detail.is_ok() {
-            opened.ask(&self, Work::Path { events: 0 }, move |_, run| run?.steps(self.steps)).await
+            let steps = self.steps;
+            let list = |opened: Opened| {
+                opened.ask(&self, Work::Path { events: 0 }, move |_, run| run?.steps(steps))
+            };
+            let is_stored = steps.is_none() && summary.group().steps.len() <= STORED_STEPS;
+            if is_stored { opened.stored(&self, list).await } else { list(opened).await }
         } else {
             summary.unmarked_steps(self.steps).map_err(opened.failure())
         }?;
