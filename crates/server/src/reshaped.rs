@@ -60,6 +60,10 @@ pub(crate) struct Derived {
 }
 
 impl Derived {
+    pub fn recorded(&self) -> &Arc<Graph> {
+        &self.recorded
+    }
+
     /// If this server has all that they are made from.
     pub fn local(&self, server: &Server, read: &Read) -> Option<Vec<Bytes>> {
         let lacking = || SimError::Unavailable("the tiles are elsewhere".into());

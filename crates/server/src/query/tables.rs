@@ -24,9 +24,14 @@ pub(super) const LARGE_TABLE_EVENTS: u64 = 500_000_000;
 
 impl Opened {
     pub(super) fn keepers(&self, of_recording: bool) -> Keepers {
-        let owner =
-            if of_recording { Owner::Trace(self.trace.id.0) } else { Owner::Run(self.run.key) };
-        Keepers::new(&self.server, &self.run.graph, owner)
+        let graph = &self.run.graph;
+        match of_recording {
+            true => {
+                let recorded = graph.derived.as_ref().map_or(graph, |own| own.recorded());
+                Keepers::new(&self.server, recorded, Owner::Trace(self.trace.id.0))
+            }
+            false => Keepers::new(&self.server, graph, Owner::Run(self.run.key)),
+        }
     }
 
     /// Leaves a large recording's table to the one server that is asked for it as the recording is published, and
