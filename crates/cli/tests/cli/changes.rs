@@ -161,3 +161,12 @@ fn a_merge_that_takes_blocking_sends_past_the_eager_limit_deadlocks() {
     assert!(may_deadlock("--merge region=halo,every=2"), "the limit may lie under 16 KB");
     assert!(!may_deadlock("--merge region=halo,every=8 --overlap region=halo,share=0%"));
 }
+
+/// Each exchange polls once or twice, with a pause that the trace shows as compute.
+#[test]
+fn the_range_of_an_overlap_allows_for_pauses_between_its_polls() {
+    let product = Product::start(Path::new(env!("CARGO_BIN_EXE_ripplecast"))).unwrap();
+    let scores = score_changes(&product, 146_000_034).unwrap();
+    let overlap = scores.iter().find(|it| it.kind == "overlap of exchanges").unwrap();
+    assert!(overlap.error() > 0.5 && overlap.holds(), "{overlap}");
+}

@@ -11,6 +11,7 @@ use super::counts::{Counter, Progress, Standing};
 use super::editor::{Calls, Findings, Nodes, Place};
 use super::entry::{Actions, Edge, Entry, Node, Origin, Post, Vertex};
 use super::handshake::{Open, may_outgrow, shake};
+use super::polls::FailedPoll;
 use super::prices::Priced;
 use crate::scenario::reshaping::CallChange;
 
@@ -24,6 +25,7 @@ pub(super) struct Postponed {
     /// That of the exchange that is being made.
     region: RegionId,
     pub open: Open,
+    poll: FailedPoll,
 }
 
 /// Marks the calls of one clause's exchanges, and follows each that is made with an empty wait.
@@ -60,6 +62,8 @@ pub(super) fn mark(
             counter.postponed = if left == 0 { 0 } else { (counter.postponed + 1) % every };
             entry.posts.set(Post::Postponed, own.sets_out.take_if(|_| counter.postponed == 0));
         }
+        let is_open = !matches!(counter.progress, Progress::Outside | Progress::Waited);
+        own.poll.take((entry, action), is_open && counter.postponed > 0, findings);
         if standing.is_selected() {
             findings.selected |= 1 << clause;
             findings.has_ends = [true; 2];

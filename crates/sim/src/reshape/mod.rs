@@ -17,6 +17,7 @@ mod merge;
 mod notes;
 mod overlap;
 mod placement;
+mod polls;
 mod prices;
 mod read;
 mod search;

@@ -10,6 +10,7 @@ use ripplecast_trace::Op;
 use super::counts::{Progress, Standing};
 use super::editor::{Editor, Findings, Nodes, Place};
 use super::entry::{Actions, Edge, Entry, Node, Origin, Post, Posts, Vertex};
+use super::polls::FailedPoll;
 use crate::scenario::reshaping::CallChange;
 
 /// What a rank has started, and not yet waited for.
@@ -20,6 +21,7 @@ pub(super) struct Started {
     clause: u8,
     /// Whether the exchange has had a compute block since its last call.
     has_worked: bool,
+    poll: FailedPoll,
     /// The waits, and the rests of the compute since the first.
     pub later: Vec<Entry>,
 }
@@ -50,6 +52,8 @@ impl Started {
                 Edit::Dropped | Edit::Postponed => Standing::NoCall,
                 _ => self.progress.take(calls, (action, phase), selecting.is_some()),
             };
+            let is_open = !matches!(self.progress, Progress::Outside | Progress::Waited);
+            self.poll.take((&mut entry, action), is_open, findings);
             if !self.later.is_empty() && standing != Standing::Continues {
                 self.divide(&mut entry, share, (entries, actions));
             }
