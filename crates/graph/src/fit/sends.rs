@@ -17,7 +17,7 @@ const EARLY_WEIGHT: i64 = 16;
 
 #[derive(Clone, Copy, Default)]
 struct Outcomes {
-    /// Sends that had ended when their receive was posted.
+    /// Sends that ended before their receive was posted.
     early: i64,
     /// Sends that outlasted a late receive's post, with nothing else to wait for.
     held: i64,
@@ -35,9 +35,11 @@ pub(super) fn eager_limit(
         let largest = call.iter().map(|it| it.own.bytes).max();
         let only_sends = call.iter().all(|it| !it.own.receives && it.own.role != Role::SyncSend);
         for Message { own, other, .. } in call.iter().filter(|it| it.off_node == off_node) {
-            if own.role == Role::Send && own.start_ns < other.posted_ns {
+            // One that ends at the very instant of the post shows neither.
+            let is_first = own.start_ns < other.posted_ns && own.end_ns != other.posted_ns;
+            if own.role == Role::Send && is_first {
                 let (outcomes, is_early) =
-                    (sizes.entry(own.bytes).or_default(), own.end_ns <= other.posted_ns);
+                    (sizes.entry(own.bytes).or_default(), own.end_ns < other.posted_ns);
                 outcomes.early += i64::from(is_early);
                 outcomes.held += i64::from(!is_early && only_sends && Some(own.bytes) == largest);
             }
