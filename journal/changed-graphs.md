@@ -61,4 +61,18 @@ A read of a remap also costs three times what the engine does, since it unpacks 
 
 ## Accuracy
 
-[The manual](../docs/accuracy.md#predictions) has the judge's counts.
+[The manual](../docs/accuracy.md#predictions) has the judge's counts. Programs 9000..9499 had given 95.8% in their range, at a median width of 89%. Programs 146000000..146000499 give 96.7% and 104%. Only the first set guided these:
+
+- **A dropped or overlapped collective mostly gained more than its range allowed,** in 12 of 24 misses among programs 9000..9299, by 12 to 94%. In those that were traced, calls kept a microsecond or so that had been waiting, under the build's bound for an edge.
+  The low end now moves out by a third of its gain. Drops went from 96% to 99%, and their width from 0 to 33%.
+- **A collective with a root need not cross a switch.** Its low end now has no crossing, and a member on its root's branch has none in the likeliest replay.
+- **[Handshakes](bug-merge-misjudges-deadlocks.md)** took merges from 92% to 96%, and widened their range, since few traces show the eager limit.
+
+After that scoring, the low end of an overlap or merge lost the pauses between its polls. Five of the six missed overlaps of exchanges had polling loops, and were said to gain nothing. The effect has not been scored on fresh programs.
+
+**The width cannot reach half the change from the trace alone.** An overlap's high end is a library that moves nothing meanwhile, so its range is all of its gain. With `progress=async` the median of all is 65%.
+What is left is a collective's crossings of a switch, from one round to all.
+
+**Open.** A placement trusts a fit that may be far off: program 146000428 has 17 ns a byte on a node and 0.1 between nodes, and is said to take ten times as long where it takes the same. A cost on a node that exceeds the one between nodes should count as unknown.
+A switch is charged to the reply of a synchronous send, which the judge does not do, so 146000475 is overpriced twice.
+Several merged messages to one peer all wait for the last of its receives, so 146000032 is said to lose 42% where it gains 4%.
