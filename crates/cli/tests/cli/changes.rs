@@ -65,7 +65,7 @@ fn a_stall_in_a_divided_block_is_removed_whole() {
 fn a_changed_job_does_not_claim_the_accuracy_of_a_changed_network() {
     let site = sea(Site::embedded());
     let said = site.text("run sea --merge region=halo,every=2 --network latency=+5us");
-    assert!(said.contains("of merges 92%") && !said.contains("over 98%"), "{said}");
+    assert!(said.contains("of placements 93%") && !said.contains("over 98%"), "{said}");
 }
 
 #[test]

@@ -28,8 +28,8 @@ const RANGE_HOLDS: &str = "The range of a slower network held the truth in over 
     A miss by under a twentieth of the change counted as held. Their network was simulated, \
     and had no contention.";
 /// `ripplecast-judge changes` measures this.
-const CHANGED_RANGE_HOLDS: &str = "Of predictions for another program or placement, about 95% were \
-    within 10% or in their range in fresh test programs, and of merges 92%. That was not measured \
+const CHANGED_RANGE_HOLDS: &str = "Of predictions for another program or placement, about 96% were \
+    within 10% or in their range in fresh test programs, and of placements 93%. That was not measured \
     together with another network.";
 
 pub(super) fn disagreement(window: u32) -> ApiError {
