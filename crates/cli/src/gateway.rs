@@ -35,6 +35,7 @@ pub fn router(client: &Client, key: &str) -> Router {
         .route("/v1/cluster", get(look))
         .route("/v1/runs", get(read).post(submit))
         .route("/v1/advise", post(submit))
+        .route("/v1/layout", post(submit))
         .route("/v1/runs/{run}/cancel", post(submit))
         .route("/v1/traces/{name}/snapshots", post(submit))
         .route("/v1/runs/{run}/export", get(download))
