@@ -19,3 +19,5 @@ So the leader's bytes are gone. The targets are missed all the same:
 - **The main job takes 3 to 11 times its time on a quiet cluster,** where twice is the aim. Why was not measured. Its tasks share each core with uploads and looks, and wait for the slowest holder.
 - A server sends 6.5 MB a second, or 16 bytes for each event that the cluster takes. At 25 ns a byte that is a sixth of its core. The most frequent calls are `store.claim` and `store.write.small`, 13,000 a second each.
 - One worker stopped answering for a while. The largest server peaked at 3,068 MiB, and none was killed.
+
+[The order on a core](order-on-a-core.md) and [the cost of uploads](cost-of-uploads.md) follow these up.

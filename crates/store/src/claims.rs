@@ -2,12 +2,16 @@
 //!
 //! An upload that will write nothing gives its claims back. Any other keeps them for the term,
 //! since even a write that failed may have left its bytes.
+//!
+//! A job that runs on through a later term would pile those up. So the claims of a large group are *folded* into
+//! ranges of chunks, where the one variant that is stored stands for its claim.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use ripplecast_net::{Lane, Request};
-use ripplecast_trace::ServerId;
+use ripplecast_trace::{RankId, ServerId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -20,6 +24,9 @@ use crate::vote::{conflict, groups};
 use crate::{Owner, Store, StoreError, Warrant};
 
 const REMEMBERED_RELEASES: usize = 256;
+/// A group with more is folded. Each takes about so many bytes.
+const MOST_TICKETS: usize = 256;
+const TICKET_BYTES: u64 = 100;
 
 #[derive(Default)]
 pub(crate) struct Claims {
@@ -38,6 +45,50 @@ struct Granted {
     tickets: BTreeMap<Id, Vec<u64>>,
     /// What was granted in earlier terms, and has not been stored here.
     earlier: BTreeSet<Id>,
+    /// Each rank's chunks that are granted for the term to the variant that was then stored, and was alone.
+    folded: BTreeMap<RankId, Vec<RangeInclusive<u32>>>,
+}
+
+impl Granted {
+    fn is_folded(&self, key: Key) -> bool {
+        let Key::Chunk { rank, number } = key else { return false };
+        self.folded.get(&rank).is_some_and(|ranges| ranges.iter().any(|it| it.contains(&number)))
+    }
+
+    /// `stored` gives a key's variants on this server.
+    fn fold(&mut self, stored: impl Fn(Key) -> Vec<Id>) {
+        self.tickets.retain(|&id, _| {
+            let Key::Chunk { rank, number } = id.key else { return true };
+            let stays = stored(id.key) != [id];
+            if !stays {
+                let ranges = self.folded.entry(rank).or_default();
+                match ranges.iter_mut().find(|it| it.end().checked_add(1) == Some(number)) {
+                    Some(range) => *range = *range.start()..=number,
+                    None => ranges.push(number..=number),
+                }
+            }
+            stays
+        });
+    }
+
+    fn grant(&mut self, id: Id, ticket: u64, stored: impl Fn(Key) -> Vec<Id>) -> bool {
+        if self.term == 0
+            && let Some(&first) = stored(id.key).first()
+        {
+            return first == id;
+        }
+        // If repair has since brought a rival, it is not known which was granted, so neither is.
+        if self.is_folded(id.key) {
+            return stored(id.key) == [id];
+        }
+        let is_free = self.tickets.range(Id::variants(id.key)).all(|(other, _)| *other == id);
+        if is_free {
+            let tickets = self.tickets.entry(id).or_default();
+            tickets.reserve_exact(1);
+            tickets.push(ticket);
+        }
+        is_free
+    }
 }
 
 /// Whether each holder has granted all of its part.
@@ -172,34 +223,27 @@ impl Store {
             if term > epoch || claims.released.contains(&ticket) {
                 return Err(changing());
             }
-            if term == 0 && has_forgotten {
+            let granted = claims.groups.entry(group).or_default();
+            self.begin_term(group, granted, term);
+            if has_forgotten && (term == 0 || !granted.folded.is_empty()) {
                 let cause = format!("server {} cannot read what it has granted", self.id());
                 return Err(StoreError::Unavailable(cause));
             }
-            self.begin_term(group, claims.groups.entry(group).or_default(), term);
         }
         let grant = |id: Id| {
             let group = Group { owner, number: id.group() };
-            let Granted { term, tickets, .. } =
-                claims.groups.get_mut(&group).expect("it was added");
-            if *term == 0
-                && let Some((stored, _)) = self.0.packs.list(group, &Some(id.key).into()).first()
-            {
-                return stored.id == id;
-            }
-            let is_free = tickets.range(Id::variants(id.key)).all(|(other, _)| *other == id);
-            if is_free {
-                let tickets = tickets.entry(id).or_default();
-                tickets.reserve_exact(1);
-                tickets.push(ticket);
-            }
-            is_free
+            let stored = |key| {
+                let listed = self.0.packs.list(group, &Some(key).into());
+                listed.into_iter().map(|(entry, _)| entry.id).collect()
+            };
+            claims.groups.get_mut(&group).expect("it was added").grant(id, ticket, stored)
         };
         Ok(ids.into_iter().map(grant).collect())
     }
 
     fn begin_term(&self, group: Group, granted: &mut Granted, term: u64) {
         if std::mem::replace(&mut granted.term, term) != term {
+            granted.folded.clear();
             granted.earlier.extend(std::mem::take(&mut granted.tickets).into_keys());
             let log = self.0.packs.loaded(group.owner);
             granted
@@ -246,7 +290,42 @@ impl Store {
             if is_new {
                 self.begin_term(*group, granted, layout.term(*group));
             }
-            granted.tickets.len() + granted.earlier.len() > 0 && !self.is_deleted(group.owner)
+            if granted.term > 0
+                && granted.tickets.len() > MOST_TICKETS
+                && let Some(log) = self.0.packs.loaded(group.owner)
+            {
+                let index = log.index.read();
+                granted
+                    .fold(|key| index.places(group.number, Some(key)).map(|it| it.0.id).collect());
+            }
+            granted.tickets.len() + granted.earlier.len() + granted.folded.len() > 0
+                && !self.is_deleted(group.owner)
         });
     }
+
+    pub fn claims_memory_bytes(&self) -> u64 {
+        let groups = &self.0.claims.lock().groups;
+        groups.values().map(|granted| granted.tickets.len() as u64 * TICKET_BYTES).sum()
+    }
+}
+
+#[test]
+fn a_folded_claim_still_shuts_out_other_bytes() {
+    let id = |number, variant| Id {
+        key: Key::Chunk { rank: RankId(0), number },
+        hash: ripplecast_trace::ChunkHash([variant; 16]),
+    };
+    let on_disk =
+        |ids: Vec<Id>| move |key| Vec::from_iter(ids.iter().copied().filter(|it| it.key == key));
+    // Chunk 2 is on its way, and chunk 3 has a rival from an earlier term.
+    let stored = on_disk(vec![id(0, 1), id(1, 1), id(3, 0), id(3, 1), id(4, 1)]);
+    let mut granted = Granted { term: 5, ..Granted::default() };
+    assert!((0..5).all(|number| granted.grant(id(number, 1), 7, &stored)));
+    granted.fold(&stored);
+    assert_eq!((granted.tickets.len(), &granted.folded[&RankId(0)][..]), (2, &[0..=1, 4..=4][..]));
+    for number in 0..5 {
+        let [rival, own] = [0, 1].map(|variant| granted.grant(id(number, variant), 8, &stored));
+        assert!(own && !rival, "chunk {number}");
+    }
+    assert!(!granted.grant(id(0, 0), 9, on_disk(vec![id(0, 0), id(0, 1)])));
 }

@@ -83,6 +83,15 @@ pub(crate) struct Id {
 }
 
 impl Id {
+    pub const ALL: std::ops::RangeInclusive<Self> = {
+        let first = Key::Chunk { rank: RankId(0), number: 0 };
+        let last = Key::Vote { group: u32::MAX, term: u64::MAX };
+        Self { key: first, hash: ChunkHash([0; 16]) }..=Self {
+            key: last,
+            hash: ChunkHash([u8::MAX; 16]),
+        }
+    };
+
     pub fn group(self) -> u32 {
         self.key.group().unwrap_or((self.hash.0[0] % BLOB_GROUPS).into())
     }

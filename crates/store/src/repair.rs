@@ -28,6 +28,9 @@ use crate::{Owner, Store, StoreError};
 
 const GROUPS_PER_PEER: usize = 8;
 const TRANSFERS: usize = 8;
+/// An offer lists all of a group's records, and a running job's groups have so many after twenty minutes.
+const LARGE_GROUP: u64 = 4096;
+const SAVE_ARRIVES: Duration = Duration::from_millis(300);
 /// Owners are taken in batches of about so many groups.
 const GROUPS_PER_BATCH: usize = 1024;
 /// While a server is awaited, its stand-ins lack all that it had. Then only the newest owners are looked at.
@@ -247,15 +250,35 @@ impl Store {
         transfers: &Semaphore,
     ) -> Result<bool, StoreError> {
         let differences = self.compare(peer, &shared, ASK_TIMEOUT).await?;
+        let differences = self.lasting(peer, differences.into_iter().map(|it| it.held)).await?;
         let offers: Vec<_> = differences
             .iter()
-            .map(|Difference { held, .. }| async move {
-                self.load(held.group.owner).await;
-                let entries = self.0.packs.entries(held.group, None);
-                self.offer(peer, held.group, entries, transfers).await.is_ok()
+            .map(|&group| async move {
+                self.load(group.owner).await;
+                let entries = self.0.packs.entries(group, None);
+                self.offer(peer, group, entries, transfers).await.is_ok()
             })
             .collect();
         Ok(all(offers, GROUPS_PER_PEER).await)
+    }
+
+    /// Leaves out the large groups that differed only by a save which was on its way.
+    async fn lasting(
+        &self,
+        peer: ServerId,
+        differing: impl Iterator<Item = &Held>,
+    ) -> Result<Vec<Group>, StoreError> {
+        let (large, small): (Vec<_>, Vec<_>) =
+            differing.partition(|it| it.digest.records > LARGE_GROUP);
+        let mut groups = Vec::from_iter(small.iter().map(|held| held.group));
+        if !large.is_empty() {
+            sleep(SAVE_ARRIVES).await;
+            let digest = |held: &&Held| (held.group, self.0.packs.tally(held.group).digest());
+            let request = Compare(large.iter().map(digest).collect());
+            let still = self.call(peer, &request, ASK_TIMEOUT).await?.into_iter();
+            groups.extend(still.filter_map(|(at, _)| Some(large.get(at as usize)?.group)));
+        }
+        Ok(groups)
     }
 
     /// Gets `entries` onto `peer`. Returns the epoch that it had before they were known to be there.

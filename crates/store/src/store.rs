@@ -38,7 +38,7 @@ pub struct Settings {
     pub single_copy: bool,
     /// The bytes of uploads that a server takes at once, and again of copies sent to it.
     pub admitted_bytes: u32,
-    /// The memory for the indexes of packs. Only those in use may take more.
+    /// The memory for the indexes of packs. Those in use may take more, for each rank's latest chunks.
     pub index_bytes: u64,
     /// For how many sweeps, two to a second, an index counts as in use.
     pub idle_sweeps: u64,
@@ -147,7 +147,12 @@ impl Store {
         let spare = spare_disk.map(|home| Arc::new(SpareDisk::open(disk.clone(), home)));
         let disk = spare.clone().map_or(disk, |it| it as _);
         let store = Self(Arc::new(Shared {
-            packs: Packs::open(disk.clone(), roll_disk, spare.clone(), &settings)?,
+            packs: Packs::open(
+                [disk.clone(), cache_disk.clone()],
+                roll_disk,
+                spare.clone(),
+                &settings,
+            )?,
             cache: Cache::open(cache_disk)?,
             layout: watch::Sender::default(),
             layout_changed: Notify::new(),

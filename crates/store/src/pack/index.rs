@@ -1,15 +1,17 @@
-//! Where one owner's records lie on this server. It lives in memory, and is [loaded](super::loading) from its packs.
+//! Where one owner's records lie on this server. It is [loaded](super::loading) from its packs, and lives in memory unless it is [spilled](super::places).
 //!
 //! Only a *sound* record counts as a copy: it has been fsynced, and its last read was good. Any
 //! other stays listed, and keeps its pack on the disk, until there is a sound one in its stead.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use ripplecast_trace::RankId;
 
-use super::Changes;
+use super::places::{Page, Places, Spill};
 use super::tally::{GroupTally, OwnerTally, PackTally, blob_mark};
+use super::{Changes, Folder};
 use crate::Owner;
 use crate::record::{BLOB_GROUPS, Digest, Entry, Id, Key};
 
@@ -60,9 +62,8 @@ pub struct PackUse {
     pub unsound_records: u64,
 }
 
-#[derive(Default)]
 struct GroupIndex {
-    places: BTreeMap<Id, Place>,
+    places: Places,
     /// Of the sound records.
     digest: Digest,
     pending_records: u64,
@@ -72,19 +73,27 @@ struct GroupIndex {
 }
 
 impl GroupIndex {
+    fn new(spill: Arc<Spill>) -> Self {
+        let (digest, pending_records, readable_chunks, listed_chunks) = Default::default();
+        Self { places: Places::new(spill), digest, pending_records, readable_chunks, listed_chunks }
+    }
+
     fn tally(&self, number: u32) -> GroupTally {
         let manifests = self.places.range(Id::variants(Key::Manifest { group: number }));
-        let mut are_readable = manifests.map(|(_, place)| place.state == State::Readable);
-        let has_manifest = are_readable.clone().any(|it| it);
+        let are_readable =
+            Vec::from_iter(manifests.map(|(_, place)| place.state == State::Readable));
+        let has_manifest = are_readable.contains(&true);
         let first = *Id::variants(Key::Declaration { rank: RankId(0) }).start();
-        let next = self.places.range(first..).next();
+        let next = self.places.in_memory(Some(first)).next();
         GroupTally {
             number,
             has_declaration: next.is_some_and(|(id, _)| matches!(id.key, Key::Declaration { .. })),
             records: self.digest.records as u32,
             sum: self.digest.sum,
             chunks: self.listed_chunks.unwrap_or(self.readable_chunks) as u32,
-            is_matched: self.listed_chunks.is_some() || !has_manifest || !are_readable.all(|it| it),
+            is_matched: self.listed_chunks.is_some()
+                || !has_manifest
+                || are_readable.contains(&false),
             has_manifest,
             is_pending: self.pending_records > 0,
         }
@@ -94,7 +103,10 @@ impl GroupIndex {
 pub struct Index {
     groups: BTreeMap<u32, GroupIndex>,
     pub packs: BTreeMap<u32, PackUse>,
-    records: u64,
+    /// The records and pages that are in memory, and how many the last spill left.
+    slots: u64,
+    spilled_to: u64,
+    pub(super) spill: Arc<Spill>,
     pending_records: u64,
     owner: Owner,
     changes: Changes,
@@ -103,9 +115,10 @@ pub struct Index {
 }
 
 impl Index {
-    pub(super) fn new(owner: Owner, changes: Changes) -> Self {
-        let (groups, packs, records, pending_records, is_noted) = Default::default();
-        Self { groups, packs, records, pending_records, owner, changes, is_noted }
+    pub(super) fn new(owner: Owner, folder: &Folder) -> Self {
+        let (groups, packs, slots, spilled_to, pending_records, is_noted) = Default::default();
+        let (spill, changes) = (Spill::new(folder.swap.clone()), folder.changes.clone());
+        Self { groups, packs, slots, spilled_to, spill, pending_records, owner, changes, is_noted }
     }
 
     fn note_change(&mut self) {
@@ -120,7 +133,35 @@ impl Index {
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        OWNER_BYTES + self.groups.len() as u64 * GROUP_BYTES + self.records * RECORD_BYTES
+        OWNER_BYTES + self.groups.len() as u64 * GROUP_BYTES + self.slots * RECORD_BYTES
+    }
+
+    /// Whether it has grown enough since the last spill to be worth another look.
+    pub(super) fn may_spill(&self) -> bool {
+        self.slots > self.spilled_to + self.spilled_to / 8
+    }
+
+    pub(super) fn note_spill(&mut self) {
+        self.spilled_to = self.slots;
+    }
+
+    pub(super) fn full_pages(&self, group: u32) -> Vec<Page> {
+        self.groups.get(&group).map(|group| group.places.full_pages()).unwrap_or_default()
+    }
+
+    /// Lets go of a group's pages, which the file has from this number on.
+    pub(super) fn replace_pages(&mut self, group: u32, pages: &[Page], first: u32) {
+        self.change_places(group, |places| {
+            pages.iter().zip(first..).for_each(|(page, number)| places.replace(page, number));
+        });
+    }
+
+    /// None if it has no such group.
+    fn change_places<T>(&mut self, group: u32, change: impl FnOnce(&mut Places) -> T) -> Option<T> {
+        let places = &mut self.groups.get_mut(&group)?.places;
+        let (before, outcome) = (places.slots(), change(places));
+        self.slots = self.slots + places.slots() as u64 - before as u64;
+        Some(outcome)
     }
 
     pub fn tallies(&self) -> Vec<GroupTally> {
@@ -144,7 +185,9 @@ impl Index {
 
     pub(super) fn keep_groups(&mut self, is_kept: impl Fn(u32) -> bool) {
         let others = self.groups.iter().filter(|(number, _)| !is_kept(**number));
-        let ids = Vec::from_iter(others.flat_map(|(_, group)| group.places.keys().copied()));
+        let ids = Vec::from_iter(
+            others.flat_map(|(_, group)| group.places.range(Id::ALL).map(|it| it.0)),
+        );
         ids.into_iter().for_each(|id| self.remove(id));
     }
 
@@ -160,7 +203,7 @@ impl Index {
     }
 
     pub fn get(&self, id: Id) -> Option<Place> {
-        self.groups.get(&id.group())?.places.get(&id).copied()
+        self.groups.get(&id.group())?.places.get(id)
     }
 
     pub fn has(&self, id: Id) -> bool {
@@ -177,16 +220,18 @@ impl Index {
 
     /// Changes what is known of a copy.
     pub fn update(&mut self, id: Id, place: Place) {
-        if let Some(earlier) = self.groups.entry(id.group()).or_default().places.insert(id, place) {
+        self.groups.entry(id.group()).or_insert_with(|| GroupIndex::new(self.spill.clone()));
+        if let Some(earlier) = self.change_places(id.group(), |it| it.insert(id, place)).flatten() {
             self.count(id, earlier, -1);
         }
         self.count(id, place, 1);
     }
 
     pub fn remove(&mut self, id: Id) {
-        let Some(group) = self.groups.get_mut(&id.group()) else { return };
-        let Some(place) = group.places.remove(&id) else { return };
-        let is_last = group.places.is_empty();
+        let Some(place) = self.change_places(id.group(), |it| it.remove(id)).flatten() else {
+            return;
+        };
+        let is_last = self.groups[&id.group()].places.slots() == 0;
         self.count(id, place, -1);
         if is_last {
             self.groups.remove(&id.group());
@@ -198,7 +243,6 @@ impl Index {
         let pack = self.packs.get_mut(&place.pack).expect("a record's pack is listed");
         let group = self.groups.get_mut(&id.group()).expect("a record's group is listed");
         let add = |total: &mut u64, amount: i64| *total = total.wrapping_add_signed(sign * amount);
-        add(&mut self.records, 1);
         add(&mut group.pending_records, place.is_pending().into());
         add(&mut self.pending_records, place.is_pending().into());
         group.listed_chunks = None;
@@ -235,17 +279,17 @@ impl Index {
         self.note_change();
         let Some(group) = self.groups.get_mut(&group) else { return };
         let is_readable =
-            |id: &Id| group.places.get(id).is_some_and(|it| it.state == State::Readable);
+            |&id: &Id| group.places.get(id).is_some_and(|it| it.state == State::Readable);
         let count = listed.map(|ids| ids.into_iter().filter(is_readable).count() as u64);
         group.listed_chunks = count.or(Some(group.readable_chunks));
     }
 
     /// A group's records in order: all of them, or the variants of one key.
     pub fn places(&self, group: u32, only: Option<Key>) -> impl Iterator<Item = (Entry, Place)> {
-        let places = self.groups.get(&group).into_iter().flat_map(move |group| {
-            only.map_or(group.places.range(..), |key| group.places.range(Id::variants(key)))
-        });
-        places.map(|(&id, &it)| (Entry { id, bytes: it.bytes, voteless: it.voteless }, it))
+        let ids = only.map_or(Id::ALL, Id::variants);
+        let group = self.groups.get(&group).into_iter();
+        let places = group.flat_map(move |group| group.places.range(ids.clone()));
+        places.map(|(id, it)| (Entry { id, bytes: it.bytes, voteless: it.voteless }, it))
     }
 
     /// A rank's chunks from a number on.
@@ -258,7 +302,7 @@ impl Index {
             [number, u32::MAX].map(|number| Id::variants(Key::Chunk { rank, number }));
         let (group, ids) = (self.groups.get(&first.start().group()), *first.start()..=*last.end());
         let places = group.into_iter().flat_map(move |group| group.places.range(ids.clone()));
-        places.map(|(&id, &it)| (Entry { id, bytes: it.bytes, voteless: it.voteless }, it))
+        places.map(|(id, it)| (Entry { id, bytes: it.bytes, voteless: it.voteless }, it))
     }
 
     /// Those of them that could be read when last tried, or those that could not.
@@ -277,7 +321,7 @@ impl Index {
     }
 
     pub fn has_unsound_chunk(&self) -> bool {
-        let mut all = self.groups.values().flat_map(|group| &group.places);
+        let mut all = self.groups.values().flat_map(|group| group.places.in_memory(None));
         self.packs.values().any(|pack| pack.unsound_records > 0)
             && all.any(|(id, place)| id.key.conflict().is_some() && !place.is_sound())
     }
@@ -288,7 +332,7 @@ impl Index {
 
     pub fn pending(&self) -> impl Iterator<Item = (Id, Place)> {
         let groups = self.groups.values().filter(|group| group.pending_records > 0);
-        let all = groups.flat_map(|group| &group.places).map(|(id, place)| (*id, *place));
+        let all = groups.flat_map(|group| group.places.in_memory(None));
         all.filter(|(_, place)| place.is_pending())
     }
 
@@ -307,7 +351,6 @@ impl Index {
     }
 
     pub fn in_pack(&self, pack: u32) -> Vec<(Id, Place)> {
-        let all = self.groups.values().flat_map(|group| &group.places);
-        all.filter(|(_, place)| place.pack == pack).map(|(id, place)| (*id, *place)).collect()
+        self.groups.values().flat_map(|group| group.places.in_pack(pack)).collect()
     }
 }

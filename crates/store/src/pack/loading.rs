@@ -2,7 +2,8 @@
 //!
 //! An owner that nobody has used for a while, and whose copies are all sound, keeps only its
 //! [tally](super::tally). Its next use reads its packs' directories again, as a start would. If they then
-//! give less than they had, the server is blind to the owner, again as after a start. Every call here blocks.
+//! give less than they had, the server is blind to the owner, again as after a start.
+//! If those in use are still too large, they are [spilled](super::places). Every call here blocks.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -21,6 +22,8 @@ use crate::record::mix;
 const MOST_LOADED: usize = 2048;
 /// A large index stays for one more sweep for each so many bytes. Loading then takes about 1% of the time.
 const BYTES_PER_SWEEP: u64 = 2 << 20;
+/// An index that has been idle for so many times the usual is unloaded before any is spilled.
+const RESTING_FACTOR: u64 = 5;
 
 /// Each owner is in one of the two maps.
 #[derive(Default)]
@@ -59,6 +62,13 @@ impl Owners {
     }
 }
 
+fn spill(log: &Log) {
+    let may_spill = log.index.read().may_spill();
+    if may_spill && let Err(error) = log.spill() {
+        tracing::warn!(owner = %log.owner, %error, "an index stays in memory, beyond its share");
+    }
+}
+
 impl Packs {
     /// Takes in what is on the disk and on the roll. It reads only the packs that no saved tally describes.
     pub(super) fn take_stock(&self) -> io::Result<()> {
@@ -87,7 +97,7 @@ impl Packs {
                 continue;
             }
             let log = self.log_or_new(owner);
-            packs.iter().try_for_each(|&pack| log.adopt(pack))?;
+            packs.iter().try_for_each(|&pack| self.adopt(&log, pack))?;
             // What fails here is tried again by the sweep.
             log.retry().ok();
             loaded_bytes += log.index.read().memory_bytes();
@@ -95,6 +105,15 @@ impl Packs {
             if loaded_bytes > self.index_bytes || self.owners.read().loaded.len() > MOST_LOADED {
                 loaded_bytes -= self.unload(owner);
             }
+        }
+        Ok(())
+    }
+
+    /// One long job's index can be larger than the room for all.
+    fn adopt(&self, log: &Log, pack: u32) -> io::Result<()> {
+        log.adopt(pack)?;
+        if log.index.read().memory_bytes() > self.index_bytes {
+            spill(log);
         }
         Ok(())
     }
@@ -111,7 +130,7 @@ impl Packs {
         let expected = tally.packs.iter().map(|pack| (pack.number, pack.written_records as usize));
         log.forgotten.lock().extend(expected);
         // A pack that fails is tried again by the sweep.
-        tally.packs.iter().for_each(|pack| _ = log.adopt(pack.number));
+        tally.packs.iter().for_each(|pack| _ = self.adopt(&log, pack.number));
         // The others have been handed over.
         let is_held = |number| tally.groups.binary_search_by_key(&number, |it| it.number).is_ok();
         log.index.write().keep_groups(is_held);
@@ -157,15 +176,31 @@ impl Packs {
 
     /// Unloads the indexes that were used longest ago, until the rest fit. It is called by each sweep.
     pub fn trim(&self) {
+        let is_lost = self.folder.swap.has_failed.load(Relaxed);
+        assert!(!is_lost, "part of an index is lost; a new start reads it from the packs");
         let now = self.sweeps.fetch_add(1, Relaxed);
+        // A running job is idle between two saves, and would be loaded again for each.
+        let mut total_bytes = self.unload_idle(now, RESTING_FACTOR * self.idle_sweeps);
+        if total_bytes > self.index_bytes {
+            self.logs().iter().for_each(|(_, log)| spill(log));
+            total_bytes = self.unload_idle(now, self.idle_sweeps);
+        }
+        self.loaded_bytes.store(total_bytes, Relaxed);
+        if let Err(error) = self.save_tallies() {
+            tracing::debug!(%error, "the tallies could not be saved, so the next start reads more");
+        }
+    }
+
+    /// Gives the memory of the indexes that stay.
+    fn unload_idle(&self, now: u64, idle_sweeps: u64) -> u64 {
         let usage = |(owner, log): (Owner, Arc<Log>)| {
             (log.last_use.load(Relaxed), owner, log.index.read().memory_bytes())
         };
         let mut all = Vec::from_iter(self.logs().into_iter().map(usage));
         let (mut count, mut total_bytes) = (all.len(), all.iter().map(|it| it.2).sum::<u64>());
         // A pass over many owners loads a gigabyte a second.
-        let is_flooded = total_bytes > 2 * self.index_bytes;
-        let idle_sweeps = if is_flooded { self.idle_sweeps.min(1) } else { self.idle_sweeps };
+        let is_flooded = total_bytes > 2 * self.index_bytes || count > 2 * MOST_LOADED;
+        let idle_sweeps = if is_flooded { idle_sweeps.min(1) } else { idle_sweeps };
         all.retain(|&(last_use, _, bytes)| last_use + idle_sweeps + bytes / BYTES_PER_SWEEP <= now);
         all.sort_unstable();
         for (_, owner, bytes) in all {
@@ -173,10 +208,7 @@ impl Packs {
                 (count, total_bytes) = (count - 1, total_bytes - bytes);
             }
         }
-        self.loaded_bytes.store(total_bytes, Relaxed);
-        if let Err(error) = self.save_tallies() {
-            tracing::debug!(%error, "the tallies could not be saved, so the next start reads more");
-        }
+        total_bytes
     }
 
     fn save_tallies(&self) -> io::Result<()> {

@@ -56,7 +56,7 @@ pub struct Log {
 impl Log {
     pub(super) fn new(owner: Owner, folder: Arc<Folder>, sweep: u64) -> Self {
         let (tail, queue, readings, shrunk, matching, loaded_from, forgotten) = Default::default();
-        let (index, last_use) = (Index::new(owner, folder.changes.clone()).into(), sweep.into());
+        let (index, last_use) = (Index::new(owner, &folder).into(), sweep.into());
         Self {
             owner,
             folder,

@@ -9,6 +9,7 @@ mod index;
 mod loading;
 mod log;
 mod marks;
+mod places;
 mod recovery;
 mod roll;
 mod scrub;
@@ -28,6 +29,7 @@ use tokio::sync::oneshot;
 use self::index::{Index, State};
 use self::loading::{Owners, Totals};
 pub use self::log::Log;
+use self::places::Swap;
 use self::roll::Roll;
 pub use self::tally::GroupTally;
 use self::tally::{OwnerTally, blob_mark};
@@ -52,6 +54,7 @@ impl Changes {
 struct Folder {
     disk: Arc<dyn Disk>,
     roll: Roll,
+    swap: Arc<Swap>,
     /// The same disk, if it has spare room.
     spare: Option<Arc<SpareDisk>>,
     next_pack: AtomicU32,
@@ -101,8 +104,9 @@ pub struct Packs {
 
 impl Packs {
     /// Indexes what is on the disk. It reads the packs' directories, not their records.
+    /// Indexes are spilled to the second disk.
     pub fn open(
-        disk: Arc<dyn Disk>,
+        [disk, swap]: [Arc<dyn Disk>; 2],
         roll: Option<Arc<dyn Disk>>,
         spare: Option<Arc<SpareDisk>>,
         &Settings { index_bytes, idle_sweeps, single_copy, .. }: &Settings,
@@ -112,6 +116,7 @@ impl Packs {
         let folder = Arc::new(Folder {
             disk,
             roll,
+            swap: Swap::new(swap),
             spare,
             next_pack,
             known,

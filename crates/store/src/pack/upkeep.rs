@@ -20,6 +20,24 @@ impl Log {
         self.index.read().packs.keys().copied().collect()
     }
 
+    /// Moves the index's older entries out of memory.
+    pub(super) fn spill(&self) -> io::Result<()> {
+        let (groups, file) = {
+            let index = self.index.read();
+            (index.groups(), index.spill.clone())
+        };
+        let spilled = groups.into_iter().try_for_each(|group| {
+            let pages = self.index.read().full_pages(group);
+            if !pages.is_empty() {
+                let first = file.write(&pages)?;
+                self.index.write().replace_pages(group, &pages, first);
+            }
+            Ok(())
+        });
+        self.index.write().note_spill();
+        spilled
+    }
+
     /// The packs that can go once their records have been moved, and of whose bytes more than
     /// one in `share` are no longer held. The cheapest comes first, with what it holds.
     fn sparse_packs(&self, share: u64) -> Vec<(u64, u32)> {
@@ -131,7 +149,7 @@ impl Log {
     pub(super) fn free(&self) -> io::Result<()> {
         let mut tail = self.tail.lock();
         tail.freed = true;
-        let empty = Index::new(self.owner, self.folder.changes.clone());
+        let empty = Index::new(self.owner, &self.folder);
         let index = std::mem::replace(&mut *self.index.write(), empty);
         let remove = |pack| {
             // One that stays behind is found again by the next scrub.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ripplecast_store::disk::{Disk, SimDisk};
-use ripplecast_store::{Owner, StoreError};
+use ripplecast_store::{Owner, Sealing, StoreError, Upload};
 use ripplecast_trace::RankId;
 
 use crate::cases::isolate;
@@ -152,5 +152,54 @@ fn a_count_ends_a_doubt_in_which_a_lost_pack_follows_damage_that_nobody_can_mend
         (1..=2).for_each(|id| world.disk(id).set_capacity(1 << 40));
         world.network.heal();
         world.repaired().await;
+    });
+}
+
+#[test]
+fn the_index_of_a_running_job_does_not_grow_with_its_age() {
+    simulate(async {
+        let (world, owner, ranks) =
+            (World::start_spilling(1, &[1, 2, 3]).await, Owner::Trace(1), 8);
+        let save = |numbers: std::ops::Range<u32>| {
+            let of_all = move |number| (0..ranks).map(move |rank| chunk(owner, rank, number, 0));
+            Upload { chunks: numbers.flat_map(of_all).collect(), ..Upload::default() }
+        };
+        let mut memory_bytes = Vec::new();
+        for first in (0..2000).step_by(50) {
+            world.upload(owner, ranks, save(first..first + 50)).await.unwrap();
+            pause_ms(1000).await;
+            memory_bytes.push(world.store(1).loaded_memory_bytes());
+        }
+        // Unspilled, it would end with 1.5 MB.
+        assert!(memory_bytes.iter().all(|bytes| (1..150_000).contains(bytes)), "{memory_bytes:?}");
+
+        world.upload(owner, ranks, save(3..4)).await.unwrap();
+        let rival = world.upload(owner, ranks, single(chunk(owner, 2, 200, 1))).await;
+        assert!(matches!(rival, Err(StoreError::Conflict { .. })), "{rival:?}");
+        world.forget_roll(3);
+        world.crash(3, |_| SimDisk::new(0));
+        world.boot(3);
+        world.repaired().await;
+        world.crash(1, SimDisk::power_loss);
+        world.boot(1);
+        world.repaired().await;
+        // In the later term that those restarts began, a holder must remember what it has granted.
+        for first in (2000..2500).step_by(50) {
+            world.upload(owner, ranks, save(first..first + 50)).await.unwrap();
+            pause_ms(1000).await;
+            assert!(world.store(2).claims_memory_bytes() < 30_000);
+        }
+        world.upload(owner, ranks, save(2003..2004)).await.unwrap();
+        world.store(2).scrub().await;
+        assert_eq!(world.store(2).usage().damaged_records, 0);
+        let Ok(Sealing::Sealed(seal)) = world.store(1).seal(owner, ranks, true).await else {
+            panic!("a cut always seals");
+        };
+        for server in 1..=3 {
+            let sealed = world.store(server).open_trace(&seal).await.unwrap();
+            let sent = (0..2500).map(|number| chunk(owner, 5, number, 0));
+            assert_eq!(sealed.read(RankId(5), 0..2500).await.unwrap(), Vec::from_iter(sent));
+            assert!(world.store(server).usage().records > 20_000);
+        }
     });
 }

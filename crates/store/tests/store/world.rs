@@ -83,6 +83,12 @@ impl World {
         .await
     }
 
+    /// They have rolls, and room for the index of about a thousand chunks.
+    pub async fn start_spilling(seed: u64, machines: &[u64]) -> Arc<Self> {
+        let settings = Settings { index_bytes: 110_000, ..Settings::default() };
+        Self::start_as(seed, machines, true, settings).await
+    }
+
     async fn start_as(
         seed: u64,
         machines: &[u64],
