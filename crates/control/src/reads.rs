@@ -3,7 +3,7 @@
 //! A server has one read under way for all its callers, and begins only so many a second. In a large
 //! cluster it asks its [relay](crate::follow), which answers from a read of its own that began later.
 //! So the leader hears only from the relays and the voters, and tells those nothing but a version.
-//! Running jobs' uploads never pause, so there they share slower reads of their own, and users' wait for none of those.
+//! Running jobs' uploads never pause, so they share slower reads of their own, and users' wait for none of those.
 //! No clock decides whether a read is fresh.
 
 use std::sync::Arc;
@@ -104,7 +104,6 @@ impl Control {
     }
 
     pub async fn read_with(&self, haste: Haste) -> Result<Arc<Catalogue>, ApiError> {
-        let haste = if are_relayed(&self.catalogue()) { haste } else { Haste::Prompt };
         let Reads { begun, wanted, last } = &self.0.reads[haste as usize];
         let next = begun.load(SeqCst) + 1;
         wanted.send_if_modified(|wanted| std::mem::replace(wanted, next.max(*wanted)) < next);
@@ -132,7 +131,7 @@ pub(crate) async fn read_when_wanted(node: Arc<Node>, haste: Haste) {
 
 fn period(catalogue: &Catalogue, haste: Haste) -> Duration {
     match are_relayed(catalogue) {
-        true if haste == Haste::Routine => ROUTINE_PERIOD,
+        _ if haste == Haste::Routine => ROUTINE_PERIOD,
         true => RELAYED_PERIOD,
         false => {
             PERIOD_PER_MEMBER * catalogue.members.len().saturating_sub(UNRATIONED_MEMBERS) as u32

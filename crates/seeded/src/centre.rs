@@ -26,7 +26,7 @@ const RANKS_PER_HOST: u32 = 4;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const FAULTS_AFTER: Duration = Duration::from_secs(12);
 const SEALED_WITHIN: Duration = Duration::from_secs(10);
-/// What the leader may send and answer in all, for each job. It takes 81,000 and 161, and without relays 109,000 and 192.
+/// What the leader may send and answer in all, for each job. It takes 82,000 and 144, and without relays 109,000 and 192.
 const LEADER_BYTES: u64 = 100_000;
 const LEADER_CALLS: u64 = 185;
 
