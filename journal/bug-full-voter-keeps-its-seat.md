@@ -13,7 +13,11 @@ Otherwise the status counts a missing copy, and names the disk. This begins once
 **Rejected.** Counting it as down would hide its chunks, and beside one more fault make open traces wait.
 
 **Still open.** Of just three machines two voters are then left, and the cluster waits while either is down. The catalogue no longer fits the third disk, so the only way around that is to refuse new traces and runs as soon as one disk of three is full.
-That was not built: one fault would then refuse the recording of running jobs, where now it takes two.
+One fault would then refuse the recording of running jobs, where now it takes two.
+
+**Tried.** [Refusing only runs and snapshots](paths/refuse-runs-for-a-full-voter.patch), while a third voter has no successor and little room. The expected failure then holds. It was not kept, for two reasons that follow from its limits and were not measured.
+The reserve is 1 MiB beyond the log's size, so with a catalogue of over 1 MB one full disk would refuse every what-if at once. And new traces would still use up the reserve, after which runs would be let in again.
+That is a certain outage in place of one that takes a second fault. A disk that takes no writes is one failed server, and three servers bear one.
 
 **Test.** `full_disks::a_voter_that_cannot_write_...` in `crates/control`. **Expected failure.** `tests/known_issues/cluster/full-voter-keeps-its-seat.py`.
 

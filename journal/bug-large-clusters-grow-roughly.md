@@ -16,7 +16,7 @@ Sending those tiles through the slices' proxies left the busiest of 333 with 101
 has 295 peers for the build. Through proxies the hour took 33 s to match, and directly 26, though that build also skimmed its warm-ups. A proxy passes on as many bytes as it sends of its own, so the bound cannot be had for free.
 The connections are opened while the servers are idle, and the largest server peaked at 900 MiB.
 
-**Expected failure.** `tests/known_issues/cluster/large-clusters-grow-roughly.py` shows the peers: 113 in a simulated cluster of 333. It is deterministic, and takes two and a half
+**Expected failure.** `tests/known_issues/cluster/large-clusters-grow-roughly.py` shows the peers: 104 in a simulated cluster of 333. It is deterministic, and takes two and a half
 minutes of one core.
 
 ## The elections

@@ -107,7 +107,11 @@ Now a leader tells the voters whenever a call has waited 50 ms in its line, and 
 
 The last was not kept. It does not close the bug, and the death of a busy leader would then cost every call over 3 s.
 
-**Open.** Those three seeds still elect. The cause of the remaining oustings was not traced. With a forty-fifth of a core, 40 servers had no election.
+The remaining oustings had two causes. A write's time was taken on the busy thread, so the leader seemed to have a slow disk. And commits can fill that thread while no call waits in its line.
+The time is now taken where the write ends, and a leader whose timers run late also says that it is busy. Seeds 7 and 15 then had no ousting, and three and four elections, for seven and seven.
+
+**Open.** Those three seeds still elect, after over 1 s without a heartbeat. [Waiting longer for a leader that has lately paused](paths/patience-for-a-pausing-leader.patch) is written, but was never run on them.
+On 44 real one-core machines, [twice a centre's load](order-on-a-core.md) brought no election. With a forty-fifth of a core, 40 servers had no election.
 The elections of real processes above have another cause, since 70 servers oust nobody for slowness. What filled the leader of 300 real machines is in [reads through relays](reads-through-relays.md).
 
 **Expected failure.** `tests/known_issues/cluster/many-jobs-unseat-the-leader.py`.

@@ -168,10 +168,14 @@ impl Node {
         }
         let mut standing = None;
         if let (true, Purpose::Standing(fence)) = (is_peer, purpose) {
-            if let Some(fence) = fence {
-                self.adopt(fence).await;
-            }
-            standing = Some(self.log.standing().await);
+            standing = Some(match fence {
+                // A fence must outlast a power loss.
+                Some(fence) => {
+                    self.adopt(fence).await;
+                    self.log.standing().await
+                }
+                None => self.log.testimony().await,
+            });
         }
         let has_majority = purpose == Purpose::Majority && self.has_majority().await;
         let (catalogue, is_current) = (self.replica.get(), self.replica.is_current());

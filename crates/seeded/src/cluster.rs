@@ -221,6 +221,7 @@ impl Cluster {
             machine.pace.is_slow.store(false, Relaxed);
             machine.pace.is_frozen.store(false, Relaxed);
             machine.disks.set_full(false);
+            machine.disks.control.set_capacity(1 << 40);
             machine.process.as_ref().inspect(|running| running.process.resume());
         }
     }

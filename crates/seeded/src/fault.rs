@@ -32,6 +32,8 @@ pub enum Fault {
     /// Its writes hang, and its reads go on.
     FrozenDisk,
     FullDisk,
+    /// Also for the catalogue, as once its reserve is spent.
+    FullLog,
     /// Of its packs.
     Outage(Outage),
     /// Of every machine's packs.
@@ -88,6 +90,10 @@ impl Fault {
             Self::SlowDisk => cluster.slow_disk(hit),
             Self::FrozenDisk => cluster.machines[hit].pace.is_frozen.store(true, Relaxed),
             Self::FullDisk => cluster.machines[hit].disks.set_full(true),
+            Self::FullLog => {
+                cluster.machines[hit].disks.set_full(true);
+                cluster.machines[hit].disks.control.set_capacity(0);
+            }
             Self::Outage(outage) => cluster.machines[hit].disks.packs.set_outage(Some(outage)),
             Self::SharedOutage(outage) => {
                 cluster.machines.iter().for_each(|it| it.disks.packs.set_outage(Some(outage)));

@@ -26,6 +26,7 @@ mod restarts;
 mod scale;
 mod snapshots;
 mod upgrades;
+mod voters;
 mod zones;
 
 use std::ops::Range;
@@ -103,6 +104,8 @@ enum Check {
     Rush,
     /// Such voters get twice the jobs that they can take, with no election and no failed job
     Overload,
+    /// A voter's disk that hangs, slows or fills during a change of voters is at most one failed server
+    Voters,
     /// Watched jobs upload as they run, also through faults, and cost the leader little
     Centre,
     /// Runs go on while a tenth of the machines is cut off
@@ -306,6 +309,7 @@ impl Cli {
                 scale::stoppage(scale::settings(servers.or(Some(30))), &history, seed, rng)?
             }
             Check::Overload => overload::run(scale::settings(servers), &history, seed, rng)?,
+            Check::Voters => voters::run(&history, seed, rng)?,
             Check::Centre => centre::run(servers.unwrap_or(70), &history, seed, rng)?,
             Check::Rush => scale::rush(scale::settings(servers), &history)?,
             Check::Outage => scale::outage(scale::settings(servers), &history, rng)?,

@@ -144,6 +144,11 @@ fn a_centres_jobs_cost_the_leader_little_and_upload_through_its_death() {
 }
 
 #[test]
+fn a_disk_that_hangs_slows_or_fills_during_a_change_of_voters_is_at_most_one_failed_server() {
+    run(&["voters", "0..54"]);
+}
+
+#[test]
 fn lost_tiles_are_copied_again_by_servers_that_have_restarted() {
     run(&["losses", "0..4"]);
 }

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::detector::Stalled;
 use crate::node::Node;
-use crate::raft::{LogId, Raft, Stall};
+use crate::raft::{LogId, Raft, STALL, Stall};
 use crate::{Catalogue, spread_voters};
 
 /// A voter that only restarts is back within this time.
@@ -140,22 +140,22 @@ async fn teach(raft: &Raft, catalogue: &Catalogue, newcomers: &[ServerId]) -> Ve
     let Ok(added) = raft.change_membership(ChangeMembers::AddNodes(nodes), true).await else {
         return newcomers.to_vec();
     };
-    until_held(raft, newcomers, Some(added.log_id), 0).await
+    until_held(raft, (newcomers, 0), Some(added.log_id), CATCH_UP_TIMEOUT).await
 }
 
-/// A voter whose disk hangs still answers, and no probe may have shown that yet.
+/// A voter whose disk hangs still answers, and no probe may have shown that yet. Any other holds an entry after two writes.
 async fn majority_writes(node: &Node, raft: &Raft, wanted: &BTreeSet<ServerId>) -> bool {
     let others = Vec::from_iter(wanted.iter().copied().filter(|&id| id != node.contact.id));
     let (last, spare) = (node.log.standing().await.last, wanted.len().saturating_sub(1) / 2);
-    until_held(raft, &others, last, spare).await.len() <= spare
+    until_held(raft, (&others, spare), last, 2 * STALL).await.len() <= spare
 }
 
 /// Waits until all but `spare` of these servers hold an entry, and returns those that are late.
 async fn until_held(
     raft: &Raft,
-    servers: &[ServerId],
+    (servers, spare): (&[ServerId], usize),
     entry: Option<LogId>,
-    spare: usize,
+    time_limit: Duration,
 ) -> Vec<ServerId> {
     let mut metrics = raft.metrics();
     let late = || -> Vec<ServerId> {
@@ -164,7 +164,7 @@ async fn until_held(
         servers.iter().filter(is_late).copied().collect()
     };
     let caught_up = async { while late().len() > spare && metrics.changed().await.is_ok() {} };
-    timeout(CATCH_UP_TIMEOUT, caught_up).await.ok();
+    timeout(time_limit, caught_up).await.ok();
     late()
 }
 

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use openraft::EntryPayload;
 use openraft::entry::RaftEntry;
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use openraft::vote::RaftLeaderId;
@@ -18,7 +19,7 @@ use ripplecast_common::{ApiError, ErrorKind};
 use ripplecast_store::disk::{Disk, is_full, offload};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, OwnedMutexGuard, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::lineage::{Lineage, Stretch};
@@ -35,6 +36,10 @@ const NEXT_FILE: &str = "raft.next";
 pub(crate) const STALL: Duration = Duration::from_secs(5);
 /// Until then it may only be slow.
 const LASTING_STALL: Duration = Duration::from_secs(60);
+/// Well within what a greeting may take.
+const TESTIMONY_WAIT: Duration = Duration::from_secs(1);
+/// A message to a follower has so many entries whatever their size, and beyond those only up to [`LARGE_BYTES`].
+const LEAST_PAYLOAD_ENTRIES: usize = 64;
 /// How long word of a commit waits for another write to take it along.
 const COMMIT_NOTE_WAIT: Duration = Duration::from_secs(1);
 
@@ -178,6 +183,7 @@ struct State {
     has_failed: bool,
     /// As of the last write.
     room: Room,
+    written: Standing,
     disk: Option<Arc<dyn Disk>>,
     /// A snapshot, and the next file, which holds only that.
     ahead: Option<(Bytes, RecordFile, OwnedMutexGuard<()>)>,
@@ -214,6 +220,7 @@ impl Log {
                 .into_iter()
                 .for_each(|edit| state.image.apply(edit));
         }
+        state.written = state.image.standing();
         let (edited, commit_noted, durable_edits, trouble, closed) = Default::default();
         let log = Self {
             state: Arc::new(Mutex::new(state)),
@@ -360,6 +367,18 @@ impl Log {
         standing
     }
 
+    /// For a voter that has restarted, and asks what this one may have confirmed.
+    ///
+    /// No entry is confirmed or sent before it is durable. So a disk that does not answer speaks by its last write,
+    /// as if the later entries were still on their way here. A vote that is not durable is only taken over in vain.
+    pub async fn testimony(&self) -> Standing {
+        let patience = TESTIMONY_WAIT.saturating_sub(self.write_time());
+        timeout(patience, self.standing()).await.unwrap_or_else(|_| {
+            let state = self.state.lock();
+            Standing { vote: state.image.vote, ..state.written.clone() }
+        })
+    }
+
     /// The server that is the log's only voter, if there is one.
     pub fn only_voter(&self) -> Option<Contact> {
         let membership = self.standing_in_memory().membership;
@@ -422,7 +441,7 @@ impl Log {
         let mut callbacks = Vec::new();
         loop {
             tokio::select! { biased; () = self.edited.notified() => {}, () = self.commit_is_overdue() => {} }
-            let (edits, mut record, ahead) = {
+            let (edits, standing, mut record, ahead) = {
                 let mut state = self.state.lock();
                 let mut batch = std::mem::take(&mut state.unwritten);
                 if std::mem::take(&mut state.has_unwritten_commit) {
@@ -435,7 +454,12 @@ impl Log {
                     (file, batch) = (None, state.image.as_edits());
                 }
                 state.writing_since.get_or_insert_with(Instant::now);
-                (state.edits, batch, state.ahead.take_if(|_| file.is_none()))
+                (
+                    state.edits,
+                    state.image.standing(),
+                    batch,
+                    state.ahead.take_if(|_| file.is_none()),
+                )
             };
             let (open, target, measured) = (file.take(), disk.clone(), disk.clone());
             let next_file = self.next_file.clone();
@@ -460,14 +484,19 @@ impl Log {
                     RecordFile::replace(&*target, FILE, &records::encode(&record))
                 }
             };
-            match offload(&disk, move || write().map(|it| (it, Room::measure(&*measured)))).await {
-                Ok((written, room)) => {
+            let state = self.state.clone();
+            // The time is taken there, or a wait for this busy thread would pass for a slow disk.
+            let write_and_note = move || {
+                let (written, room) = (write()?, Room::measure(&*measured));
+                let mut state = state.lock();
+                (state.room, state.written, state.has_failed) = (room, standing, false);
+                let since = state.writing_since.take();
+                state.last_write_time = since.map_or(STALL, |since| since.elapsed()).min(STALL);
+                io::Result::Ok(written)
+            };
+            match offload(&disk, write_and_note).await {
+                Ok(written) => {
                     file = Some(written);
-                    let mut state = self.state.lock();
-                    (state.room, state.has_failed) = (room, false);
-                    let since = state.writing_since.take();
-                    state.last_write_time = since.map_or(STALL, |since| since.elapsed()).min(STALL);
-                    drop(state);
                     self.durable_edits.send_replace(edits);
                     callbacks.drain(..).for_each(|callback| callback.io_completed(Ok(())));
                 }
@@ -496,6 +525,18 @@ impl RaftLogReader<Types> for Log {
         range: R,
     ) -> io::Result<Vec<Entry>> {
         Ok(self.state.lock().image.entries.range(range).map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let (state, mut bytes) = (self.state.lock(), 0);
+        let fits = |&(count, entry): &(usize, &Entry)| {
+            if let EntryPayload::Normal(proposal) = &entry.payload {
+                bytes += proposal.change.len() as u64;
+            }
+            count < LEAST_PAYLOAD_ENTRIES || bytes <= LARGE_BYTES
+        };
+        let entries = state.image.entries.range(start..end).map(|(_, entry)| entry);
+        Ok(entries.enumerate().take_while(fits).map(|(_, entry)| entry.clone()).collect())
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {

@@ -73,7 +73,8 @@ fn config(snapshot_every: u64) -> openraft::Config {
         election_timeout_min: LEASE_MS / 2,
         election_timeout_max: LEASE_MS,
         install_snapshot_timeout: 40_000,
-        max_payload_entries: 64,
+        // A follower takes one message for each sync, so a slow disk must get all that has gathered.
+        max_payload_entries: 8192,
         snapshot_policy: openraft::SnapshotPolicy::LogsSinceLast(snapshot_every),
         max_in_snapshot_log_to_keep: snapshot_every / 4,
         backoff: Some("5ms 10ms ...200ms".into()),

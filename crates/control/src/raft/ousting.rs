@@ -4,7 +4,7 @@
 //! other promptly, so a cluster that is slow all over keeps its leader. The election is an ordinary
 //! one that does not wait for the lease, on which no read relies.
 //!
-//! A leader that is slow from its line of calls says so, and is spared: its heir would get the same line.
+//! A leader that is slow from its own work says so, and is spared: its heir would get the same work.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use openraft::raft::TransferLeaderRequest;
 use ripplecast_net::{Lane, Request};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{LogId, Raft, Vote};
 use crate::node::Node;
@@ -39,6 +39,7 @@ const MAX_MEMBERS: usize = 63;
 const GROWTH_LASTS: Duration = Duration::from_secs(1);
 /// A leader's word that calls crowd it holds for this long, and it repeats that four times as often.
 const CROWD_LASTS: Duration = Duration::from_secs(4);
+const LATE_WAKE: Duration = Duration::from_millis(40);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Echo;
@@ -122,10 +123,21 @@ fn is_leader_crowded(node: &Node) -> bool {
     node.leader_crowded.lock().is_some_and(|it| it.elapsed() < CROWD_LASTS)
 }
 
+/// Commits can fill the leader's thread while no call waits in its line.
+async fn thread_is_late() {
+    loop {
+        let due = Instant::now() + LATE_WAKE;
+        sleep_until(due).await;
+        if due.elapsed() > LATE_WAKE {
+            return;
+        }
+    }
+}
+
 /// For the leader to run.
 pub(crate) async fn tell_when_crowded(node: &Node) {
     loop {
-        node.line.crowded().await;
+        tokio::select! { biased; () = node.line.crowded() => {}, () = thread_is_late() => {} }
         let catalogue = node.replica.get();
         let voters = catalogue.voters.iter().filter(|_| catalogue.members.len() <= MAX_MEMBERS);
         let calls = voters.map(|&voter| node.net.call(voter, &Crowded, CROWD_LASTS / 4));
@@ -142,7 +154,7 @@ pub(super) async fn oust_when_slow(node: &Node, raft: &Raft) {
         let (catalogue, leader) = (node.replica.get(), vote.leader_id.node_id);
         let is_late = match leader == node.contact.id {
             true => node.log.write_time() > SLOW_WRITE,
-            false => node.last_courted.lock().elapsed() > SLOW_TRIP,
+            false => node.last_courted.lock().elapsed() > SLOW_TRIP && !is_leader_crowded(node),
         };
         let may_oust = vote.committed && catalogue.voters.contains(&node.contact.id);
         if std::mem::replace(&mut members, catalogue.members.len()) < members {
