@@ -76,15 +76,17 @@ The cost is a 503 from a server that is cut from most voters, if its leader also
 `delays` lost up to 3.4 s in seeds 4, 31, 34, 61 and 64 once its noisy run went in [rounds](finding-starts.md). It passes again because five servers now relay that run, which mends nothing on larger clusters.
 With each round's trials saved, 1 of 26 seeds of runs lost over 2 s on ten servers, and 1 of the 12 likeliest on eight. No digest changed. Killed and destroyed servers cost at most 1.0 s, which CI now holds on ten servers.
 
+[One chain of trials](finding-starts.md#one-chain) closed that. The run takes one pass where it took two, saves each trial as it ends, and goes the same way on any number of cores, so a new leader goes on from what was saved.
+54 seeds each on 8 and 10 servers and 27 on 30 lost at most 1.54, 1.43 and 1.45 s. That job has cuts and small states. A swept run must unpack its slabs again under a new leader, which was not timed.
+
 ## What stays open
 
 | Fault | Costs | Why | Expected failure |
 |---|---|---|---|
 | An export's server fails late | 1 s, and the time that the export had taken | The next makes it again up to the break. A Parquet file's footer describes all before it | `one-fault-costs-seconds.export` |
 | A builder or a build's leader fails | 3.1 s for a one-way cut on real processes, and up to 4.9 s in `large-delays` | Its task is done again whole, after a second of silence | `one-fault-costs-seconds.build` |
-| The leader of a run in rounds falls silent | 2.7 s in `delays 34 --servers 8`, and 2.1 s in `delays 13 --servers 10` | Noticing takes a second or more, and what was under way is done again. In the first, seven cores are left, so the next leader relays all and ignores the saved trials | `one-fault-costs-seconds.rounds` |
 | A zone is lost | In `zones 0..12`, an import with two runs and two questions lost up to 8.4 virtual seconds | In the two worst, the upload alone took 8 s while two of its client's servers were silent. That is twice the client's patience with one | None |
 | A builder has a slow link, among over 48 servers | Perhaps still 22 s | The rule above needs a prompt ping, which a large build's busy links do not give. Not tried | None |
 | A large run's leader has a slow link | 3.7 s in one round | Probably since every task's results go to it, and nothing replaces a leader that answers | None |
 
-**Expected failure.** `one-fault-costs-seconds.export`, `.build` and `.rounds`. Slow links and zones have none.
+**Expected failure.** `one-fault-costs-seconds.export` and `.build`. Slow links and zones have none.

@@ -54,15 +54,58 @@ Two more things went wrong:
 
 | Option | Outcome |
 |---|---|
-| Keep the first round's results where its guess proves right | Not built. It would save a pass, but results would be computed before they are known to be safe |
+| Keep the first round's results where its guess proves right | Not built at first, since results would be computed before they are known to be safe. [It is now](#one-chain) |
 | Save each trial's end in the store | Dropped before it was timed. A run's blobs lie on eight copysets, so 300 states of 0.7 MB would take about a second in each round, by calculation |
 | Four short slabs for each server, as strips wanted | Dropped. It takes four times the rounds and hand-overs for the same work |
 | Rounds under repeating noise | Built for long jobs, with the phase in each hash. A model of the generator gave 12 to 34 serial slabs of 300 for five cases, and no gain for one node of `split` or all of `coupled` |
 
+## One chain
+
+**Problem.** On 300 machines, jitter everywhere on `solver` took 1.4 CPU seconds a core for its two passes, which alone is over the aim for `ocean`. Noisy runs also idled for 31 to 63% of their time,
+since each round waited for its slowest server. And the relay was a second mechanism, with its own scheduler, hand-over and faults.
+
+| Change | Why it is exact |
+|---|---|
+| A trial by the engine keeps its tallies, and the run takes them from the first mark at which its state is the true one | Each stage of a trial begins from the whole state at a mark, as any task does from a checkpoint. Equal states so give equal tallies, but for the offset of their ends |
+| A team's head repeats a slab as soon as the one before it has another end. The leader passes ends from team to team | The leader's proof reads only hashes, so the order of trials does not matter. A test delivers them in random orders, with losses |
+| Where guesses are of no use, only true starts are handed on. That replaces the relay | It is the same chain |
+| The run as recorded has a trial of each slab's last window alone | A test holds that one window from the recorded start ends with the very bytes of the whole run |
+
+The first was rejected above, and it is a real step: tallies are now computed before their start is proven, and those of the windows before a mark are never used. No state is restored, and nothing that a run has taken is withdrawn.
+It also loses a check, since no second pass reaches each start again. So a mark is now the full BLAKE3 hash, and covers the one way in which drawn noise sees the clock: a first draw within a detour of the segment's start.
+
+We looked for a way that proves a start without simulating from a guess, and found none. Whether a rank is in a detour at a cut depends on when it entered, and the recurrence is not monotone, so it would need a kernel for intervals.
+
+Seconds and CPU seconds on 12 local one-thread servers at a round trip of 2 ms. The two builds took turns, after one try that is left out. The machine had four threads for each core, so **only the CPU times and large differences count.**
+All digests were equal. The changes were not timed one by one, but each row has mostly one.
+
+| Trace | Scenario | What it tries | Before | One chain |
+|---|---|---|---|---|
+| `ocean`, 8,192 ranks, 150 steps | Jitter everywhere | Kept tallies | 0.85, 0.90, 0.92; 1.5 to 1.7 | 0.59, 0.73, 0.77; 0.9 to 1.1 |
+| | On one node | The same, by differences | 0.26, 0.30, 0.38; 0.5 | 0.26, 0.30, 0.26; 0.3 to 0.4 |
+| | `shared=node` | In turn, for the relay | 0.78, 0.79, 0.79; 1.1 to 1.3 | **1.78, 1.86, 1.51; 1.7 to 2.1** |
+| `split`, 4,096 ranks, 20 steps | Jitter everywhere | No barriers | 2.45, 3.08, 3.48; 3.6 to 4.5 | 1.88, 2.18, 1.82; 2.9 to 3.6 |
+| | Slower calls | In turn, for the relay | 1.23, 1.01, 0.91; 2.0 to 2.4 | **2.16, 1.25, 1.39; 2.2 to 3.4** |
+| `coupled`, 2,048 ranks, 900 steps | Jitter everywhere | Kept tallies | 1.29, 1.18, 1.37; 1.8 to 2.3 | 0.94, 0.98, 0.72; 1.1 to 1.2 |
+| | Slower calls | Kept tallies, for the relay | 1.35, 1.15, 1.28; 1.9 to 2.0 | 0.60, 0.56, 0.84; 1.0 to 1.1 |
+
+**Sweeps in turn lost to the relay.** We found one cause by reading: a slab that a copy's holder or a backup had unpacked was swept at its first holder, which unpacked it again while all waited. It now goes back to where it was unpacked.
+That mend was not timed in a release build. Two costs remain by design: the engine's pass no longer overlaps the sweeps, and a hand-over takes two round trips for half of one.
+
+| Deleted | What it had gained | Why it went |
+|---|---|---|
+| The [relay](relay.md), with its scheduler and batons | The two bold rows' differences, at most | One mechanism is left, for 1,600 fewer lines with tests and documents |
+| [Strips](wavefront.md) | A lag of 0.34 for ten windows, and 0.79 for 23 | A server's slab of the hour has 40 |
+| [Scouts](delay-graphs.md) | Repeating noise on all of `hotspot` | Guesses take their place. By the generator's model that leaves 34 serial slabs of 300. It was not timed |
+
+Guesses under repeating noise had needed a job of 20,000 periods. That kept them from `split` and `hotspot`, for which the same model gives 19 to 34 serial slabs, so the rule went.
+
 ## Left
 
-- The rules for repeating noise, and for long jobs with neither noise nor collectives, rest on that model. They were not timed at the length at which they apply.
-- The relay, its strips, scouts, pruned sweeps and delay graphs all remain. Noise with `shared=node`, measured files and short jobs under repeating noise have nothing faster yet.
-- Without interleaved slabs, strips hardly overlap on the hour. That slows what is still relayed there, such as periodic jitter on one node of `split`. It was not timed.
-- A leader that is lost in the last pass costs the time to notice, which was 1.4 s for a pause, and that pass again. That is over 2 s where a pass takes over 0.6 s. Smaller tasks in that pass, from the marks at cuts, would mend it.
-- Each round waits for its slowest server. Handing each new end straight on, as a relay does, would make rounds no slower than a relay in the worst case, and could replace it.
+- None of this has run on separate machines yet.
+- Repeating noise on one node of `split`, and on all of `coupled`, remembers its phase through three quarters of the slabs, by the model. Those need the ranks near the node alone, and timetables without cuts.
+- Pruned sweeps and delay graphs remain, since nothing else shortens sweeps in turn. Several servers no longer stream a run whose slabs do not fit in their memory.
+- Drawn noise still costs real traces CPU time. With 64 seeds on three servers, MITgcm took 467 CPU ms for 0.6.0's 285, and LAMMPS 420 for 297, as medians of nine alternating tries. Single runs took 31 to 38 for 26 to 38.
+  Each wait takes a logarithm. A bound from the integer alone would do for most, but would change what a state holds.
+- Where jobs have few cuts, only one server holds a slab's windows, so the slowest machine sets the pace.
+- A difference by trials caches no totals, so its first `waits` simulates all ranks.

@@ -59,10 +59,23 @@ fn one_lasting_fault_costs_at_most_two_seconds() {
 }
 
 #[test]
-fn a_server_that_dies_costs_a_run_in_rounds_at_most_two_seconds() {
-    // Five servers relay this run. A silent leader can cost more, which is a known issue.
+fn a_server_that_dies_costs_a_run_by_trials_at_most_two_seconds() {
     for seed in ["1", "4", "28", "31", "55", "58"] {
         run(&["delays", seed, "--servers", "10"]);
+    }
+}
+
+#[test]
+fn a_server_or_leader_that_falls_silent_costs_it_no_more() {
+    for seed in ["13", "34", "61", "64", "67", "70"] {
+        ["8", "10"].iter().for_each(|servers| _ = run(&["delays", seed, "--servers", servers]));
+    }
+}
+
+#[test]
+fn nor_do_they_cost_more_in_teams() {
+    for seed in ["1", "31", "58", "13", "61", "70"] {
+        run(&["delays", seed, "--servers", "30"]);
     }
 }
 

@@ -127,14 +127,12 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     }
     let recorded = recorded.as_ref().map_or(&[][..], |recorded| &recorded.stretches);
     let has_baselines = recorded.iter().all(|own| own.baseline.is_some());
-    let simulate = async |pass: u32| {
+    let simulate = |pass: u32| {
         let model = &passes[pass as usize];
         let done = done.iter().filter(|stretch| stretch.pass == pass).cloned().collect();
         let recorded =
             if has_baselines && model.is_local() { recorded.to_vec() } else { Vec::new() };
-        starts::simulate(&leader, model, Work { pass, done, recorded, ..all.clone() }).await?;
-        leader.shared.lock().chains.remove(&pass);
-        Ok::<_, ApiError>(())
+        starts::simulate(&leader, model, Work { pass, done, recorded, ..all.clone() })
     };
     leader.report("simulating".into());
     let simulating =

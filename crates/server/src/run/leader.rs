@@ -18,7 +18,7 @@ use super::messages::Terms;
 use super::planner::{Planner, Shape, check_room};
 use super::record::TaskId;
 use super::results::Results;
-use super::rounds::Chain;
+use super::rounds::{Chain, Trial};
 use super::speeds::Speeds;
 use super::work::Work;
 use crate::Server;
@@ -90,10 +90,15 @@ impl Leader<'_> {
     pub fn report(&self, doing: String) {
         if let Role::Run(attempt, total) = self.role {
             let shared = self.shared.lock();
-            let kept = shared.chains.values().flat_map(Chain::trials);
-            let kept = kept.filter(|own| !own.tallies.is_empty());
-            let tried: u64 = kept.map(|own| self.events(own.windows().clone())).sum();
-            let done = (shared.results.events + tried).min(total);
+            let tried = |is_counted: fn(&Trial) -> bool| -> u64 {
+                let all = shared.chains.values().flat_map(Chain::trials);
+                all.filter(|own| is_counted(own))
+                    .map(|own| self.events(own.windows().clone()))
+                    .sum()
+            };
+            let simulated = shared.results.events + tried(|own| !own.tallies.is_empty());
+            // Where sweeps go in turn, they take most of the time.
+            let done = simulated.max(tried(|own| own.is_true) / 5 * 4).min(total);
             attempt.report(Progress { doing, done, total });
         }
     }

@@ -281,10 +281,24 @@ impl<'a> Pass<'a> {
         Ok(())
     }
 
+    /// The server that has a slab from its last trial, which may have been a backup. None if it is at it again already.
+    fn where_unpacked(&self, windows: &Range<u32>) -> Option<ServerId> {
+        let is_at_it = |sent: &Sent| sent.assignment.task.windows == *windows;
+        if self.work.goal != Goal::SweptTrials || self.tasks.notes().any(is_at_it) {
+            return None;
+        }
+        let last = self.leader.chain(self.work.pass, |own| {
+            own.before(windows.end).filter(|own| own.windows() == windows)?.stretch.holder()
+        });
+        last.filter(|server| self.workers.together.contains(server))
+    }
+
     fn start(&mut self, task: ripplecast_schedule::Task) -> Result<(), ApiError> {
         let ripplecast_schedule::Task { id: number, windows, events, spread, failures, limits } =
             task;
         let leader = self.leader;
+        let unpacked = self.where_unpacked(&windows).filter(|_| failures == 0);
+        let spread = unpacked.map_or(spread, Spread::Server);
         let GroupPlan { servers, bounds, in_flight, .. } = match spread {
             Spread::Group(group) => self.groups[group].clone(),
             Spread::Server(server) | Spread::Partition(server) => {

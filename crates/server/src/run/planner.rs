@@ -343,6 +343,11 @@ impl Planner<'_> {
         self.workers.iter().map(|member| member.cores as usize).sum()
     }
 
+    /// How many of a row's holders have its tiles. Late copies are made only after the run as recorded.
+    fn holders(&self) -> usize {
+        if self.has_late_copies && self.shape.is_as_recorded { 1 } else { usize::MAX }
+    }
+
     /// As many groups as the graph can keep busy.
     fn by_rows(&self) -> Vec<GroupPlan> {
         let widest = self.worth(self.model.plan().ranks() as usize, SERVER_RANKS);
@@ -380,7 +385,8 @@ impl Planner<'_> {
             let whole = self.rows.iter().filter(|row| row.cells.len() == 1);
             let holds = |row: &&Row| {
                 let is_home = group.home.contains(&row.windows.start);
-                row.cells[0].holders[usize::from(is_home)..].contains(&group.servers[0])
+                let holders = row.cells[0].holders.iter().take(self.holders());
+                holders.skip(usize::from(is_home)).any(|&own| own == group.servers[0])
             };
             let copies = whole.filter(holds);
             group.copies = copies.map(|row| row.windows.clone()).collect();
@@ -404,7 +410,7 @@ impl Planner<'_> {
         let workers = self.workers.iter().chain(self.apart);
         let mut groups = BTreeMap::from_iter(workers.map(|&it| (it.id, group(it))));
         for row in self.rows {
-            for (place, holder) in holders(row).into_iter().enumerate() {
+            for (place, holder) in holders(row).into_iter().take(self.holders()).enumerate() {
                 let Some(GroupPlan { home, copies, .. }) = groups.get_mut(&holder) else {
                     continue;
                 };

@@ -17,6 +17,17 @@ const MOST_LOSSES: usize = 8;
 pub(super) async fn simulate(
     leader: &Leader<'_>,
     model: &Model,
+    work: Work,
+) -> Result<(), ApiError> {
+    let pass = work.pass;
+    simulate_with_starts(leader, model, work).await?;
+    leader.shared.lock().chains.remove(&pass);
+    Ok(())
+}
+
+async fn simulate_with_starts(
+    leader: &Leader<'_>,
+    model: &Model,
     mut work: Work,
 ) -> Result<(), ApiError> {
     let (run, pass, mut began) = (leader.terms.run, work.pass, Instant::now());

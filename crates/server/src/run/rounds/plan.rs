@@ -28,7 +28,7 @@ const PASSES: f64 = 2.5;
 const CORE_SLABS: usize = 4;
 /// But a slab's first window or two are simulated twice.
 const SLAB_WINDOWS: usize = 16;
-/// A difference on one core takes about as long as dense trials on so many, and as sweeps that pass over most of a run on so many.
+/// A difference on one core takes about as long as dense trials on so many, and as sweeps that follow only the delays on so many.
 const DIFFERENCE_CORES: usize = 10;
 const PRUNING_CORES: usize = 20;
 /// A job may never forget its start. Under random noise, or without collectives, a change is followed through this part of it.
@@ -99,15 +99,11 @@ pub(super) async fn plan(
     let way = guessing.map_or(Way::InTurn, |own| own.0);
     if !work.recorded.is_empty() && (way != Way::Kept || !job.at_cuts) {
         let touched = work.windows.clone().filter(|&at| model.touches(at..at + 1)).count();
-        let is_quicker = match way {
-            Way::InTurn => {
-                job.each < PRUNING_CORES
-                    || !Unpacker::suits(model)
-                    || !model.is_mostly_passed_over()
-            }
-            _ => !model.has_noise() || touched * job.each < DIFFERENCE_CORES * work.windows.len(),
-        };
-        if is_quicker {
+        let cores = if way == Way::InTurn { PRUNING_CORES } else { DIFFERENCE_CORES };
+        if !model.has_noise()
+            || way == Way::InTurn && !Unpacker::suits(model)
+            || touched * job.each < cores * work.windows.len()
+        {
             pass::follow_difference(leader, model, work).await?;
         }
         work.recorded.clear();
