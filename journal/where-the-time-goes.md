@@ -120,3 +120,7 @@ On `ocean`, a placement took 25 s, and an overlap was 46% done after 40. Of 20 e
 | `hotspot`, one node | 1.82; 3.46 | 3.29 | 3.57 | 4.30 | 41% | 15% | 35% | A fifth more CPU time |
 
 So barriers are a third to a half of each, but the two passes' CPU time alone is near the target of 2 s. And work that is meant for lulls went on for up to 1.25 s into a user's run.
+
+## With one chain of trials
+
+**The question.** Trials now keep their tallies and hand their ends straight on, `why` does less, changed graphs are edited once, and work has an order on each core. What does each cell take on 300 machines now, alone and beside the centre?
