@@ -179,7 +179,7 @@ These are seeds 9000..9050 in four Score-P traces of one node, on which blame wa
 | **All** | 204 | 2 | 11 | 0 | 11 | 1 | 2 |
 | All, in seeds 31000..31050, to which nothing was adjusted | 204 | 2 | 11 | 1 | 16 | 1 | 1 |
 
-So 99% are named and 94.6% priced, against aims of all and 95%. [The journal](bug-unsteady-peer-hides-a-fault.md) compares that with release 0.3.0.
+So 99% are named and 94.6% priced, against aims of all and 95%. [The journal](bugs/unsteady-peer-hides-a-fault.md) compares that with release 0.3.0.
 The two stalls of the first seeds that are in no finding gain 0.1 and 0.2% of the run, which is under the bar for one.
 
 Recordings that nothing was adjusted on were last scored in **release 0.3.0**, with seeds 9000..9050 (FD4: 9000..9029). Blame was adjusted on other steps of FD4,

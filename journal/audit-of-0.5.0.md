@@ -34,4 +34,4 @@ Four new decoders are private to their crates and have no target: a snapshot's l
 ## The last run
 
 All nine scenes ran at once on commit 00872b96, from seed 9001, on a busy machine. They made 157,576 calls through 230 faults, and checked every listed promise. All held but B1 and S3:
-in `three`, an open trace twice [refused its own chunk](bug-open-trace-refuses-a-chunk.md).
+in `three`, an open trace twice [refused its own chunk](bugs/open-trace-refuses-a-chunk.md).

@@ -42,7 +42,7 @@ All hashes are checked before the restore begins, which reads the backup twice. 
 ## Freeing space
 
 Object stores have no locks, and conditional writes are missing from some. `--keep` therefore frees nothing while another backup's mark is under a day old, and a backup whose mark has been removed takes its manifest back.
-That was [not enough](bug-keep-deletes-needed-data.md).
+That was [not enough](bugs/keep-deletes-needed-data.md).
 
 ## Times
 

@@ -69,7 +69,7 @@ been run. Putting the delay into the program settles it (Open MPI 4.1.4, three r
 
 The model's rule is still that a collective makes nobody wait for data that it does not move, and 0.2.0 predicts 0 for both
 rows. So the edges were taken out again, and the verdict only tells runs what the trace shows. That leaves the first row 98 ms too
-low under this library. [The edges](bug-empty-member-holds.md) have since been put in.
+low under this library. [The edges](bugs/empty-member-holds.md) have since been put in.
 
 ## Cancels that come too late
 

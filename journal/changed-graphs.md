@@ -66,7 +66,7 @@ A read of a remap also costs three times what the engine does, since it unpacks 
 - **A dropped or overlapped collective mostly gained more than its range allowed,** in 12 of 24 misses among programs 9000..9299, by 12 to 94%. In those that were traced, calls kept a microsecond or so that had been waiting, under the build's bound for an edge.
   The low end now moves out by a third of its gain. Drops went from 96% to 99%, and their width from 0 to 33%.
 - **A collective with a root need not cross a switch.** Its low end now has no crossing, and a member on its root's branch has none in the likeliest replay.
-- **[Handshakes](bug-merge-misjudges-deadlocks.md)** took merges from 92% to 96%, and widened their range, since few traces show the eager limit.
+- **[Handshakes](bugs/merge-misjudges-deadlocks.md)** took merges from 92% to 96%, and widened their range, since few traces show the eager limit.
 
 After that scoring, the low end of an overlap or merge lost the pauses between its polls. Five of the six missed overlaps of exchanges had polling loops, and were said to gain nothing. The effect has not been scored on fresh programs.
 

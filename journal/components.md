@@ -3,8 +3,8 @@
 ## The problem
 
 A step ends when the last rank of its group leaves it, and groups went by step numbers and times alone. Two models that mark the same numbers and never meet were one group, timed by the slower.
-That one guess lay behind [denied losses](bug-models-apart-share-steps.md), [another model's work as the cause](bug-innocent-rank-leads.md) and [a hidden slow member](bug-cut-ensemble.md).
-The test for a task farm had its own notion of linked ranks, [which start-up fooled](bug-ensemble-taken-for-farm.md).
+That one guess lay behind [denied losses](bugs/models-apart-share-steps.md), [another model's work as the cause](bugs/innocent-rank-leads.md) and [a hidden slow member](bugs/cut-ensemble.md).
+The test for a task farm had its own notion of linked ranks, [which start-up fooled](bugs/ensemble-taken-for-farm.md).
 
 ## The design
 
@@ -36,7 +36,7 @@ The 30 seeds are the 14 of 132000000..132004999 that were put down to this cause
 
 Each of the four seeds was then mended by one change: the order of a sentence, the marginal cell, remnants for tables, and leaving out another group's late poll in a step of usual length.
 
-Two more faults came to light. `why` [understated the gain](bug-step-before-coupling-gains-less.md) of a step that ends just before a coupling.
+Two more faults came to light. `why` [understated the gain](bugs/step-before-coupling-gains-less.md) of a step that ends just before a coupling.
 And once denials were measured, a member that stalled for half its run was "no fault" again, since the run was no longer for it. That led to the doubt `apart`.
 
 A tester (a model) then found that `diff` and the trend of `watch` went by group 0 alone. Where any other of 2 to 16 members slowed down and cost the run 21%, `diff` gave 0.0%, and `--max-slowdown` went by that.

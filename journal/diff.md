@@ -33,7 +33,7 @@ A change's true cost is its Shapley value in the judge's own simulator. Only the
 |---|---|---:|---:|---:|
 | First | 120 from 100 | 70 of 92 | 91.9% | 27 of 28 |
 | Later | 400 from 7000000 | 289 of 331 | 95.3% | 68 of 69 |
-| Before [the wrong causes were mended](bug-diff-wrong-cause.md) | 400 from 8000000 | 299 of 331 | 96.4% | 68 of 69 |
+| Before [the wrong causes were mended](bugs/diff-wrong-cause.md) | 400 from 8000000 | 299 of 331 | 96.4% | 68 of 69 |
 | The same | 400 from 9100000 | 269 of 320 | 94.2% | 79 of 80 |
 | After that, and with [routes](diff-links.md) | 400 from 9100000 | 280 of 320 | 95.0% | 80 of 80 |
 

@@ -2,9 +2,9 @@
 
 ## The problem
 
-A finding's words, flags and bar were made apart, and a gain was whatever its flags gave. Seven bugs came of that: flags that mended [other steps](bug-slow-ranks-flags-mend-a-lull.md),
-gains that [deleted work](bug-empty-ranks-promise-the-run.md) or shared it badly ([a halo](bug-scatter-priced-at-half.md), [a duty](bug-evening-out-ignores-a-periodic-duty.md)),
-[a stall that hid an imbalance](bug-small-finding-hides-imbalance.md), [noise that was told as faults](bug-dense-job-blames-its-ranks.md), and [spells with one price](bug-gains-mispriced.md).
+A finding's words, flags and bar were made apart, and a gain was whatever its flags gave. Seven bugs came of that: flags that mended [other steps](bugs/slow-ranks-flags-mend-a-lull.md),
+gains that [deleted work](bugs/empty-ranks-promise-the-run.md) or shared it badly ([a halo](bugs/scatter-priced-at-half.md), [a duty](bugs/evening-out-ignores-a-periodic-duty.md)),
+[a stall that hid an imbalance](bugs/small-finding-hides-imbalance.md), [noise that was told as faults](bugs/dense-job-blames-its-ranks.md), and [spells with one price](bugs/gains-mispriced.md).
 
 ## What each change gained
 

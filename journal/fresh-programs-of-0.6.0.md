@@ -3,7 +3,7 @@
 These were the manual's figures then. Most of the kinds that they name have since been closed.
 
 Nothing had been adjusted to seeds 61000000..61000399 and 110000000..110000199 when they ran, nor to 110001000..110001399, which ran only for `stalls` and `why`.
-The misses marked * have since been fixed. [An earlier release's 5,000 programs](five-thousand-programs.md) had rarer misses, of which [some](bug-innocent-rank-leads.md) [remain](bug-no-fault-beside-a-loss.md).
+The misses marked * have since been fixed. [An earlier release's 5,000 programs](five-thousand-programs.md) had rarer misses, of which [some](bugs/innocent-rank-leads.md) [remain](bugs/no-fault-beside-a-loss.md).
 
 | `diagnose`, on 600 programs with up to three faults | Count | Aim |
 |---|---|---|
@@ -46,6 +46,6 @@ Both commands ran at commit `aac8e57d` on seeds 132000000..132004999, to which n
 | `stalls`, `why` | False healthy | 14 | 453, 670, 1013, 1037, 1473, 1573, 2335, 2642, 2677, 2930, 3573, 4050, 4603, 4778 |
 | `stalls`, `why` | Wrong rank | 9 | 958, 1976, 2740*, 2770, 3017, 3513, 3939*, 4251, 4633 |
 
-Only 1037, 2335 and the two marked * were examined. The first two are [networks that turn slow early](bug-no-fault-beside-a-loss.md).
-In an earlier block of 5,000, the commonest false claims were of [two models that mark the same steps and never meet](bug-models-apart-share-steps.md).
+Only 1037, 2335 and the two marked * were examined. The first two are [networks that turn slow early](bugs/no-fault-beside-a-loss.md).
+In an earlier block of 5,000, the commonest false claims were of [two models that mark the same steps and never meet](bugs/models-apart-share-steps.md).
 An empty `stalls` or a healthy step counts as "cannot tell" if the answer's notes name the culprits in another step group. So it does if they say that the job may have turned slow after its first steps, unless the fault is of only a few ranks.

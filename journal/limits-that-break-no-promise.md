@@ -15,5 +15,5 @@ These were left as they are, and are not among the known issues. They were judge
 | At a million calls a second a rank, `record` slows a job by about a quarter | 15% was an aim of the design. The manual gives the measured cost, and promises no other |
 | Every user reads every trace, tokens do not expire, and a port that the server's user forwards passes on that user's rights | `docs/access.md` says so. Private traces and expiry would be features |
 
-The limits of the same kind that do fall short of a promise or a check are open bugs: [a cut of a tenth](bug-tenth-cut-off-stops-runs.md),
-[the cost of one fault](bug-one-fault-costs-seconds.md) and [growth](bug-large-clusters-grow-roughly.md).
+The limits of the same kind that do fall short of a promise or a check are open bugs: [a cut of a tenth](bugs/tenth-cut-off-stops-runs.md),
+[the cost of one fault](bugs/one-fault-costs-seconds.md) and [growth](bugs/large-clusters-grow-roughly.md).

@@ -99,5 +99,5 @@ And can 300 one-core machines follow a centre's 200 jobs, or 20 engineers, while
 At that size slices go through proxies and each server has under ten windows, which no smaller cluster shows.
 
 **The run.** [The manual](../docs/performance.md) has the figures. Delay graphs and scouts gained less than one machine had suggested: we expected 8 to 11 s for `coupled` with jitter on a node, and 7 to 20 for `hotspot` with periodic jitter.
-`split` with periodic jitter was slower than in the second run, 45 s for 33, on other hosts. The centre [failed again](bug-many-jobs-unseat-the-leader.md).
+`split` with periodic jitter was slower than in the second run, 45 s for 33, on other hosts. The centre [failed again](bugs/many-jobs-unseat-the-leader.md).
 The hour did not run on 1,000 machines.

@@ -5,11 +5,11 @@ An edge's cost was always the one fit to all links, a file request had no edge, 
 
 | Bug | Was | Is | Truth |
 |---|---|---|---|
-| [Faster kernels uncover a halo](bug-hidden-transfer-has-no-range.md) | 282 ms | 282 ms, in 242 to 599 | 282 or 522 |
-| [A node's links are mended](bug-repaired-link-gains-nothing.md) | Gains 1.5 ms | 30.1 ms, in 28.6 to 30.2 | 30.6 |
-| [A delay before a local collective](bug-local-collective-holds.md) | Costs 12 ms | 0 to 12 ms | 0 or 12 |
-| [Slower writes behind tests](bug-tests-before-a-wait-hide-slow-io.md) | 1,000 ms | 1,098 ms, in 1,000 to 1,100 | 1,098 to 1,100 |
-| [A slow sender beside a write](bug-diagnose-prices-one-reading-of-a-file-wait.md) | Gains 240 ms | A range from 0 | 0 or 240 |
+| [Faster kernels uncover a halo](bugs/hidden-transfer-has-no-range.md) | 282 ms | 282 ms, in 242 to 599 | 282 or 522 |
+| [A node's links are mended](bugs/repaired-link-gains-nothing.md) | Gains 1.5 ms | 30.1 ms, in 28.6 to 30.2 | 30.6 |
+| [A delay before a local collective](bugs/local-collective-holds.md) | Costs 12 ms | 0 to 12 ms | 0 or 12 |
+| [Slower writes behind tests](bugs/tests-before-a-wait-hide-slow-io.md) | 1,000 ms | 1,098 ms, in 1,000 to 1,100 | 1,098 to 1,100 |
+| [A slow sender beside a write](bugs/diagnose-prices-one-reading-of-a-file-wait.md) | Gains 240 ms | A range from 0 | 0 or 240 |
 
 ## Design
 
@@ -63,5 +63,5 @@ Of those 1,000 programs on sound machines, 6 got a slow node. Slower networks he
 
 ## What remains
 
-The range of one node's mended links held in 87% then, and [now does in over 99%](bug-repaired-link-gains-nothing.md). All its misses promised too little. Those of earlier seeds that were examined had one of three causes:
+The range of one node's mended links held in 87% then, and [now does in over 99%](bugs/repaired-link-gains-nothing.md). All its misses promised too little. Those of earlier seeds that were examined had one of three causes:
 a call's excess was under 20 us and an eighth of its cost, a small job's fit had taken the slow node's costs for all links', or a node's own line had taken latency for bandwidth.

@@ -65,5 +65,5 @@ persistent collectives, file calls and polling threads. The real cost lay in the
   148 ms were predicted and 1 ms was measured. A trace with such polls, or with waits of background threads, now leaves that edge possible, and gives 0 to 148 ms.
 - **MPICH does a split file call in its first half.** Its wait for a member became an edge only if it ended soon after that member came, and a write need not. `--slow-io by=100%` doubled a wait of 290 ms.
   A file call may now have waited for any member that came during it.
-- **A receive that is preempted after its data could move** got no edge, since nothing ended near the move. [It now has a possible one](bug-preempted-receiver-holds.md).
+- **A receive that is preempted after its data could move** got no edge, since nothing ended near the move. [It now has a possible one](bugs/preempted-receiver-holds.md).
   That was seen only with ten runnable processes for each core.

@@ -9,7 +9,7 @@ under `mpirun`, whose ranks on the first host are in none.
 **The limit.** Punching holes needs support that NFS 3 lacks, and segments would change every reader. Instead a file that is half full, and at least half acknowledged,
 is replaced by its unacknowledged end. Cursors count bytes as written, so they stay valid. A plain `record` has no limit, since on a home its spool is what makes the trace.
 
-**Removal** was first done by each rank for itself. [That lost recordings](bug-agent-erases-only-copy.md).
+**Removal** was first done by each rank for itself. [That lost recordings](bugs/agent-erases-only-copy.md).
 
 **Killed jobs** keep their spool until `slurm collect`. A server could seal a silent trace by itself, but it cannot tell a dead job from a cut network, and a sealed trace takes no more.
 

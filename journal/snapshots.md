@@ -22,7 +22,7 @@ coupled job whose models count different steps, and for ranks without steps. So 
 two steps of each other. Otherwise each step group ends near one time.
 
 Ranks may mark a step on different sides of a message. In a job of two ranks built for that, a wait of 9 ms in the last step lost its send and became
-a slow transfer. A rank now goes on to the sends that it owes, and that remnant counts as shut-down. [Large sends and collectives](bug-snapshot-end-unlinks-calls.md) followed.
+a slow transfer. A rank now goes on to the sends that it owes, and that remnant counts as shut-down. [Large sends and collectives](bugs/snapshot-end-unlinks-calls.md) followed.
 
 A rank that has sent nothing refuses the snapshot. Keeping it as missing would turn all waiting for it into fixed costs, which look like slow transfers.
 

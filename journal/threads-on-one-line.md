@@ -2,7 +2,7 @@
 
 **The problem.** A rank has one line of events, and its threads' calls overlap. The agent and the OTF2 importer each had their
 own answer, in about 1,450 and 650 lines, and they disagreed. The importer had no queue of receives
-([a cycle](bug-otf2-threads-overlap.md)), and moved posts back ([a lost wait](bug-otf2-early-post-erases-wait.md)). Both left
+([a cycle](bugs/otf2-threads-overlap.md)), and moved posts back ([a lost wait](bugs/otf2-early-post-erases-wait.md)). Both left
 out the polls of any thread but the first, so a halo that `omp single` polled for was compute, and a stall had no origin.
 
 **Chosen.** One crate, `timeline`, holds calls back and lays them out only when it writes them. By then it knows what each
@@ -66,7 +66,7 @@ then ahead of it had been matched by its end, so it never waits for a later mess
 
 | Way | Edges lost, in six runs |
 |---|---|
-| [The earlier queue](bug-threads-order.md) | 0 to 3 |
+| [The earlier queue](bugs/threads-order.md) | 0 to 3 |
 | Only delaying the receive, which I had guessed was enough | 260 to 652 |
 | Those that it passes move up, among the last 16 | 73 to 466 |
 | **The same among all that are held** | 0 to 2 |

@@ -3,8 +3,8 @@
 ## The problem
 
 Six known wrong answers had one shape. Two different jobs give the same rows, the importer picked one, and for the other job the answer was false, with a warning beside it.
-Each bug's file has the twins: [one-way-clocks](bug-one-way-clocks.md), [slower-call-moves-clock](bug-slower-call-moves-clock.md), [early-excerpt](bug-early-excerpt.md),
-[step-region-merges-visits](bug-step-region-merges-visits.md), [quiet-cut](bug-quiet-cut.md) and [found-steps](bug-found-steps.md). Better rules had been tried for each, and each moved the error to the twin.
+Each bug's file has the twins: [one-way-clocks](bugs/one-way-clocks.md), [slower-call-moves-clock](bugs/slower-call-moves-clock.md), [early-excerpt](bugs/early-excerpt.md),
+[step-region-merges-visits](bugs/step-region-merges-visits.md), [quiet-cut](bugs/quiet-cut.md) and [found-steps](bugs/found-steps.md). Better rules had been tried for each, and each moved the error to the twin.
 
 ## Options
 

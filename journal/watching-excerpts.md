@@ -62,7 +62,7 @@ Without that priority, so that looks got a fraction of a core, six jobs of 12,00
 
 - **Periodic output was a false alarm,** which the judge's short programs did not show. With output in every 50th step, four of six kinds were a fault in the excerpt and none in the snapshot.
   Adding earlier such steps to the excerpt would need their spacing kept, and sending such jobs to snapshots would leave few real ones. They are set aside instead, with a note.
-  Output at uneven intervals, and a run's noise, [were listed as stalls](bug-uneven-output-is-an-alarm.md) until excerpts kept their likes.
+  Output at uneven intervals, and a run's noise, [were listed as stalls](bugs/uneven-output-is-an-alarm.md) until excerpts kept their likes.
 - **A message under way at the seam was first allowed,** on the guess that a wrong match breaks causality. That holds only one way round. If the message was received in the omitted steps,
   every later receive takes an earlier send, and nothing shows it. Now none may be under way after the first steps.
 - **Looks at nice 15 starved** on a machine with a load of 130: slow ranks took 112 s at the median. They run at 10. Hangs were named within 16 s all the same.

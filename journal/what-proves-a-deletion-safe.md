@@ -24,7 +24,7 @@ A listing, a clock, a failed call or a name is no proof.
 | A sparse or damaged pack | `pack/upkeep` | Each record in it is synced in another pack or handed over, none is unreadable, and the pack was understood to its last byte |
 | The end of a pack, after a failed write | `pack/log` | Nothing from that offset on was confirmed. The size was compared before the write |
 | A missing pack's entry on the roll | `pack/recovery` | A complete count that began after it was missed, or the operator's word. No pack is removed |
-| The losing value of a key | `vote` | It is only passed over. Its vote is earlier, or [of another history](bug-adopt-replaces-chunks.md) |
+| The losing value of a key | `vote` | It is only passed over. Its vote is earlier, or [of another history](bugs/adopt-replaces-chunks.md) |
 | Tiles, slices and checkpoints | `cache` | They are made again from chunks, to the same bytes |
 | The file `tallies` | `pack/tally` | The packs give it again. It is trusted only for packs of the same names and sizes |
 | The file `reserve`, and the end of `spare` | `disk/reserve`, `spare` | They hold random bytes. A pack inside `spare` goes as any other does |
@@ -40,7 +40,7 @@ A listing, a clock, a failed call or a name is no proof.
 | A graph, at a rebuild | `upgrade` | Nothing durable goes. The former graph and its runs stay |
 | A drained server's place | `collect` | It holds no record, no write is under way, and it can read all its packs |
 | Packs that are newer than the catalogue | `folder` | They are moved aside on the operator's word, and not removed |
-| The files of an access folder | `access` | [Its own entry](bug-failed-stat-means-absent.md) |
+| The files of an access folder | `access` | [Its own entry](bugs/failed-stat-means-absent.md) |
 
 ## The control plane
 
@@ -48,14 +48,14 @@ A listing, a clock, a failed call or a name is no proof.
 |---|---|---|
 | A server's log, at a founding, join or adoption | `life` | It is set aside, and not removed |
 | Entries before a snapshot | `raft/log` | The new file has the snapshot, and is synced before its rename |
-| Changes that only lost servers held | `founding` | The operator's word, or a whole log of every majority. Otherwise [expiry ends](bug-recover-drops-a-pin.md), since a missing pin then proves nothing |
+| Changes that only lost servers held | `founding` | The operator's word, or a whole log of every majority. Otherwise [expiry ends](bugs/recover-drops-a-pin.md), since a missing pin then proves nothing |
 | A server that is down | `storage` | A complete count in which the others had all its data, or the operator's word |
 
 ## Errors that read as absence
 
 | Place | Finding |
 |---|---|
-| Listings of a backup's folder | [Mended](bug-keep-deletes-needed-data.md) |
+| Listings of a backup's folder | [Mended](bugs/keep-deletes-needed-data.md) |
 | A failed rename in a claimed folder | It removed the file, even a log that was being set aside. It now puts the file back: `claim::a_file_whose_renaming_fails_stays`. After a crash between the rename's two steps, the next start does: `claim::a_file_whose_renaming_is_cut_short_…` |
 | `exists()` of a claim's lobby | An error read as a lost claim. It is now passed on |
 | `exists()` in `RealDisk::open` | An error only has more folders synced |

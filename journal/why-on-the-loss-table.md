@@ -41,6 +41,6 @@ In 0.4.0, `why` read books that had already excused some losses, and then overro
 
 On the judge's fresh seeds 8200000..8200399, 394 programs are right, 2 name a wrong rank, 3 are falsely healthy and 1 cannot tell. Both wrong ranks are in jobs that poll.
 After the last changes, 8300000..8300299 gave 293 right, 2 wrong ranks, both in pipelines, 3 falsely healthy and 2 that cannot tell. The checker rejected a claim in 2 of them.
-That is more wrong answers than the records of 0.4.0 show, on a judge that then planted fewer kinds of fault. [Sixteen kept seeds got worse](bug-judge-false-healthy.md).
+That is more wrong answers than the records of 0.4.0 show, on a judge that then planted fewer kinds of fault. [Sixteen kept seeds got worse](bugs/judge-false-healthy.md).
 
 A clean solver on 16,384 ranks, of 464 million events, has no stall and no unusual step.

@@ -1,7 +1,7 @@
 //! How far the real job may be from every replay of it, which widens the range of a prediction.
 //!
 //! A replay keeps how long each polling loop overslept, who did which task of a farm, and the errors of
-//! estimated clocks. It also keeps a call's brief waits that have no edge, which another program may be rid of. journal/bug-polling-ranges-miss.md has the margins' scores.
+//! estimated clocks. It also keeps a call's brief waits that have no edge, which another program may be rid of. journal/bugs/polling-ranges-miss.md has the margins' scores.
 
 use ripplecast_tile::WindowId;
 use ripplecast_trace::Nanos;

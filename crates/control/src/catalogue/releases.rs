@@ -91,7 +91,7 @@ mod tests {
         assert_eq!(catalogue.working_release, old);
     }
 
-    /// See journal/bug-half-upgraded-cannot-go-back.md.
+    /// See journal/bugs/half-upgraded-cannot-go-back.md.
     #[test]
     #[should_panic(expected = "half of the servers have taken the work")]
     fn half_of_the_servers_do_not_take_the_work_from_0_5_0_while_another_is_down() {

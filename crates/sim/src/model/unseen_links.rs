@@ -2,7 +2,7 @@
 //!
 //! Such time lies in calls' residuals: in the waits of a tree's inner ranks, and in what work left of a transfer. And
 //! where the links are sick, the fit may have spread their latency over all other edges. Nothing says which calls those
-//! are, so at this end all of them gain. journal/bug-repaired-link-gains-nothing.md has the scores.
+//! are, so at this end all of them gain. journal/bugs/repaired-link-gains-nothing.md has the scores.
 
 use std::sync::Arc;
 

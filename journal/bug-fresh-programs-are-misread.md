@@ -1,72 +1,0 @@
-# Some generated programs are misread (open)
-
-**Found by** the judge, in programs to which nothing had been adjusted.
-
-**The misses of [0.6.0](fresh-programs-of-0.6.0.md).** Its false statements in 132000000..132004999 were run again after the causes were mended. Six were [errors of scoring](judge-errors.md).
-Of the rest, all are now right or undecided, but for the losses of servers in 132002077 and 132004292, below.
-Its other seeds with a range that missed, or an understated loss, were not run again.
-
-**Seeds 140000000..140003499,** at commit `382bc482`, less 140000000:
-
-| Question | Mark | Seeds |
-|---|---|---|
-| `diagnose` | A fault in a clean job | 64, 436, 928, which have [their own page](bug-sound-reduce-is-a-fault.md) |
-| `diagnose` | Invented | 211, 1284 |
-| `diagnose` | Missed | 804, 1419, 3066 |
-| `diagnose` | A claim that the checker rejects | 1673 |
-| `diagnose` | Out of range | 13 ranges, among them those of 179 and 804 |
-| `diagnose` | Understated | 13, among them 77, 308, 794, 804, 824 and 877 |
-| `stalls`, `why` | Wrong rank | 138, 362, 530, 666, 690, 1650, 1722, 1978, 2026, 2410, 2546, 2658, 2938, 3074, 3146, 3226. All have [a clock that jumps](bug-estimated-clocks-told-as-fact.md), which earlier blocks did not |
-| `stalls`, `why` | False healthy | 139 (an early slowdown of one of two models), 1125 (a rank that is 3% slower, which the answer names), 2831, 3413 |
-| `stalls`, `why` | A claim that the checker rejects | 903, 1785 |
-
-That is 25 losses denied, wrong ranks or faults invented in 3,500 programs, or 9 without the jumps. 0.6.0 had 35 in 5,000, with no jumps.
-
-## `diagnose`, traced
-
-| Seeds | Cause | Now |
-|---|---|---|
-| 132002086, 132004657 | Steps with two writes lost twice as much, and so were a finding of their own | Right: file calls are told apart by what each call lost |
-| 140001284 | A loss in one rank's calls was taken for its links' only from four steps on, but is a `slow` finding from three | Right |
-| 140001419 | [The flags left a rank out](bug-new-fault-hides-in-uneven-load.md) | Right, and so is the fresh 144000443 |
-| 140000211 | Eight slow ranks of 66 lift the median of a travelling load, and the wave lifts about half of the others, so [the ranks' own changes](bug-gains-mispriced.md) did not refute it | Right: a rank that fell as far counts twice against a slowdown |
-| 140000804 | In a pipeline some later rank enters a scan at any time, so slow scans got edges by chance, and mending them gained nothing | Right: only a close entry into the same scan holds one |
-| 140003066 | A slower network makes each rank's poll fail once more, which costs a pause of 100 us. No flight can be shown to be slower, as it ends at some time within the pause | **Open.** The answer gives that time as unexplained, and denies nothing |
-| 140001673 | [The checker's error](judge-errors.md#two-later-errors) | Right |
-| 140000179 | The first of six slow steps lost more than the others, and so was parted from them | Right |
-| 140000077, 308, 794, 824 and 877 | A network that turns slow early is a delay on some ranks and the usual time of the others, so the table has only a part of it | Right: the slower flights stand in for those entries |
-| 144000260, 345 and 425 | Waits that have no edge, in the calls of a few ranks, passed for a slower network | Right: such a loss needs flights that prove most of it |
-| 132002077, 132004292 | Most of a server's writes are slow. The answer gives that time with both readings, and `lost_ns` leaves it out | As it was |
-
-## `stalls` and `why`, traced
-
-| Seeds | Cause | Now |
-|---|---|---|
-| The 16 wrong ranks | [What was left of a jump](clock-jumps.md#one-event-and-all-of-the-jump) | Right |
-| 140001125 | Three other ranks do not show how widely loads spread, so 3% did not stand out | Both readings, as the doubt `rank` |
-| 140003413 | The last found step has two rounds of the usual four, so it is short though they are slow | Both readings |
-| 140001785 | Estimated clocks took a transfer for waiting, which the replay still has to make | A wait's gain is at most what its call gets back |
-| 140000903 | Without regions, an excess of pauses between polls was located in a block of work | Pauses are removed by a clause, and never by event |
-| 140000139 | [The judge's error](judge-errors.md#two-later-errors) | Right |
-| 140002831 | Without regions two models are each other's peers. The slow ranks have more pieces than the median, which the table takes for more work | Both readings, with those ranks: they are compared with ranks that have as many. The judge counts that as undecided |
-| 132000958 | Eight high draws in a row pass for a stretch of 2% | Right: beside a far larger loss, they go into the note on slight steps. **Open** in the run without the fault, where `stalls` still lists them |
-
-**Seeds 143000000..143001499** then had 1,485 right, 13 undecided and 2 wrong ranks, with no loss denied and no claim rejected. Both wrong ranks are beside a jump.
-In 143001482 ties gave the jump too small a size, which is mended. In 143001170 no length is off by 50 us, but a rank's scatter of 39.7 us comes before a slower network's 38.0 us in one step's causes. A cause that may be scatter now gives way to a loss, and it is right.
-Of the 13, 11 were undecided before too. Two of those, 143000339 and 143000947, had the error of scoring above. The other two are sound jobs with a doubt about a slower member.
-
-After the last change, all 124 programs with a jump in 143002000..143004999 were right.
-
-**Seeds from 145000400** ran after those changes, in a release build with the code of commit `402f2615` in `blame`, `sim`, `graph` and `judge`, but before that commit's base had its changes to windows, merges and layout. Nothing was adjusted to them.
-The commands are those of [Accuracy](../docs/accuracy.md#random-programs). A busy machine allowed only a few hundred, which is too few to show a rate of 3 false statements in 5,000.
-
-| Question | Programs | Result | Misses, **open** and not traced |
-|---|---|---|---|
-| `diagnose` | 400 | All 421 faults found, 366 gains within 10%, 86 ranges held, and 66 clean jobs had no fault | 145000498: five steps of an early slow network, judged alone, are understated |
-| `stalls`, `why` | 500 | 491 right, 8 undecided, and no wrong rank | 145000830: in a trace of calls alone, `why` names three of five slow ranks, which is scored as a false healthy |
-
-An earlier build had run 145000000..145000399. It gave 145000063's slow rank as an uneven load, and the range of a farm's stall missed in 145000257. Both are **open**. A network's range missed in 145000298, which is mended.
-
-**Tried, and dropped.** Ranks with delays abstained from the vote on a slowdown, or had to rise by half of it: both lost true slowdowns. Dropping every slight stretch from `stalls` would lose the planted ones of 2%.
-
-**Expected failure.** `judged::a_slower_network_among_polls_is_found` in `crates/blame`.
