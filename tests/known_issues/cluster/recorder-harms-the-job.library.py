@@ -1,4 +1,4 @@
-"""On a host without a copy of the library, a process that starts while the spool gives no file hangs.
+"""On a host with no copy of the library, a process that starts while the spool gives no file hangs.
 
 A pipe without a writer stands in for the library on a file system that hangs. `record` makes
 no copy for a spool whose path has a space.
