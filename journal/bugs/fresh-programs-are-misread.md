@@ -70,3 +70,26 @@ An earlier build had run 145000000..145000399. It gave 145000063's slow rank as 
 **Tried, and dropped.** Ranks with delays abstained from the vote on a slowdown, or had to rise by half of it: both lost true slowdowns. Dropping every slight stretch from `stalls` would lose the planted ones of 2%.
 
 **Expected failure.** `judged::a_slower_network_among_polls_is_found` in `crates/blame`.
+
+## The last large sample
+
+Nothing had been adjusted to seeds 140000000..140003499 when they ran, at commit `382bc482`.
+
+| `diagnose`, on 3,500 programs with up to three faults | Count | Aim |
+|---|---|---|
+| Faults that cost over 2%, with every culprit in a finding | 3,750 of 3,753 | All |
+| Gains without a range that are within 10% of really making the change | 3,054 of 3,054 | 98% |
+| Ranges that hold the real gain | 811 of 824 | 98% |
+| The five steps that lost most, judged alone, with 70% of that cost stated | 2,311 of 2,311 | All |
+| Programs whose whole loss is understated | 13 | None |
+| Clean jobs with a fault | 3 of 583 | None |
+| Other programs with an invented finding | 2 | None |
+| Programs with a claim that the checker rejects | 1 | None |
+
+| `stalls` and `why`, on 3,500 programs with up to one fault | Count | Aim |
+|---|---|---|
+| Right | 3,447 | |
+| They name a rank that has no fault of its own | 16, each beside a jump of a clock | None |
+| A step that lost time is healthy, or no stall is listed | 4 | None |
+| They name no origin where there is one, or are undecided | 33 | Under 1% |
+| Programs with a claim that the checker rejects | 2 | None |
