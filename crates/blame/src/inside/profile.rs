@@ -127,9 +127,9 @@ fn notes(profile: &Profile, recording: &dyn Recording) -> Vec<String> {
         )
     });
     let few = match has_any {
-        false if refused.is_some() => None,
+        false if refused.is_some() || profile.path_ns == Nanos::ZERO => None,
         false => Some(
-            "There are no samples. Recordings have up to 100 for each second of a rank, since release 0.7.0."
+            "This time has no samples. Recordings have up to 100 for each second of a rank, since release 0.7.0."
                 .to_owned(),
         ),
         true => (profile.samples < FEW_SAMPLES).then(|| {
