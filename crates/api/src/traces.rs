@@ -114,13 +114,15 @@ pub struct TraceList {
 pub struct RestepRequest {
     /// The new trace's name.
     pub name: String,
-    pub steps: StepChoice,
-    /// Left out, 1.
+    /// Left out, the stored trace's own steps are kept, with their numbers and their length.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub steps: Option<StepChoice>,
+    /// Left out, 1. It needs `steps`.
     pub first_step: Option<u32>,
     /// The text of Slurm's `topology.conf`. Left out, that of the stored trace.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub topology: Option<String>,
-    /// The model time of one of the new steps, such as `1200s`. Left out, the new trace has none.
+    /// The model time of one of the new steps, such as `1200s`. Left out, other steps have none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub step_length: Option<String>,
 }

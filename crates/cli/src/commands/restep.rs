@@ -34,7 +34,8 @@ impl StepFlags {
 /// Choose a stored trace's steps again, as a new trace of the same events
 ///
 /// Nothing is uploaded or copied, and the first trace and its runs stay as they are. With neither
-/// flag, any marks are ignored and the steps are found from the repeating pattern.
+/// flag, any marks are ignored and the steps are found from the repeating pattern. With only
+/// --topology or --step-length, the steps stay as they are.
 #[derive(Debug, Args)]
 #[command(after_help = "Examples:
   ripplecast restep heat --name heat-60 --step-count 60
@@ -62,7 +63,9 @@ impl Restep {
         let Self { trace, name, steps, first_step, topology, step_length } = self;
         let (topology, step_length) = (topology.read()?, step_length.text());
         check_trace_name(&name)?;
-        let (session, steps) = (Session::open()?, steps.choice().unwrap_or(StepChoice::Pattern));
+        let keeps_steps = first_step.is_none() && (topology.is_some() || step_length.is_some());
+        let steps = steps.choice().or((!keeps_steps).then_some(StepChoice::Pattern));
+        let session = Session::open()?;
         let (client, request) =
             (&session.client, RestepRequest { name, steps, first_step, topology, step_length });
         let is_new = client.trace(&request.name).is_err_and(|it| it.kind == ErrorKind::NotFound);

@@ -90,3 +90,34 @@ fn a_step_length_gives_simulated_years_a_day_until_the_steps_change() {
     let unitless = site.command(&format!("{JOB} --name bad --step-length 1200")).output().unwrap();
     assert!(String::from_utf8_lossy(&unitless.stderr).contains("such as 1200s"));
 }
+
+#[test]
+fn a_step_length_or_topology_that_is_given_later_keeps_the_steps() {
+    let site = Site::cluster(3);
+    // Each marked step has three rounds of a loop.
+    let mut table = "rank,node,step,op,region,start_ns,end_ns,comm,bytes\n".to_owned();
+    for (rank, round) in (0..2).flat_map(|rank| (0..60).map(move |round| (rank, round))) {
+        let (place, start) = (format!("{rank},cn{rank},{}", 100 + round / 3), round * 1_000_000);
+        let (sum, end) = (start + 990_000, start + 1_000_000);
+        table += &format!("{place},compute,work,{start},{sum},,\n");
+        table += &format!("{place},allreduce,sum,{sum},{end},0,8\n");
+    }
+    std::fs::write(site.path("t.csv"), table).unwrap();
+    std::fs::write(site.path("topology.conf"), "SwitchName=s0 Nodes=cn[0-1]\n").unwrap();
+    site.text("import t.csv --name marked");
+    site.text("restep marked --name chosen --step-count 30 --first-step 7");
+    assert_eq!(site.json("restep marked --name found")["steps"], 60);
+    for (name, step_ns) in [("marked", 3e6), ("chosen", 2e6)] {
+        for _ in 0..2 {
+            site.text(&format!("restep {name} --name {name}-timed --step-length 1h"));
+        }
+        site.text(&format!("restep {name}-timed --name {name}-wired --topology topology.conf"));
+        let [own, timed, wired] =
+            ["", "-timed", "-wired"].map(|end| site.json(&format!("steps {name}{end}")));
+        for reply in [timed, wired] {
+            assert_eq!(reply["steps"], own["steps"]);
+            let years = reply["simulated_years_per_day"].as_f64().unwrap();
+            assert!((years * step_ns * 365. / 3600e9 - 1.).abs() < 1e-3, "{years}");
+        }
+    }
+}

@@ -261,12 +261,13 @@ impl Catalogue {
             }
             Command::ExpireSnapshots => self.expire_snapshots(now.unix_ms()),
             Command::ChooseSteps { by, trace, steps } => self.choose_steps(&by, trace, steps)?,
-            Command::DeriveTimedTrace { by, derivation, step_length } => {
-                let trace = self.derive_timed_trace(by, derivation, step_length, unix_ms);
+            Command::DeriveTimedTrace { by, derivation, step_length, keeps_steps } => {
+                let trace =
+                    self.derive_timed_trace(by, (derivation, keeps_steps), step_length, unix_ms);
                 return trace.map(Outcome::Trace);
             }
             Command::DeriveTrace { by, derivation } => {
-                return self.derive_trace(by, derivation, unix_ms).map(Outcome::Trace);
+                return self.derive_trace(by, (derivation, false), unix_ms).map(Outcome::Trace);
             }
         }
         Ok(Outcome::Done)

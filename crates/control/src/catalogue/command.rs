@@ -311,6 +311,8 @@ pub enum Command {
         by: Caller,
         derivation: Derivation,
         step_length: Option<String>,
+        /// Whether it has its source's steps, and not those of the derivation.
+        keeps_steps: bool,
     },
 }
 

@@ -67,11 +67,11 @@ impl Catalogue {
         Ok(())
     }
 
-    /// The new trace's steps are others, so it has this step length or none, whatever its source has.
+    /// The new trace has this step length or none, whatever its source has.
     pub(super) fn derive_timed_trace(
         &mut self,
         by: Caller,
-        derivation: Derivation,
+        (derivation, keeps_steps): (Derivation, bool),
         step_length: Option<String>,
         unix_ms: u64,
     ) -> Result<TraceId, ApiError> {
@@ -83,7 +83,7 @@ impl Catalogue {
         if known.is_some_and(|known| known.provenance.labels != provenance.labels) {
             return Err(super::apply::name_is_taken(&derivation.name));
         }
-        let id = self.derive_trace(by, derivation, unix_ms)?;
+        let id = self.derive_trace(by, (derivation, keeps_steps), unix_ms)?;
         self.trace_mut(id).provenance.labels = provenance.labels;
         Ok(id)
     }
@@ -91,7 +91,7 @@ impl Catalogue {
     pub(super) fn derive_trace(
         &mut self,
         by: Caller,
-        Derivation { from, name, steps, first_step, needs }: Derivation,
+        (Derivation { from, name, steps, first_step, needs }, keeps_steps): (Derivation, bool),
         unix_ms: u64,
     ) -> Result<TraceId, ApiError> {
         by.may_read()?;
@@ -102,7 +102,10 @@ impl Catalogue {
             let cause = format!("the trace {:?} is not sealed", source.name);
             return Err(ApiError::conflict(cause).cure("finish its upload"));
         }
-        let (header, steps) = (TraceHeader { first_step, ..source.header.clone() }, Some(steps));
+        let (header, steps) = match keeps_steps {
+            true => (source.header.clone(), source.steps.clone()),
+            false => (TraceHeader { first_step, ..source.header.clone() }, Some(steps)),
+        };
         if let Some(known) = self.trace_named(&name) {
             let is_same = (known.listed_under(), &known.steps, &known.header, &known.owner)
                 == (source.listed_under(), &steps, &header, &by.user);

@@ -200,7 +200,7 @@ impl User {
         let (name, steps) = (Self::new_name(), workload.step_choice());
         let request = RestepRequest {
             name: name.clone(),
-            steps,
+            steps: Some(steps),
             first_step: None,
             topology: None,
             step_length: None,

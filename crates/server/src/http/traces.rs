@@ -73,6 +73,12 @@ async fn restep(
 ) -> Answer<TraceInfo> {
     by.may_read()?;
     ripplecast_api::check_trace_name(&name)?;
+    let keeps_steps = steps.is_none();
+    if keeps_steps && first_step.is_some() {
+        let refusal = ApiError::invalid("steps that are kept keep their numbers");
+        return Err(refusal.cure("give `steps`, or leave `first_step` out").into());
+    }
+    let steps = steps.unwrap_or(ripplecast_trace::StepChoice::Pattern);
     steps.check().map_err(ApiError::invalid)?;
     let catalogue = server.control.read().await?;
     let source = catalogue.find_trace(&by, &source)?;
@@ -81,10 +87,12 @@ async fn restep(
     let needs = build_needs(&server, &seal_of(source)?);
     let derivation = Derivation { from: source.id, name, steps, first_step, needs };
     let step_length = step_length.map(|text| text.parse::<StepLength>()).transpose();
-    let step_length = step_length.map_err(ApiError::invalid)?.map(|length| length.to_string());
-    let command = if step_length.is_some() || source.step_length().is_some() {
-        crate::topology::check_protocol(&server, "change a step length").await?;
-        Command::DeriveTimedTrace { by: by.clone(), derivation, step_length }
+    let kept_length = source.step_length().filter(|_| keeps_steps);
+    let step_length =
+        step_length.map_err(ApiError::invalid)?.or(kept_length).map(|length| length.to_string());
+    let command = if keeps_steps || step_length.is_some() || source.step_length().is_some() {
+        crate::topology::check_protocol(&server, "keep steps or change their length").await?;
+        Command::DeriveTimedTrace { by: by.clone(), derivation, step_length, keeps_steps }
     } else {
         Command::DeriveTrace { by: by.clone(), derivation }
     };
