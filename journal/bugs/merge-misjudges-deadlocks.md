@@ -1,4 +1,4 @@
-# `--merge` misjudged deadlocks (fixed)
+# `--merge` misjudged deadlocks
 
 **Found by** the model that wrote `--merge`, and by the judge.
 
@@ -13,6 +13,10 @@ The same holds for a circle through the edges that only an end of the range has,
 
 An eager send may end a window before its receive does, so the sender's call is held over until its message has been matched.
 The graph does not say which of an exchange's requests a message completes. The sender waits for the first `MPI_Irecv` of the receiver's exchange, which invents no circle, and can miss one that needs a later request.
+
+**Still open,** as a second reader (a model) showed. Both ranks post a small `MPI_Irecv`, send 8 KB, and then post the receive for that. Merged by eight they would deadlock, but `run` predicts a gain of 0.7% with no note.
+Without the first receive it is refused. The trace tells the two apart, so these are not two truths. The graph must say which post a message was matched with.
+An edge from the exchange's last post would warn of every ring that posts and sends side by side. The expected failure is `tests/known_issues/explanations/merge-misjudges-deadlocks.py`.
 
 **The refusal of the judge's program 8143 was right.** Rank 3 makes seven exchanges a step, and rank 0 six, so their groups of three fall apart. The judge had counted a seventh for rank 0: a wait for no requests, which makes no call. It now counts only exchanges that have calls.
 

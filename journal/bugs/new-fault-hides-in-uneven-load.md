@@ -24,4 +24,13 @@ Where all ranks turn slow the heavy ones pass the ceiling too, so none is named 
 
 **Limit.** A rank that stays under 112% of the heaviest load of the other steps is still part of the imbalance, as the manual says. No answer denies it.
 
+**Still open,** as a second reader (a model) showed with 16 of 64 ranks that turn slow in step 60 of 120. The ceiling needs one stretch that lies wholly above all other steps, which is the likely cause of both.
+
+| Load | Slower by | True cost | `diagnose` |
+|---|---|---|---|
+| A wave that passes all ranks every 31 steps | 20%; 30% | 4.2%; 6.8% | Only an imbalance of nearly all ranks, though they pass the crest by that much. At 55% they are named |
+| Drawn anew in each step, from 40% to 100% | 20%, on four seeds | 7.5% to 8.0% | Slow by 3% to 13% "throughout", for 3.4% to 5.1%, in a range that misses. At 30% the first step is right |
+
+Nor is the limit above a case of two truths: the ranks' own earlier steps show the change. The expected failure is `tests/known_issues/explanations/new-fault-hides-in-uneven-load.py`.
+
 **Tests.** `moving::ranks_that_pass_the_crest_of_a_moving_load_are_named_and_priced`, its like for a deep and quick wave and for loads that are drawn anew in every step or leap, `moving::no_rank_of_such_a_load_is_named_if_none_or_all_turn_slow`, and `judged::a_late_fault_under_a_travelling_load_is_found_and_priced`. The judge draws such jobs from seed 139000000 on.
