@@ -13,7 +13,7 @@ const TOPOLOGY: &str = "SwitchName=s0 Nodes=n[0-3]\nSwitchName=s1 Nodes=n[4-7]\n
     SwitchName=s3 Nodes=n[12-15]\nSwitchName=top Switches=s[0-3]";
 
 /// Each host swaps messages with two on its switch and two on others. Those that `is_slow` take 300 us longer in some steps.
-fn import(site: &Site, name: &str, steps: Range<usize>, is_slow: impl Fn(usize, usize) -> bool) {
+fn write(site: &Site, name: &str, steps: Range<usize>, is_slow: impl Fn(usize, usize) -> bool) {
     let (mut rows, mut clocks_ns) = (vec![String::new(); HOSTS], [0; HOSTS]);
     for (step, bit) in STEPS.flat_map(|step| [1, 2, 4, 8].map(|bit| (step, bit))) {
         let work_ns = |rank: usize| 500_000 + (rank * 31 + step * 17 + bit + name.len()) % 13 * 100;
@@ -36,6 +36,10 @@ fn import(site: &Site, name: &str, steps: Range<usize>, is_slow: impl Fn(usize, 
     let table = format!("rank,node,step,op,region,start_ns,end_ns,peer,bytes\n{}", rows.concat());
     std::fs::write(site.path("t.csv"), table).unwrap();
     std::fs::write(site.path("topology.conf"), TOPOLOGY).unwrap();
+}
+
+fn import(site: &Site, name: &str, steps: Range<usize>, is_slow: impl Fn(usize, usize) -> bool) {
+    write(site, name, steps, is_slow);
     site.json(&format!("import t.csv --name {name} --topology topology.conf"));
 }
 
@@ -80,6 +84,18 @@ fn a_slow_switch_uplink_or_cable_is_named() {
         "{nodes}"
     );
     assert_eq!(nodes["switches"].as_array().unwrap().len(), 4, "{nodes}");
+}
+
+#[test]
+fn a_topology_that_comes_after_the_first_answers_renews_them() {
+    let site = Site::cluster(3);
+    write(&site, "leaf", STEPS, |one, _| one / 4 == 1);
+    site.json("import t.csv --name leaf");
+    assert!(named(&site.json("diagnose leaf")).is_empty());
+    assert!(site.json("nodes")["switches"][0].is_null());
+    site.json("import t.csv --name leaf --topology topology.conf");
+    assert_eq!(named(&site.json("diagnose leaf")), [json!(["s1", null])]);
+    assert_eq!(site.json("nodes")["switches"][0]["switch"], "s1");
 }
 
 #[test]

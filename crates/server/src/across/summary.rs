@@ -25,15 +25,18 @@ pub(super) async fn room_to_open(server: &Arc<Server>, stored_bytes: u64) -> Res
     memory::reserve(server, User::Other, bytes).await
 }
 
-/// Follows the fingerprint in a summary, and tells which of the trace's graphs that was made from.
-fn stamp(trace: &Trace) -> Vec<u8> {
-    format!(" of graph {}", trace.generation()).into_bytes()
+/// Follows the fingerprint in a summary, and tells which of the trace's graphs that was made from, and
+/// whether it had its topology yet.
+fn stamp(catalogue: &Catalogue, trace: &Trace) -> Vec<u8> {
+    let topology = catalogue.topology_of(trace).map_or("", |_| " with a topology");
+    format!(" of graph {}{topology}", trace.generation()).into_bytes()
 }
 
-/// Its summary, unless a rebuild has since given it a recording from which a newer one can be made.
+/// Its summary, unless a newer one can be made, from a rebuilt recording or with a topology that came later.
 pub(super) fn current(catalogue: &Catalogue, trace: &Trace) -> Option<KeptSummary> {
     let can_be_made = || catalogue.answers(trace) && !upgrade::is_outdated(catalogue, trace);
-    trace.summary.clone().filter(|it| it.fingerprint.ends_with(&stamp(trace)) || !can_be_made())
+    let stamp = stamp(catalogue, trace);
+    trace.summary.clone().filter(|it| it.fingerprint.ends_with(&stamp) || !can_be_made())
 }
 
 fn stored(server: &Server, id: TraceId) -> Result<Option<KeptSummary>, ApiError> {
@@ -122,6 +125,7 @@ struct Draft {
 impl Draft {
     async fn new(server: &Arc<Server>, id: TraceId) -> Result<Self, ApiError> {
         let trace = server.control.catalogue().trace(id)?.clone();
+        let stamp = stamp(&server.control.catalogue(), &trace);
         let not_ready =
             || ApiError::conflict(format!("the trace {:?} is not ready yet", trace.name));
         let run = trace
@@ -131,7 +135,7 @@ impl Draft {
             let bytes = ask(server, run, Summarise).await?.bytes()?;
             let held = memory::reserve_now(server, User::Holding, bytes.len() as u64);
             let fingerprint = ask(server, run, TakeFingerprint).await?.encode();
-            Ok((bytes, [fingerprint, stamp(&trace)].concat().into(), held))
+            Ok((bytes, [fingerprint, stamp].concat().into(), held))
         };
         let ((bytes, fingerprint, _memory), diagnosis) =
             tokio::try_join!(summarise, ask(server, run, DiagnosisQuery::default()))?;

@@ -34,6 +34,8 @@ pub trait Question: Clone + Serialize + DeserializeOwned + Send + Sync + 'static
     const MAY_HEDGE: bool = true;
     /// Whether a user's question reads the loss table.
     const READS_TABLE: bool = false;
+    /// Whether its answer names switches.
+    const READS_TOPOLOGY: bool = false;
     /// Whether it says more with a run's detail, though it does not need that.
     const GAINS_BY_DETAIL: bool = false;
     type Answer: Serialize + Send + 'static;
@@ -65,6 +67,7 @@ pub(super) fn windows_of(
 
 impl Question for DiagnosisQuery {
     const NAME: &'static str = "query.diagnose";
+    const READS_TOPOLOGY: bool = true;
     const READS_TABLE: bool = true;
     const MAY_HEDGE: bool = false;
     type Answer = Diagnosis;
@@ -217,7 +220,7 @@ impl Question for WaitsQuery {
             let lines = waits.ranks.len() + waits.nodes.len() + waits.regions.len();
             Ok((waits, WAITS_BYTES_PER_LINE * lines))
         };
-        let question = key_of(&Self { whole_path: None, ..self });
+        let question = opened.answer_key(&Self { whole_path: None, ..self });
         Arc::new(opened).once(question, Work::Path { events }, answer).await
     }
 }
@@ -267,12 +270,15 @@ impl Question for TimelinesQuery {
     }
 }
 
-/// What tells a question from all others about its run.
-pub(super) fn key_of<Q: Question>(question: &Q) -> blake3::Hash {
-    blake3::hash(&postcard::to_stdvec(&(Q::NAME, question)).expect("a question is plain data"))
-}
-
 impl Opened {
+    /// What tells a question from all others about its run. A trace may get its one topology after it has answered.
+    pub(super) fn answer_key<Q: Question>(&self, question: &Q) -> blake3::Hash {
+        let has_topology =
+            Q::READS_TOPOLOGY && self.server.control.catalogue().topology_of(&self.trace).is_some();
+        let key = postcard::to_stdvec(&(Q::NAME, question, has_topology));
+        blake3::hash(&key.expect("a question is plain data"))
+    }
+
     /// What `answer` gives, unless that is kept or being worked out already.
     pub(crate) async fn ask<Q: Question<Answer: Clone + Sync>>(
         self,
@@ -289,6 +295,7 @@ impl Opened {
         if Q::READS_TABLE {
             self.await_recorded_table().await;
         }
-        Arc::new(self).once(key_of(question), work, sized).await
+        let key = self.answer_key(question);
+        Arc::new(self).once(key, work, sized).await
     }
 }

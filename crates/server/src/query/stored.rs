@@ -9,7 +9,7 @@ use ripplecast_store::Owner;
 use serde::de::DeserializeOwned;
 
 use super::opened::Opened;
-use super::questions::{Question, key_of};
+use super::questions::Question;
 use crate::run::Keepers;
 
 /// An answer about fewer events is worked out about as soon as it is fetched.
@@ -30,7 +30,7 @@ impl Opened {
         Q: Question<Answer: DeserializeOwned + Clone + Sync>,
         F: Future<Output = Result<Q::Answer, ApiError>>,
     {
-        let (key, desk) = ((self.run.key, key_of(question)), self.desk.clone());
+        let (key, desk) = ((self.run.key, self.answer_key(question)), self.desk.clone());
         let is_worth_it = self.summary.plan.events() >= LEAST_EVENTS
             && self.detail.is_ok()
             && !self.trace.is_temporary();
