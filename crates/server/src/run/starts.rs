@@ -6,6 +6,7 @@ use ripplecast_api::ApiError;
 use ripplecast_sim::Model;
 
 use super::leader::Leader;
+use super::record::Stretch;
 use super::rounds::Rounds;
 use super::work::Work;
 use super::{teams, timetables};
@@ -50,13 +51,13 @@ async fn simulate_with_starts(
         began = Instant::now();
         teams::simulate(leader, model, work.clone()).await?;
         tracing::debug!(%run, pass, took = ?began.elapsed(), "a pass was simulated");
-        let results = &mut leader.shared.lock().results;
-        let lost = results.take_lost(pass);
+        let lost = leader.shared.lock().results.take_lost(pass);
         if lost.is_empty() {
             return Ok(());
         }
         tracing::warn!(%run, pass, ?lost, "the starts of some tasks were lost");
-        work.done = results.stretches().filter(|own| own.pass == pass).cloned().collect();
+        let is_own = |own: &&Stretch| own.pass == pass;
+        work.done = leader.shared.lock().results.stretches().filter(is_own).cloned().collect();
         rounds.iter_mut().for_each(|own| own.handle_losses(pass, lost.iter().map(|it| it.start)));
     }
     Err(ApiError::unavailable("servers keep losing the states that the run's tasks begin from"))

@@ -15,12 +15,24 @@ use crate::run::{self, summary};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_run_whose_cached_starts_keep_vanishing_finds_them_again() {
-    let folder = tempfile::tempdir().unwrap();
     let spec = Spec::new(Pattern::Coupled, 128, 500, 5);
+    loses_starts(spec, &[("jitter", "share=2%,step=1..")], 1).await;
+}
+
+/// Its trials keep no tallies, so a start can also vanish between them and the task that needs it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_swept_run_whose_cached_starts_keep_vanishing_finds_them_again() {
+    let flags = [("jitter", "share=2%,pattern=periodic"), ("noise-clock", "exact")];
+    loses_starts(Spec::new(Pattern::SplitUncut, 256, 24, 5), &flags, 25).await;
+}
+
+/// Makes runs while their cached states are deleted, until so many `runs` have lost one.
+async fn loses_starts(spec: Spec, flags: &[(&str, &str)], runs: usize) {
+    let folder = tempfile::tempdir().unwrap();
     let (server, trace) = crate::testing::server_with(folder.path(), &spec).await;
     let run = async |partitions| {
         let mut scenario = Scenario::default();
-        scenario.add_flag("jitter", "share=2%,step=1..").unwrap();
+        flags.iter().for_each(|(flag, text)| scenario.add_flag(flag, text).unwrap());
         let request = RunRequest { scenario, partitions, fresh: true, ..RunRequest::default() };
         let id = run::submit(&server, Caller::admin(), &trace, request).await.unwrap();
         let ended = |all: &Arc<Catalogue>| {
@@ -44,18 +56,18 @@ async fn a_run_whose_cached_starts_keep_vanishing_finds_them_again() {
         }
     });
     // Only a state that has been lost is stored.
-    let mut has_lost = false;
-    for _ in 0..50 {
+    let mut losers = 0;
+    for _ in 0..50 * runs {
         let (digest, starts) = run(None).await;
         assert_eq!(digest, expected);
-        has_lost = starts.iter().any(|own| own.stored().is_some());
-        if has_lost {
+        losers += usize::from(starts.iter().any(|own| own.stored().is_some()));
+        if losers == runs {
             break;
         }
     }
     is_over.store(true, Relaxed);
     thief.join().unwrap();
-    assert!(has_lost);
+    assert_eq!(losers, runs);
     server.stop().await;
 }
 
