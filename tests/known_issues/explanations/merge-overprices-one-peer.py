@@ -1,15 +1,15 @@
-"""A merge that gains 4% is said to lose 42%, where ranks get several messages from one peer."""
+"""A merge that gains 4% is said to lose 42%, where ranks get several messages from one peer.
 
-import subprocess
-import sys
+The table is `unchanged.csv` of `ripplecast-judge show 146000032`.
+"""
+
+import lzma
 from pathlib import Path
 
-from kit import conclude
+from kit import ask, conclude
 
-judge = Path(sys.argv[1]).with_name("ripplecast-judge")
-command = [judge, "changes", sys.argv[1], "146000032..146000032"]
-said = subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout
-if "\nmerge: " not in said:
-    sys.exit("the judge scored no --merge")
-misses = [line for line in said.splitlines() if line.startswith("146000032: --merge")]
-conclude(not misses, "a range that holds the true change", misses)
+TRUE_NS = 84842293
+
+with lzma.open(Path(__file__).with_name("one-peer.csv.xz"), "rt") as table:
+    low, high = ask(table, "run", "--merge", "region=halo,every=8")["range"]["total_ns"]
+conclude(low <= TRUE_NS <= high, f"a range that holds {TRUE_NS} ns", f"{low} to {high}")
