@@ -6,3 +6,5 @@
 so it waited for 3.6 MB from the post of the peer's last receive, which came after those bytes had arrived.
 
 **Expected failure.** `tests/known_issues/explanations/merge-overprices-one-peer.py`.
+
+**Proposed.** [A patch](../paths/merge-and-place-prices.patch), which passes clippy and has never been run, adds the bytes to the first large message at both ends.

@@ -12,3 +12,5 @@ What a call took beyond the fit is its residual, 17% of all ranks' time. A messa
 The all-to-alls are the lesser part: they take about 1.0 s of a rank's time in blocks and 1.8 s in turn, and `sendrecv` between nodes takes 3.9 and 7.4 s.
 
 **Expected failure.** `tests/known_issues/explanations/place-misses-real-reruns.py`, on 30 steps of the first recording in turn.
+
+**Proposed.** [A patch](../paths/merge-and-place-prices.patch), which passes clippy and has never been run, widens the range by how far the fit between nodes misses. The likeliest figure would need the mean residual of each path, added to or taken from each message that moves.

@@ -6,3 +6,5 @@
 Each message that the placement moves onto a node then pays that.
 
 **Expected failure.** `tests/known_issues/explanations/place-trusts-a-bad-fit.py`.
+
+**Proposed.** [A patch](../paths/merge-and-place-prices.patch), which passes clippy and has never been run, takes the bandwidth between nodes for a fit on a node that is slower than it and than 1 GB/s, and keeps the fit in the range.
