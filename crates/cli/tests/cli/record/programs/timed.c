@@ -1,7 +1,9 @@
 /* Rank 0 has all of the critical path, and times its own parts. The others have more work together, and slack. */
 #include <fcntl.h>
 #include <mpi.h>
+#include <stdatomic.h>
 #include <stdio.h>
+#include <sys/mman.h>
 #include <time.h>
 #include <unistd.h>
 #include "ripplecast.h"
@@ -30,11 +32,27 @@ KEPT void write_restart(void) {
     close(file);
 }
 
+/* A count that all ranks share, out of MPI's sight. */
+static atomic_int *shared_count(void) {
+    int file = open("count", O_RDWR | O_CREAT, 0600);
+    ftruncate(file, sizeof(atomic_int));
+    atomic_int *count = mmap(0, sizeof *count, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    close(file);
+    return count;
+}
+
+/* On a busy host another rank may go without a core for a whole step, and would then be the last. */
+KEPT void come_last(atomic_int *arrivals, int due) {
+    while (*arrivals < due) nanosleep(&(struct timespec){0, 1000000}, 0);
+}
+
 int main(int argc, char **argv) {
-    int rank;
+    int rank, ranks;
+    atomic_int *arrivals = shared_count();
     double times[7] = {0}, one = 1, sum;
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Comm_size(MPI_COMM_WORLD, &ranks);
     for (int step = 1; step <= 60; step++) {
         ripplecast_next_step();
         if (rank == 0) {
@@ -49,10 +67,15 @@ int main(int argc, char **argv) {
                 TIMED(times[6], stencil())
                 MPI_Allreduce(&one, &sum, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_SELF);
             }
-        } else in_the_slack();
+            come_last(arrivals, step * (ranks - 1));
+        } else {
+            in_the_slack();
+            ++*arrivals;
+        }
         MPI_Barrier(MPI_COMM_WORLD);
     }
     if (rank == 0) {
+        unlink("count");
         FILE *file = fopen("timers.json", "w");
         fprintf(file, "{\"physics\":%f,\"print_field\":%f,\"nap\":%f,\"write_restart\":%f,\"late_steps\":%f,\"dot\":%f,\"stencil\":%f}",
                 times[0], times[1], times[2], times[3], times[4], times[5], times[6]);
