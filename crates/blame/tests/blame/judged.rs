@@ -174,8 +174,10 @@ pub fn for_each_seed(seeds: &str, take: impl Fn(u64) + Sync) {
     // Threads of rayon's would take up another seed while they wait for a cached window.
     let seeds = parking_lot::Mutex::new(seeds.split(',').flat_map(range));
     std::thread::scope(|scope| {
-        for _ in 0..rayon::current_num_threads().min(8) {
-            scope.spawn(|| std::iter::from_fn(|| seeds.lock().next()).for_each(&take));
+        let spawn = |_| scope.spawn(|| std::iter::from_fn(|| seeds.lock().next()).for_each(&take));
+        for thread in Vec::from_iter((0..rayon::current_num_threads().min(8)).map(spawn)) {
+            // The scope alone would drop the message, which an expected failure must match.
+            thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
         }
     });
 }
