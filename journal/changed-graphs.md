@@ -73,6 +73,5 @@ After that scoring, the low end of an overlap or merge lost the pauses between i
 **The width cannot reach half the change from the trace alone.** An overlap's high end is a library that moves nothing meanwhile, so its range is all of its gain. With `progress=async` the median of all is 65%.
 What is left is a collective's crossings of a switch, from one round to all.
 
-**Open.** A placement trusts a fit that may be far off: program 146000428 has 17 ns a byte on a node and 0.1 between nodes, and is said to take ten times as long where it takes the same. A cost on a node that exceeds the one between nodes should count as unknown.
+**Open.** Placements [on a bad fit](bugs/place-trusts-a-bad-fit.md) and [on a scattering network](bugs/place-misses-real-reruns.md) can miss.
 A switch is charged to the reply of a synchronous send, which the judge does not do, so 146000475 is overpriced twice.
-Several merged messages to one peer all wait for the last of its receives, so 146000032 is said to lose 42% where it gains 4%.

@@ -13,4 +13,5 @@ The all-to-alls are the lesser part: they take about 1.0 s of a rank's time in b
 
 **Expected failure.** `tests/known_issues/explanations/place-misses-real-reruns.py`, on 30 steps of the first recording in turn.
 
-**Proposed.** [A patch](../paths/merge-and-place-prices.patch), which passes clippy and has never been run, widens the range by how far the fit between nodes misses. The likeliest figure would need the mean residual of each path, added to or taken from each message that moves.
+**Mended in part.** The range now allows the costs between nodes to be as slow as the transfers that their fit misses. From the recordings in blocks it reaches 10.4, 10.0 and 10.6 s, and holds all three real times.
+From those in turn it still misses, and the likeliest figures are as they were. They would need each path's mean residual, added to or taken from each message that moves.

@@ -1,4 +1,4 @@
-"""A placement that changes nothing is said to make the job ten times as long.
+"""A placement changes nothing, and its range does not hold that.
 
 The table is `unchanged.csv` of `ripplecast-judge show 146000428`.
 """

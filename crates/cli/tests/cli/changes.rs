@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use ripplecast_judge::{Product, score_changes};
+use ripplecast_judge::{ChangeScore, Product, score_changes};
 
 use crate::support::{Site, int};
 
@@ -165,8 +165,28 @@ fn a_merge_that_takes_blocking_sends_past_the_eager_limit_deadlocks() {
 /// Each exchange polls once or twice, with a pause that the trace shows as compute.
 #[test]
 fn the_range_of_an_overlap_allows_for_pauses_between_its_polls() {
-    let product = Product::start(Path::new(env!("CARGO_BIN_EXE_ripplecast"))).unwrap();
-    let scores = score_changes(&product, 146_000_034).unwrap();
-    let overlap = scores.iter().find(|it| it.kind == "overlap of exchanges").unwrap();
+    let overlap = score_of(146_000_034, "overlap of exchanges");
     assert!(overlap.error() > 0.5 && overlap.holds(), "{overlap}");
+}
+
+/// The one score of that kind for a seed's program.
+fn score_of(seed: u64, kind: &str) -> ChangeScore {
+    let product = Product::start(Path::new(env!("CARGO_BIN_EXE_ripplecast"))).unwrap();
+    score_changes(&product, seed).unwrap().into_iter().find(|it| it.kind == kind).unwrap()
+}
+
+/// One wait ends a small message on a node and a large one between nodes, and the fit gives its time to the first.
+#[test]
+fn a_placement_doubts_a_fit_that_is_far_slower_on_a_node() {
+    let place = score_of(146_000_428, "place");
+    let (said_ns, _) = place.predicted.clone().unwrap();
+    assert!((said_ns - place.true_ns).abs() < place.total_ns / 10, "{place}");
+}
+
+/// Ranks receive up to three messages from one peer in turn, on both sides of the eager limit.
+#[test]
+fn merged_messages_to_one_peer_move_from_its_first_receive() {
+    let merge = score_of(146_000_032, "merge");
+    let (said_ns, _) = merge.predicted.clone().unwrap();
+    assert!(merge.holds() && (said_ns - merge.true_ns).abs() < merge.total_ns / 20, "{merge}");
 }

@@ -111,6 +111,8 @@ pub(super) struct Edge {
     pub is_sent: bool,
     /// Whether it only stands in for the [replies](super::handshake) to a send.
     pub is_stand_in: bool,
+    /// Whether it sums postponed messages that were each over the eager limit.
+    pub sums_large: bool,
 }
 
 /// An entry's edges. Most entries have none, and a window has millions.

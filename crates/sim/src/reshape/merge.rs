@@ -20,7 +20,7 @@ use crate::scenario::reshaping::CallChange;
 pub(super) struct Postponed {
     /// The node at which the messages that it owes will set out.
     pub sets_out: Option<u32>,
-    /// One edge for each peer and kind, with the bytes of all its messages.
+    /// One edge for each peer, kind and side of the eager limit, with the bytes of all its messages.
     pub edges: Vec<Edge>,
     /// That of the exchange that is being made.
     region: RegionId,
@@ -125,10 +125,13 @@ pub(super) fn edit(
             Edit::Postponed => {
                 let mut edges = entry.edges.take();
                 for edge in edges.extract_if(.., |it| !it.link.is_collective()).filter(moves_data) {
-                    let earlier = postponed.extract_if(.., |other| is_same_way(&edge, other));
+                    let sums_large = priced.prices.is_large(&edge.link);
+                    let earlier = postponed.extract_if(.., |other| {
+                        is_same_way(&edge, other) && other.sums_large == sums_large
+                    });
                     let link =
                         Link { bytes: bytes_with(&edge, earlier), queued_bytes: 0, ..edge.link };
-                    postponed.push(Edge { link, cost: Cost::ZERO, ..edge });
+                    postponed.push(Edge { link, cost: Cost::ZERO, sums_large, ..edge });
                 }
                 // The calls' own time may be for their bytes, which must still be copied.
                 (entry.edges, entry.residual) = (edges.into(), entry.residual.only_at(End::High));
@@ -137,11 +140,22 @@ pub(super) fn edit(
                 let (action, mut edges) = (&actions[entry], Vec::new());
                 open.begin((entry, action), place.rank, nodes);
                 let mut pulls = Vec::new();
-                for mut edge in entry.edges.take() {
-                    let is_same = |other: &mut Edge| moves_data(other) && is_same_way(&edge, other);
-                    let others =
-                        postponed.extract_if(.., is_same).chain(edges.extract_if(.., is_same));
-                    let bytes = bytes_with(&edge, others);
+                let recorded = entry.edges.take();
+                for (at, &(mut edge)) in recorded.iter().enumerate() {
+                    let is_same = |other: &Edge| moves_data(other) && is_same_way(&edge, other);
+                    // A sender has edges for its large messages alone, so their bytes join a large one at both ends.
+                    let is_large = priced.prices.is_large(&edge.link);
+                    let joined =
+                        postponed.extract_if(.., |it| is_same(it) && (is_large || !it.sums_large));
+                    let bytes = if !edge.is_sent {
+                        bytes_with(&edge, joined.chain(edges.extract_if(.., |it| is_same(it))))
+                    } else if recorded[..at].iter().any(is_same) {
+                        bytes_with(&edge, joined)
+                    } else {
+                        // The bytes move from the peer's first receive on, which may be long before its last.
+                        let later = recorded[at + 1..].iter().copied().filter(is_same);
+                        bytes_with(&edge, joined.chain(later))
+                    };
                     edge.cost.add(priced.growth_ns(&edge.link, bytes));
                     let old_bytes = std::mem::replace(&mut edge.link.bytes, bytes);
                     let grown = (&edge, old_bytes, open.receive());

@@ -5,6 +5,7 @@ use ripplecast_tile::{GraphPlan, Parameter};
 use ripplecast_trace::words::counted;
 
 use super::editor::{Editor, Findings};
+use super::prices::doubts_on_node_fit;
 use crate::scenario::reshaping::{CallChange, Edits, Order};
 
 pub(super) fn of(
@@ -57,6 +58,13 @@ pub(super) fn of(
             counted(moved as u64, "rank"),
             counted(placed.nodes.len() as u64, "node")
         ));
+        if doubts_on_node_fit(recorded) {
+            notes.push(
+                "Bytes seem to move far slower on a node than between nodes, which may be an error of the fit. \
+                 The figure gives both the same bandwidth, and the range reaches to the fit."
+                    .to_owned(),
+            );
+        }
         if place.order == Some(Order::Best) {
             notes.push(
                 "The order is the one found to spend least time on messages between nodes. \

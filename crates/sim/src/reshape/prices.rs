@@ -22,6 +22,16 @@ const UNKNOWN_LATENCY_NS: [[i64; 2]; 2] = [[100, 1_000], [800, 50_000]];
 const UNKNOWN_PER_BYTE_FS: [[i64; 2]; 2] = [[20_000, 400_000], [20_000, 1_000_000]];
 /// Each end moves out by one part in so many, for what even the true costs leave in residuals.
 const MARGIN: i64 = 8;
+/// A fit that misses by more counts as missing by this, since the cost that it allows grows without bound.
+const MOST_MISSED_PERCENT: u32 = 75;
+
+/// Whether bytes were fitted as slower on a node than between nodes, and than on any usual network.
+/// A call that waits for messages on both paths does not show which of them took its time.
+pub(super) fn doubts_on_node_fit(plan: &GraphPlan) -> bool {
+    let Network { on_node, off_node, .. } = plan.network;
+    let fits = plan.evidence.iter().filter(|it| it.fitted && it.parameter == Parameter::PerByte);
+    fits.count() == 2 && on_node.per_byte_fs > off_node.per_byte_fs.max(UNKNOWN_PER_BYTE_FS[1][1])
+}
 
 #[derive(Debug)]
 pub(super) struct Prices {
@@ -30,6 +40,8 @@ pub(super) struct Prices {
     end: Option<End>,
     /// The networks that may have been recorded, with the fitted one.
     possible: Vec<Network>,
+    /// The likeliest network for an edge that changes its nodes, and those that are possible for it too.
+    moved: (Network, Vec<Network>),
     /// By path: whether the trace shows a send that waited for its receive.
     shows_handshake: [bool; 2],
     pub links: Option<Links>,
@@ -129,19 +141,39 @@ impl Prices {
         let shows = |off_node| {
             evidence(off_node, Parameter::EagerLimit).is_some_and(|it| it.doubt.is_none())
         };
+        let mut likeliest = plan.network;
+        if doubts_on_node_fit(plan) {
+            likeliest.on_node.per_byte_fs = likeliest.off_node.per_byte_fs;
+        }
+        // The fit follows the quicker transfers, so a path's usual one may be as slow as those that it misses.
+        let slowest = |it, fitted: i64| {
+            let missed = evidence(true, it).and_then(|it| it.error_percent).unwrap_or(0);
+            fitted.saturating_mul(100) / i64::from(100 - missed.min(MOST_MISSED_PERCENT))
+        };
+        let off_node = LogGps {
+            latency_ns: slowest(Parameter::Latency, likeliest.off_node.latency_ns),
+            per_byte_fs: slowest(Parameter::PerByte, likeliest.off_node.per_byte_fs),
+            ..likeliest.off_node
+        };
         Self {
             costs: plan.link_costs(),
             end,
+            moved: (likeliest, vec![likeliest, Network { off_node, ..likeliest }]),
             possible,
             shows_handshake: [false, true].map(shows),
             links: None,
         }
     }
 
+    /// Whether it is over the fitted eager limit.
+    pub fn is_large(&self, link: &Link) -> bool {
+        link.bytes > self.costs.path(link.off_node).eager_bytes
+    }
+
     /// Whether a library may move its data only while its rank is in MPI.
     pub fn may_need_its_rank(&self, link: &Link) -> bool {
         match link.kind {
-            LinkKind::Message => link.bytes > self.costs.path(link.off_node).eager_bytes,
+            LinkKind::Message => self.is_large(link),
             LinkKind::Rendezvous | LinkKind::Collective(_) => true,
             _ => false,
         }
@@ -191,10 +223,14 @@ impl Prices {
                 if is_growing && old.bytes <= limit { grown } else { *network }.anchored_ns(old);
             grown.anchored_ns(new) - old_ns
         };
-        let all = itertools::iproduct!(&self.possible, limits)
+        let (likeliest, more) = match old.bytes == new.bytes {
+            true => (&self.moved.0, &self.moved.1[..]),
+            false => (&self.costs.network, &[][..]),
+        };
+        let all = itertools::iproduct!(self.possible.iter().chain(more), limits)
             .map(|(network, limit)| change_ns(network, limit));
         match end {
-            None => change_ns(&self.costs.network, limits[0]),
+            None => change_ns(likeliest, limits[0]),
             Some(End::Low) => {
                 // What a slow call took beyond the fit may have been its old link's.
                 let open_ns =

@@ -75,6 +75,7 @@ impl Recorded {
             peer: RankId::NONE,
             is_sent: false,
             is_stand_in: false,
+            sums_large: false,
         }
     }
 
