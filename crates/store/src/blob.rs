@@ -7,6 +7,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use ripplecast_schedule::{Health, Link};
 use ripplecast_trace::{ChunkHash, ServerId};
 
+use crate::read::Wanted;
 use crate::record::{BATCH_BYTES, Group, Id, Key, Record, batches};
 use crate::store::persist;
 use crate::write::{Fence, SMALL_BYTES};
@@ -110,6 +111,14 @@ impl Store {
             ids.extend(pieces(&list).map(id));
         }
         Ok(ids)
+    }
+
+    /// For a blob that may never have been saved. It searches once, so it can miss one that is moving.
+    pub async fn look_for(&self, blob: &BlobRef) -> Option<Bytes> {
+        let ids = &[Id { key: Key::Blob, hash: blob.hash }];
+        let size_bytes = if blob.has_pieces() { 0 } else { blob.bytes as usize };
+        let mut found = self.search(Wanted { owner: blob.owner, ids, size_bytes }).await.ok()??;
+        if blob.has_pieces() { self.get(blob).await.ok() } else { found.pop() }
     }
 
     pub async fn get(&self, blob: &BlobRef) -> Result<Bytes, StoreError> {

@@ -188,11 +188,13 @@ impl State {
     }
 
     /// The same of a published run, whose cached states have mostly been stored since.
+    /// If none was, a replay asks for each earlier one in turn, so a miss must not wait.
     pub async fn load_published(&self, server: &Server) -> Option<Checkpoint> {
         match (self.load(server).await.ok()?, &self.rest) {
             (None, &Some(Rest::Cached(blob, _))) => {
-                let stored = Self { rest: Some(Rest::Stored(blob)), ..self.clone() };
-                stored.load(server).await.ok()?
+                let (bytes, times) = (server.store.look_for(&blob).await?, self.times.clone());
+                let decode = move || Some(record::decode::<Checkpoint>(&bytes).ok()?.later(&times));
+                server.compute(decode).await
             }
             (state, _) => state,
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ripplecast_net::memory::MemoryNetwork;
 use ripplecast_store::disk::{Disk, SimDisk};
-use ripplecast_store::{Owner, Sealing, Settings, Standing, Store, StoreError};
+use ripplecast_store::{BlobRef, Owner, Sealing, Settings, Standing, Store, StoreError};
 use ripplecast_trace::{ChunkHash, RankId, ServerId};
 
 use crate::history::{RANKS, chunk, single, whole};
@@ -390,6 +390,24 @@ fn a_crash_at_any_point_of_a_write_never_leaves_a_false_acknowledgement() {
             assert_eq!(found, Ok(expected), "seed {seed}");
         });
     }
+}
+
+#[test]
+fn a_look_for_a_blob_that_was_never_saved_does_not_wait_for_it() {
+    simulate(async {
+        let world = World::start(1, &[1, 2, 3, 4]).await;
+        for size in [1, (4 << 20) + 1] {
+            let bytes = Bytes::from(vec![7; size]);
+            let blob = BlobRef::of(Owner::Run(1), bytes.clone());
+            let begun = tokio::time::Instant::now();
+            assert_eq!(world.store(1).look_for(&blob).await, None);
+            assert!(begun.elapsed().as_millis() < 500, "simulated time");
+            world.store(2).put(blob.owner, bytes.clone()).await.unwrap();
+            for server in 1..=4 {
+                assert!(world.store(server).look_for(&blob).await == Some(bytes.clone()));
+            }
+        }
+    });
 }
 
 #[test]
