@@ -115,6 +115,8 @@ pub(super) async fn stamp(
     next: Next,
 ) -> Response {
     let mut response = next.run(request).await;
-    response.headers_mut().insert(VERSION_HEADER, server.control.catalogue().version.into());
+    // A reply that was passed on has the version of the server that made it.
+    let own = || server.control.catalogue().version.into();
+    response.headers_mut().entry(VERSION_HEADER).or_insert_with(own);
     response
 }
