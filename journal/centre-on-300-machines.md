@@ -21,3 +21,11 @@ So the leader's bytes are gone. The targets are missed all the same:
 - One worker stopped answering for a while. The largest server peaked at 3,068 MiB, and none was killed.
 
 [The order on a core](order-on-a-core.md) and [the cost of uploads](cost-of-uploads.md) follow these up.
+
+## With tallies, and an order on each core
+
+At commit `7fb0b72d`, 99% of slow ranks were named within 29 s and of hangs within 19, which meets both aims. [The manual](../docs/performance.md) has the waits.
+The leader's machine was 30.6% busy and sent 61 kB a second, and the median one 48%. Twelve what-ifs ran in those 73 s. The median server sent 3.5 MB a second, where it had sent 6.5.
+
+Beside the jobs, three kinds of what-if took 1.4 to 1.7 times their quiet medians, and a slower network 2.4 times. While the jobs ended and were built, one try took 3.6 times.
+One job of 65,536 ranks had a look with no answer yet, and the busiest client was 94% busy. Faults, twice the load and 2,048 hosts were tried only on [44](cost-of-uploads.md) and [60](watching-by-tallies.md) machines.

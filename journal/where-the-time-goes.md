@@ -124,3 +124,28 @@ So barriers are a third to a half of each, but the two passes' CPU time alone is
 ## With one chain of trials
 
 **The question.** Trials now keep their tallies and hand their ends straight on, `why` does less, changed graphs are edited once, and work has an order on each core. What does each cell take on 300 machines now, alone and beside the centre?
+
+[The manual](../docs/performance.md) has the tries. All were on one cluster, and the earlier engine did not run on it. Its first build read the ranks in 8% more CPU time than the cluster above.
+Every digest that both clusters made was the same, though the engine had changed. The limit of a run is one pass at 1.9 ns an event.
+
+| Command | Took | Limit | CPU s a core; on the busiest | Half | 90% | Last | Computing | Sending and stolen | Waiting, and for what | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `ocean`, jitter on one node | 0.33 | 0.05 | 0.07; 0.13 | 0.14 | 0.17 | 0.24 | 31% | 18% | 20% others, 19% inputs, 10% first task | Machines 16% slower |
+| Its `why` | 0.15 | 0.03 | One server, 0.11 | | | | 63% | 19% | 17% reads | |
+| `ocean`, jitter everywhere | 0.92 | 0.28 | 0.49; 0.64 | 0.56 | 0.63 | 0.84 | 70% | 14% | 9% others | Machines 16% slower |
+| `solver`, jitter everywhere | 1.09 | 0.3 | 0.70; 0.91 | 0.81 | 0.88 | 1.03 | 71% | 16% | 8% others | 17% more CPU time |
+| Its `why` | 0.44 | 0.03 | Three servers, 0.31 | | | | 77% | 3% | 9% its helpers | |
+| `coupled`, jitter everywhere | 5.80 | 0.45 | 1.54; 4.54 | 1.38 | 1.80 | 5.60 | 51% | 16% | 18% others | One server had 4.5 s of CPU time. Not traced |
+| `split`, jitter everywhere | 10.0 | 0.3 | 3.51; 6.26 | 6.66 | 7.03 | 9.95 | 36% | 15% | 42% the end of the slab before | Half as much CPU time again |
+| `ocean`, from the seal, first on its machines | 63.0 | 4.7 | 34.8; 45.3 | 53.5 | 56.7 | 59.2 | 30% | 45% | 10% others, 6% tasks | 16% more CPU time |
+| Its first `why` | 11.7 | | 2.99; 6.58 | 10.5 | 10.6 | 10.9 | 10% | 24% | 42% between stages | They waited too |
+
+The build's shares are of its matching, at `7fb0b72d`, which sent 138 GB of slices. At `215f0629` it took 50.5 s and 9.1, against 45 and 7 for 0.6.0 on the other cluster. So no gain of the build is shown.
+
+**What stands in the way,** worst first:
+
+1. **Sweeps.** `split` gained nothing: its slabs are swept in turn several times, and then simulated. Periodic noise on it, and on all of `coupled`, takes over 25 s. Near ranks and timetables for `coupled` are not built.
+2. **Changes of edges** take over 30 s. A drop stood at 100% of its simulation when it was cancelled, so its time is in a stage after that, which was not traced.
+3. **The build's bytes,** as before.
+4. **`coupled` has a tail:** nine tenths of its servers are done in a third of the time.
+5. **`ocean` and `solver` are within 1.5 to 2 times their CPU time** under jitter everywhere. What is left is the noise's cost for each event, and a `why` of 0.2 to 0.5 s on one server.
