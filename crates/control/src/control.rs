@@ -103,6 +103,7 @@ impl Control {
             losses: Mutex::default(),
             unreached_leader: Mutex::default(),
             leader_crowded: Mutex::default(),
+            standstill: Mutex::default(),
             unanswered: Mutex::default(),
             offered_copy: Default::default(),
             fetching: Arc::new(Instant::now().into()),

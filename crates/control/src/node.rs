@@ -57,6 +57,8 @@ pub(crate) struct Node {
     pub unreached_leader: Mutex<Option<Vote>>,
     /// When a leader last said that calls wait for its core.
     pub leader_crowded: Mutex<Option<Instant>>,
+    /// A leader that this voter has found slow, and until when its entries wait.
+    pub standstill: Mutex<Option<(Vote, Instant)>>,
     pub unanswered: Mutex<Unanswered>,
     pub offered_copy: tokio::sync::Mutex<Option<Offered>>,
     /// Held over a fetch of the catalogue. When the last one ended.

@@ -116,7 +116,9 @@ message!("raft.transfer", TransferLeaderRequest<Types>, TransferLeaderResponse<T
 pub(crate) fn register(node: &Arc<Node>) {
     super::ousting::register(node);
     node.handle(|node, Signed(from, request): Signed<AppendEntriesRequest<Types>>| async move {
-        node.wake_raft(from).await?.append_entries(request).await.ok().map(Appended::from)
+        let raft = node.wake_raft(from).await?;
+        super::ousting::wait_out_standstill(&node, request.vote).await;
+        raft.append_entries(request).await.ok().map(Appended::from)
     });
     node.handle(|node, Signed(from, Heartbeat(request)): Signed<Heartbeat>| async move {
         let raft = node.wake_raft(from).await?;

@@ -27,6 +27,9 @@ const SLOW_WRITE: Duration = Duration::from_millis(300);
 const CHECK_EVERY: Duration = Duration::from_millis(40);
 /// What a voter gets beyond that, to say so.
 const PROMPT_TRIP: Duration = Duration::from_millis(50);
+/// A voter that has found its leader slow takes no entry from it for this long. One that came between
+/// the poll and the ballot could put the heir's log behind, and leave no leader until the lease ends.
+const STANDSTILL: Duration = Duration::from_millis(100);
 /// A leader that takes no calls can still make its own, so its heartbeats say nothing of that.
 const CALL_EVERY: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -106,8 +109,10 @@ pub(super) fn register(node: &Arc<Node>) {
         let (echo, written) =
             tokio::join!(biased; echo, timeout(SLOW_TRIP, node.log.rewrite_vote()));
         let is_slow = echo.map_or(!is_leader_crowded(&node), |write_time| write_time > SLOW_WRITE);
-        (is_slow && written.is_ok() && metrics.borrow_watched().vote == vote)
-            .then(|| node.log.last_log_id())
+        (is_slow && written.is_ok() && metrics.borrow_watched().vote == vote).then(|| {
+            *node.standstill.lock() = Some((vote, Instant::now() + STANDSTILL));
+            node.log.last_log_id()
+        })
     });
     node.handle(|node, Unreached(vote)| async move {
         (*node.unreached_leader.lock() == Some(vote)).then(|| node.log.last_log_id())
@@ -117,6 +122,13 @@ pub(super) fn register(node: &Arc<Node>) {
         let request = TransferLeaderRequest::new(vote, node.contact.id, None);
         raft.handle_transfer_leader(request).await.ok();
     });
+}
+
+pub(super) async fn wait_out_standstill(node: &Node, leader: Vote) {
+    let standstill = || node.standstill.lock().filter(|it| it.0 == leader && it.1 > Instant::now());
+    while let Some((_, end)) = standstill() {
+        sleep_until(end).await;
+    }
 }
 
 fn is_leader_crowded(node: &Node) -> bool {
