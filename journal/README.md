@@ -45,6 +45,7 @@ Each page is one design decision: the problem, the options with their numbers, a
 - [Delay graphs and scouts: noise on `coupled` and `hotspot`](delay-graphs.md)
 - [Spare copies of what runs read](spare-tiles.md)
 - [Spare pages, and what else a billion events wait for](spare-pages.md)
+- [What-ifs of real traces take more CPU time than in 0.6.0](fd4-costs-more-than-in-0.6.0.md)
 
 ## Building the graph
 
