@@ -29,3 +29,7 @@ The leader's machine was 30.6% busy and sent 61 kB a second, and the median one 
 
 Beside the jobs, three kinds of what-if took 1.4 to 1.7 times their quiet medians, and a slower network 2.4 times. While the jobs ended and were built, one try took 3.6 times.
 One job of 65,536 ranks had a look with no answer yet, and the busiest client was 94% busy. Faults, twice the load and 2,048 hosts were tried only on [44](cost-of-uploads.md) and [60](watching-by-tallies.md) machines.
+
+## Faults, twice the load, and the widest job's end
+
+**The question.** These held on 44 and 60 machines, which have no relays and a sixth of the load. Do they hold on 300?

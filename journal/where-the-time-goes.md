@@ -149,3 +149,8 @@ The build's shares are of its matching, at `7fb0b72d`, which sent 138 GB of slic
 3. **The build's bytes,** as before.
 4. **`coupled` has a tail:** nine tenths of its servers are done in a third of the time.
 5. **`ocean` and `solver` are within 1.5 to 2 times their CPU time** under jitter everywhere. What is left is the noise's cost for each event, and a `why` of 0.2 to 0.5 s on one server.
+
+## The tails, changed graphs and faults
+
+**The question.** Which server holds `coupled` up, and with which calls? In which stage do a drop, an overlap, a merge and a placement spend their time?
+What does a machine that dies or pauses in mid-run add, and does any server pass its memory? One machine shows none of these at this size.
