@@ -192,6 +192,7 @@ Each page is one design decision: the problem, the options with their numbers, a
 - [Marks that were the judge's own errors](judge-errors.md)
 - [The answers on 5,000 fresh programs](five-thousand-programs.md)
 - [Auditing the promises on real processes](fault-audit.md)
+- [The audit of 0.7.0](audit-of-0.7.0.md)
 - [The store's seeds 1733 and 5048](store-seeds-that-failed.md)
 - [Limits that break no promise](limits-that-break-no-promise.md)
 - [Timing the engine against the release](timing-the-engine.md)
