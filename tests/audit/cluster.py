@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import random
+import shlex
 import shutil
 import signal
 import ssl
@@ -63,17 +64,18 @@ class Cluster:
     def __init__(
         self, binary, folder, size, *, tls=False, zones=None, threads=2, memory_mib=2048, watch=None
     ):
-        self.binary, self.folder, self.size, self.zones = binary, folder, size, zones
+        self.folder, self.size, self.zones = folder, size, zones
+        self.run_release(binary)
         self.watch, self.memory_mib = watch, memory_mib
         self.flags = ["--threads", str(threads), "--memory", f"{memory_mib}MiB"]
         self.ports = list(itertools.islice(PORTS, size))
         self.processes, self.paused = [None] * size, set()
         self.variables = [{} for _ in range(size)]
-        self.tls, self.token, self.version = None, None, 0
+        self.tls, self.ca, self.token, self.version = None, folder / "access/ca.pem", None, 0
         folder.mkdir(parents=True)
         if tls:
             sh(binary, "access", "setup", "--dir", folder / "access", "--hosts", "127.0.0.1")
-            self.tls = ssl.create_default_context(cafile=folder / "access/ca.pem")
+            self.tls = ssl.create_default_context(cafile=self.ca)
             self.token = (folder / "access/admin.token").read_text().strip()
             self.flags += ["--access", folder / "access"]
 
@@ -82,6 +84,10 @@ class Cluster:
 
     def __exit__(self, *_):
         self.kill(*range(self.size))
+
+    def run_release(self, binary):
+        """For commands from now on, and for each server from its next start."""
+        self.binary, self.server_binaries = binary, [binary] * self.size
 
     def disk(self, i):
         return self.folder / f"disk{i}"
@@ -99,10 +105,10 @@ class Cluster:
         path = self.folder / f"server{i}.log"
         return path.read_text(errors="replace") if path.exists() else ""
 
-    def start(self, i, flags=None, **options):
+    def start(self, i, **options):
         contacts = ",".join(self.address(j) for j in range(min(self.size, 8)) if j != i)
-        command = [self.binary, "serve", "--data", self.data(i), "--listen", self.address(i)]
-        command += ["--machine", f"m{i:02}", *self.flags, *(flags or ["--join", contacts])]
+        command = [self.server_binaries[i], "serve", "--data", self.data(i), "--join", contacts]
+        command += ["--listen", self.address(i), "--machine", f"m{i:02}", *self.flags]
         if self.zones:
             command += ["--zone", self.zones[i]]
         self.disk(i).mkdir(exist_ok=True)
@@ -134,14 +140,6 @@ class Cluster:
             self.start(i)
         reply = self.init(servers)
         assert reply.ok and self.healthy(90), (reply, self.status())
-
-    def found_as_earlier_release(self, servers):
-        """Up to 0.4.0 there was no need of `cluster init`."""
-        self.start(servers[0], ["--new-cluster"])
-        self.ready(servers[0])
-        for i in servers[1:]:
-            self.start(i)
-        assert self.healthy(90), self.status()
 
     def up(self, i):
         process = self.processes[i]
@@ -182,11 +180,10 @@ class Cluster:
             headers["Ripplecast-Version"] = str(self.version if version is True else version)
         if isinstance(body, dict):
             data, headers["Content-Type"] = json.dumps(body).encode(), "application/json"
-        place = ("127.0.0.1", self.ports[i])
         if self.tls:
-            link = http.client.HTTPSConnection(*place, timeout=timeout, context=self.tls)
+            link = http.client.HTTPSConnection(self.address(i), timeout=timeout, context=self.tls)
         else:
-            link = http.client.HTTPConnection(*place, timeout=timeout)
+            link = http.client.HTTPConnection(self.address(i), timeout=timeout)
         try:
             link.request(method, path, data, headers)
             got = link.getresponse()
@@ -218,11 +215,15 @@ class Cluster:
         env = {**os.environ, "RIPPLECAST_URL": urls, "RIPPLECAST_HOME": self.folder / "home"}
         env.pop("RIPPLECAST_TOKEN", None)
         if self.tls:
-            env.update(RIPPLECAST_TOKEN=self.token, RIPPLECAST_CA=self.folder / "access/ca.pem")
-        command = [self.binary, *words.split(), "--json"]
+            env.update(RIPPLECAST_TOKEN=self.token, RIPPLECAST_CA=self.ca)
+        command = [self.binary, *shlex.split(words), "--json"]
         try:
             done = subprocess.run(command, env=env, input=b"", capture_output=True, timeout=timeout)
-            reply = Reply(done.returncode or 200, done.stdout or done.stderr, start, servers)
+            printed = done.stdout or done.stderr
+            if words.startswith("watch") and done.stdout:
+                # It prints one object a line.
+                printed = done.stdout[done.stdout.rfind(b"\n{") + 1 :]
+            reply = Reply(done.returncode or 200, printed, start, servers)
         except subprocess.TimeoutExpired:
             reply = Reply(0, b"timed out", start, servers)
         if self.watch:

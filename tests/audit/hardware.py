@@ -65,8 +65,8 @@ class FragileCluster(Cluster):
                 self.variables[i].update(LD_PRELOAD=library, KNOBS=file.name)
         self.set_firewall()
 
-    def start(self, i, flags=None):
-        super().start(i, flags, group=FIRST_GROUP + i)
+    def start(self, i):
+        super().start(i, group=FIRST_GROUP + i)
 
     def mount(self, i):
         sh("mount", "-o", "loop,discard", self.images / str(i), self.disk(i))

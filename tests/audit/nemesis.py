@@ -72,7 +72,8 @@ class Nemesis:
             for kind in drawn:
                 self.inflict(kind, i)
                 if lasting:
-                    self.endure(kind, i)
+                    hit = self.victims(kind, i)
+                    endure(t, kind, i, [j for j in self.cluster.running() if j not in hit])
                 time.sleep(dice.choice([0, 0.3, 1.5]))
                 if dice.random() >= 0.2 or i not in self.members:
                     i = dice.choice(self.members)
@@ -363,37 +364,37 @@ class Nemesis:
         for fault in self.trial.faults:
             fault.end = min(fault.end, now())
 
-    def endure(self, kind, i):
-        """While the fault stays, the other servers must do every kind of work."""
-        c, number = self.cluster, len(self.trial.faults)
-        sound = [j for j in c.running() if j not in self.victims(kind, i)]
-        chunks = batch(chunk(rank, 9_000_000 + number, b"x") for rank in range(0, 1024, 16))
 
-        def call(*words):
-            return c.call(*words, servers=sound, patience=60, timeout=8).ok
+def endure(t, kind, i, sound):
+    """While the fault stays, the other servers must do every kind of work."""
+    c, number = t.cluster, len(t.faults)
+    chunks = batch(chunk(rank, 9_000_000 + number, b"x") for rank in range(0, 1024, 16))
 
-        def cli(*commands):
-            return all(c.cli(words, sound, 60).ok for words in commands)
+    def call(*words):
+        return c.call(*words, servers=sound, patience=60, timeout=8).ok
 
-        jobs = {
-            "read": (call, "GET", "/v1/traces/ocean"),
-            "upload": (call, "POST", f"/v1/uploads/{self.trial.open_traces[0]}/chunks", chunks),
-            "run": (cli, "run uncut --jitter share=1% --fresh"),
-            "question": (cli, f"waits ring --steps {number % 20}..29 --ranks {number}.."),
-            "import": (cli, f"{INPUTS['ocean']} --name endure{number}", f"delete endure{number}"),
-        }
-        promises = "Z2" if kind in ZONES else "M1 M3 M4 M5"
+    def cli(*commands):
+        return all(c.cli(words, sound, 60).ok for words in commands)
 
-        def twice(name):
-            for _ in range(2):
-                start, (how, *words) = now(), jobs[name]
-                is_done = how(*words)
-                timed(f"{name}, in a lasting fault", start)
-                if not expect(
-                    promises, is_done, f"no {name} within 60 s of: {kind}", i, c.status(sound)
-                ):
-                    return
-                time.sleep(2.5)
+    jobs = {
+        "read": (call, "GET", "/v1/traces/ocean"),
+        "upload": (call, "POST", f"/v1/uploads/{t.open_traces[0]}/chunks", chunks),
+        "run": (cli, "run uncut --jitter share=1% --fresh"),
+        "question": (cli, f"waits ring --steps {number % 20}..29 --ranks {number}.."),
+        "import": (cli, f"{INPUTS['ocean']} --name endure{number}", f"delete endure{number}"),
+    }
+    promises = "Z2" if kind in ZONES else "M1 M3 M4 M5"
 
-        say("enduring", kind, "on", i)
-        pmap(twice, jobs)
+    def twice(name):
+        for _ in range(2):
+            start, (how, *words) = now(), jobs[name]
+            is_done = how(*words)
+            timed(f"{name}, in a lasting fault", start)
+            if not expect(
+                promises, is_done, f"no {name} within 60 s of: {kind}", i, c.status(sound)
+            ):
+                return
+            time.sleep(2.5)
+
+    say("enduring", kind, "on", i)
+    pmap(twice, jobs)

@@ -1,12 +1,15 @@
 """The inputs, and what a cluster with no faults and no other load answers about them."""
 
+import json
 import re
 import shutil
 import signal
 from dataclasses import dataclass, field
+from pathlib import Path
 
 from cluster import Cluster
-from tools import digest, pmap, until
+from history import expect
+from tools import digest, pmap, sh, until
 from wire import batch, capture, is_chunk, key_of
 
 STALL = "--stall rank=7,step=3,for=300ms"
@@ -19,6 +22,11 @@ INPUTS = {
     "ring": f"generate ring --ranks 8192 --steps 30 {STALL}",
     "hotspot": f"generate hotspot --ranks 300 --steps 16 {STALL}",
 }
+# Work for each server of a large cluster.
+WIDE = "wide"
+COMMANDS = {**INPUTS, WIDE: f"generate ocean --ranks 16384 --steps 60 {STALL}"}
+# A recording of uneven.c, which has the samples that `profile` needs.
+SAMPLED = "sampled"
 CAPTURED = ["ocean", "ocean2", "solver", "coupled", "hotspot"]
 # Running jobs. The long one's builds and runs go on from those of its last snapshot.
 JOBS = {
@@ -26,6 +34,9 @@ JOBS = {
     "long-job": f"generate ocean --ranks 1024 --steps 420 --pace-last 1s {STALL} "
     "--stall rank=9,step=350,for=1s",
 }
+# The steps, and in them the ranks, of those stalls.
+STALLS = {3: 7, 350: 9}
+FAULTS = ("hang", "stall", "recurring", "slow", "slowdown")
 JITTER = {"jitter": "share=2%", "seed": 7}
 SWEEP = {"setting": "jitter.share", "values": ["0.1%", "2%"]}
 SCENARIOS = {
@@ -41,7 +52,14 @@ SCENARIOS = {
     "balance": {"balance": "step=2..5", "slow_compute": "rank=2,by=30%"},
     "mend": {"mend": "of=delays,rank=7"},
 }
-REQUESTS = {name: {"scenario": it} for name, it in SCENARIOS.items()}
+OTHER_PROGRAMS = {
+    "overlap": {"overlap": "region=halo,share=80%"},
+    "drop": {"drop": "call=allreduce,keep=2"},
+    "merge": {"merge": "region=halo,every=2"},
+    "place": {"place": "order=cyclic", **JITTER},
+    "best place": {"place": "order=best"},
+}
+REQUESTS = {name: {"scenario": it} for name, it in {**SCENARIOS, **OTHER_PROGRAMS}.items()}
 REQUESTS["no stall"] = {"remove_stalls": [{"step": 3}]}
 RECORDED = "as recorded"
 FEW = [RECORDED, "jitter", "slow calls", "mend"]
@@ -50,6 +68,7 @@ EXPORTS = [
     CSV,
     "export?format=parquet&steps=2&ranks=0..9",
     "export?format=perfetto&steps=3&ranks=6..8",
+    "export?format=hostfile",
 ]
 QUESTIONS = [
     "steps",
@@ -69,6 +88,36 @@ QUESTIONS = [
     "timelines?ranks=0,1,5&from_ns=0&to_ns=90000000",
 ]
 RESTEP = {"steps": {"count": 10}}
+
+
+def check_stall(kind, question, it):
+    """Compares an answer about a generated job, as recorded, with its planted stall."""
+    if kind == SAMPLED or kind.endswith("-restep") or re.search(r"job-\d", kind):
+        return
+    if question == "why?step=3":
+        origin = it["origin"] or {}
+        # The excess is over the rank's peers, whose work differs a little from its own.
+        is_right = origin.get("rank") == 7 and abs(origin["excess_ns"] - 300e6) < 30e6
+        expect("K1", is_right, "why misses the generator's stall", kind, origin)
+    elif question == "diagnose":
+        found = {(f["first_step"], *f["ranks"]) for f in it["findings"] if f["kind"] in FAULTS}
+        wanted = set(STALLS.items()) if kind == "long-job" else {(3, 7)}
+        expect("K1", found == wanted, "diagnose misses the generator's stall", kind, found)
+
+
+def record(binary, folder):
+    """The header and items of a real MPI job."""
+    sh("mpicc", "-g", Path(__file__).with_name("uneven.c"), "-o", folder / "uneven")
+    launch = ["mpirun", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "-n", "8"]
+    flags = ["--name", SAMPLED, "--offline", "--spool", folder / "spool"]
+    sh(binary, "record", *flags, "--", *launch, folder / "uneven")
+    return capture(binary, f"import {folder}/spool")
+
+
+def advice(it):
+    """Without the names of its runs."""
+    tried = json.dumps([it["answer"], it["advice"], it["not_paying"], it["notes"]])
+    return digest(re.sub(r"run-\d+", "", tried))
 
 
 def essence(question, r):
@@ -118,6 +167,7 @@ class Reference:
     steps: dict = field(default_factory=dict)
     whole_export: str = ""
     tolerances: dict = field(default_factory=dict)
+    advice: dict = field(default_factory=dict)
     # Of "ocean2" against "ocean", by the latter's state.
     diffs: dict = field(default_factory=dict)
     # By kind and request.
@@ -154,18 +204,22 @@ def make(binary, earlier, folder):
                 run = c.run(kind, **REQUESTS[request], partitions=1, fresh=True)
             if run.get("state") != "published":
                 # Model costs may miss a trace, and other steps may have the stall.
-                assert request in ("model", "no stall") and "invalid" in str(run), (
-                    kind,
-                    request,
-                    run,
-                )
+                # A job may have no such calls, or deadlock if they are merged.
+                may_fail = request in ("model", "no stall", *OTHER_PROGRAMS)
+                assert may_fail and "invalid" in str(run), (kind, request, run)
                 return
-            got = {q: c.call("GET", f"/v1/runs/{run['run']}/{q}") for q in QUESTIONS + EXPORTS}
+            questions = QUESTIONS + EXPORTS + ["profile", "profile?steps=2..9"] * (kind == SAMPLED)
+            got = {q: c.call("GET", f"/v1/runs/{run['run']}/{q}") for q in questions}
             assert all(r.ok or r.status == 400 for r in got.values()), got
             truth.outcomes[kind, request] = outcome(run)
             truth.answers[kind, request] = {q: essence(q, r) for q, r in got.items() if r.ok}
             if request == RECORDED:
                 truth.steps[kind] = step_times(got["steps"].json)
+                for question, r in got.items():
+                    check_stall(kind, question, r.json)
+            if (kind, request) == (SAMPLED, RECORDED):
+                first = got["profile"].json["functions"][0]["function"]
+                expect("K5", first == "heavy", "profile misses the planted function", first)
 
         def learn(kind, requests):
             assert c.wait(f"/v1/traces/{kind}", 900)["state"] == "ready"
@@ -178,11 +232,11 @@ def make(binary, earlier, folder):
                 assert c.call("POST", f"/v1/uploads/{trace}/chunks", body).ok
 
         if earlier:
-            c.found_as_earlier_release([0, 1])
+            c.found([0, 1])
             for kind, words in INPUTS.items():
                 must(f"{words} --name earlier-{kind}")
             c.kill(0, 1, how=signal.SIGTERM)
-            c.binary = binary
+            c.run_release(binary)
             pmap(c.start, [0, 1])
             for kind in INPUTS:
                 must(f"wait earlier-{kind}")
@@ -194,6 +248,15 @@ def make(binary, earlier, folder):
         for kind, words in INPUTS.items():
             must(f"{words} --name {kind}")
             learn(kind, [RECORDED, *REQUESTS])
+        assert {request for _, request in truth.outcomes} >= set(REQUESTS)
+        must(f"{COMMANDS[WIDE]} --name {WIDE}")
+        learn(WIDE, [*FEW, "network", "drop"])
+        must(f"delete {WIDE}")
+        truth.uploads[SAMPLED] = record(binary, folder)
+        upload(SAMPLED, SAMPLED, truth.uploads[SAMPLED][1:])
+        learn(SAMPLED, [RECORDED, "jitter", "slow calls", "drop"])
+        for kind in [*INPUTS, SAMPLED]:
+            truth.advice[kind] = advice(c.cli(f"advise {kind}", timeout=900).json)
         for kind in ("ocean", "ocean2"):
             c.call("POST", f"/v1/traces/{kind}/restep", {"name": f"{kind}-restep", **RESTEP})
             learn(f"{kind}-restep", [RECORDED, *REQUESTS])

@@ -50,7 +50,7 @@ def main():
     parser.add_argument("binary", type=Path)
     parser.add_argument("folder", type=Path, help="gets a folder for each scene, which is emptied")
     parser.add_argument("scenes", nargs="*", help=f"by default all of: {' '.join(SCENES)}")
-    parser.add_argument("--earlier", type=Path, help="the binary of 0.4.0, for the scene `upgrade`")
+    parser.add_argument("--earlier", type=Path, help="the last release's binary, for upgrades")
     parser.add_argument("--seed", type=int, default=0, help="of the first scene's faults")
     parser.add_argument("--seconds", type=int, default=150, help="of faults in each scene")
     parser.add_argument("--jobs", type=int, default=1, help="scenes at once")
@@ -59,8 +59,8 @@ def main():
     scenes = asked.scenes or list(SCENES)
     if unknown := set(scenes) - set(SCENES):
         parser.error(f"there is no scene {' '.join(unknown)}")
-    if "upgrade" in scenes and not asked.earlier:
-        parser.error("the scene `upgrade` needs --earlier")
+    if {"upgrade", "handover"} & set(scenes) and not asked.earlier:
+        parser.error("the scenes `upgrade` and `handover` need --earlier")
     results = []
     if not asked.same_reference:
         results.append(play(asked, "reference", 0))

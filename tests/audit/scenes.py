@@ -3,6 +3,7 @@
 import json
 import os
 import pickle
+import random
 import re
 import resource
 import shutil
@@ -17,7 +18,7 @@ import history
 import nemesis as faults
 import reference
 import upgrades
-from clients import access, admin, chunks, expiry, jobs, runs, traces
+from clients import access, admin, chunks, expiry, jobs, planted, runs, traces
 from crowd import fill_queue, share_slots
 from hardware import FragileCluster
 from history import expect
@@ -34,12 +35,9 @@ def stage(options, servers, earlier=None, zones=None):
     binary, folder = earlier or options.binary, options.folder / "cluster"
     with FragileCluster(binary, folder, servers + 1, tls=True, zones=zones) as c:
         t = Trial(c, list(range(servers)), truth, options.folder)
-        if earlier:
-            c.found_as_earlier_release(t.members)
-        else:
-            c.watch = history.watch
-            c.found(t.members)
-            t.open_ledger()
+        c.watch = history.watch
+        c.found(t.members)
+        t.open_ledger()
         nemesis = Nemesis(t, options.seed)
         yield t, nemesis
         finish(t, nemesis)
@@ -97,14 +95,15 @@ def start_clients(t):
     t.repeat(traces.import_and_resend, 1)
     t.repeat(traces.reuse_names, 0.5)
     t.repeat(traces.race_a_partial_seal, 2)
+    t.repeat(traces.advise_and_profile, 3)
+    t.repeat(planted.check, 3)
+    t.repeat(jobs.be_alerted, 3)
 
 
 def finish(t, nemesis):
     """Cuts all power and wipes a disk or a zone. Then reads everything back, and deletes it."""
     c, dice = t.cluster, nemesis.dice
-    t.stop.set()
-    t.rest()
-    assert until(lambda: not t.busy, 150), t.busy
+    t.stop_clients()
     chunks.check_copies(t)
     admin.back_up_twice(t)
     nemesis.inflict("power all", 0)
@@ -112,6 +111,18 @@ def finish(t, nemesis):
     nemesis.inflict("wipe zone" if c.zones else "wipe", dice.choice(t.members))
     nemesis.mend()
     c.healthy(60)
+    read_back_and_delete(t, dice)
+
+    def files():
+        stores = [os.walk(c.data(i) / "store") for i in t.members]
+        names = [name for store in stores for _, _, names in store for name in names]
+        return [name for name in names if name.endswith((".pack", ".cache"))]
+
+    expect("S12", until(lambda: not files(), 60, 0.5), "deleting everything leaves files", files())
+    say("finished")
+
+
+def read_back_and_delete(t, dice=random):
     pmap(lambda key: chunks.read_back(t, key, is_final=True), t.ledger, 12)
     listed = {it["run"] for it in t.call("GET", "/v1/runs").json["runs"]}
     for run in t.runs:
@@ -136,14 +147,6 @@ def finish(t, nemesis):
         expiry.check_summary(t, name, get, "E1 M2")
     for it in get("/v1/traces").json["traces"]:
         t.delete(Trace(it["trace"], id=it["id"]))
-
-    def files():
-        stores = [os.walk(c.data(i) / "store") for i in t.members]
-        names = [name for store in stores for _, _, names in store for name in names]
-        return [name for name in names if name.endswith((".pack", ".cache"))]
-
-    expect("S12", until(lambda: not files(), 60, 0.5), "deleting everything leaves files", files())
-    say("finished")
 
 
 def any_faults(options, servers=5):
@@ -196,14 +199,16 @@ def rolling_upgrade(options):
     with stage(options, 5) as (t, nemesis):
         load(t)
         start_clients(t)
-        t.repeat(upgrades.never_fail, 0.1)
+        wanted = [t.truth.reports["ocean"]], [t.truth.outcomes["ocean", "jitter"]]
+        t.repeat(upgrades.never_fail, 0.1, *wanted)
         upgrades.roll(t, nemesis, options.seconds)
 
 
 def upgrade(options):
     with stage(options, 5, options.earlier) as (t, nemesis):
         earlier = upgrades.EarlierRelease(t)
-        t.cluster.binary, t.cluster.watch = options.binary, history.watch
+        earlier.lose_power(t)
+        t.cluster.run_release(options.binary)
         nemesis.mend()
         for kind in reference.INPUTS:
             spawn(t.work, earlier.rebuilt, kind)
@@ -214,6 +219,14 @@ def upgrade(options):
         nemesis.rage(faults.ALL, options.seconds - 30)
         t.rest()
         earlier.check_all(t)
+
+
+def handover(options):
+    with stage(options, 5, options.earlier) as (t, nemesis):
+        upgrades.hand_over(t, options.binary, lambda: upgrades.replace_all(t, nemesis))
+        load(t)
+        start_clients(t)
+        nemesis.rage(faults.ALL, options.seconds // 3)
 
 
 def false_replies(options):
@@ -267,15 +280,20 @@ SCENES = {
     "expiry": expiring_traces,
     "queue": full_queue,
     "lies": false_replies,
+    "handover": handover,
 }
+
+
+def allow_open_files():
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
 def main():
     options = SimpleNamespace(**json.loads(sys.argv[1]))
     folder = options.folder = Path(options.folder)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    allow_open_files()
     sh("ip", "link", "set", "lo", "up")
     history.guarded({**SCENES, "reference": make_reference}[folder.name], options)
     for log in folder.glob("*/server*.log"):

@@ -8,7 +8,17 @@ from dataclasses import dataclass, field
 
 from cluster import PLAIN_HEADER
 from history import count, expect, gist, guarded, timed
-from reference import EXPORTS, RECORDED, batches, essence, outcome, report, step_times
+from reference import (
+    EXPORTS,
+    OTHER_PROGRAMS,
+    RECORDED,
+    batches,
+    check_stall,
+    essence,
+    outcome,
+    report,
+    step_times,
+)
 from tools import NEVER, digest, now, pmap, spawn, until
 
 LEDGER_RANKS = 1024
@@ -36,6 +46,7 @@ class Run:
     # The body and token that made it.
     submit: tuple = field(default=(), repr=False)
     attempt: int = 0
+    permanent_id: str = ""
     published: float = NEVER
     failed: float = NEVER
     cancelling: float = NEVER
@@ -82,10 +93,12 @@ class Trial:
     def repeat(self, client, pause_s, *args):
         """Runs a client again and again. For 5 s in 20, all are four times as eager."""
 
+        stop = self.stop
+
         def loop():
             while True:
                 rate = 1.8 if now() % 20 < 5 else 0.42
-                if self.stop.wait(pause_s * random.expovariate(rate)):
+                if stop.wait(pause_s * random.expovariate(rate)):
                     return
                 self.work(client, *args)
 
@@ -132,6 +145,11 @@ class Trial:
     def was_full(self, r):
         return any("full" in kind for kind in self.during(r.first_start - 8, r.end))
 
+    def excuses(self, r):
+        """Whether a fault accounts for the failure of a command."""
+        kind = (r.json.get("error") or {}).get("kind")
+        return {"full": self.was_full(r), "unavailable": self.during(r.start, r.end)}.get(kind)
+
     def has_all_copies(self):
         return until(lambda: self.cluster.status().get("under_replicated") == 0, 150, 0.3)
 
@@ -153,6 +171,11 @@ class Trial:
             waiting(),
             c.status().get("queue"),
         )
+
+    def stop_clients(self):
+        self.stop.set()
+        self.rest()
+        assert until(lambda: not self.busy, 150), self.busy
 
     def new_trace(self, name, kind):
         self.traces[name].append(trace := Trace(name, kind))
@@ -231,9 +254,12 @@ class Trial:
         if it["state"] == "published":
             run.published, run.attempt = min(run.published, r.end), run.attempt or it["attempt"]
             is_same = outcome(it) == self.truth.outcomes[run.trace.kind, run.request]
-            expect("B2 B3 D1 D2 R1 R2 R4", is_same, "a run differs from the reference", run, it, r)
+            promises = "B2 B3 D1 D2 R1 R2 R4" + " X1" * (run.request in OTHER_PROGRAMS)
+            expect(promises, is_same, "a run differs from the reference", run, it, r)
             expect("Q3 R7", run.cancelled == NEVER, "a cancelled run was published", run, r)
             expect("R1 Q1", run.attempt == it["attempt"], "a published run changed", run, r)
+            run.permanent_id = run.permanent_id or it["permanent_id"]
+            expect("R11", run.permanent_id == it["permanent_id"], "a permanent id changed", run, r)
         elif it["state"] == "cancelled":
             was_asked = run.cancelling < NEVER and run.published == NEVER
             expect("Q3 R7", was_asked, "a run is cancelled unasked, or once published", run, r)
@@ -286,6 +312,8 @@ class Trial:
         expect("Q2", run.cancelled == NEVER, "a cancelled run answers", run, r)
         is_same = essence(question, r) == self.truth.answers[run.trace.kind, run.request][question]
         promises = "B4 H1 Q1 Q4 Q5 M7" + " Q6" * (question in EXPORTS)
+        promises += " Q10" * (question in ("diagnose", "stalls"))
+        promises += " X1" * (run.request in OTHER_PROGRAMS) + " X5" * question.startswith("profile")
         if not expect(
             promises, is_same, "an answer differs: " + question.split("?")[0], run, question, r
         ):
@@ -293,3 +321,5 @@ class Trial:
         if question not in EXPORTS:
             names = r.json["run"], r.json["trace"]
             expect("Q1", names == (run.id, run.trace.name), "an answer names another run", run, r)
+            if run.request == RECORDED:
+                check_stall(run.trace.kind, question, r.json)

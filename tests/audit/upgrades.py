@@ -3,23 +3,26 @@
 import os
 import random
 import signal
+import threading
 import time
 
-from clients import chunks, runs
+from clients import access, chunks, jobs, planted, runs, traces
 from history import count, expect, record
 from reference import CSV, FEW, INPUTS, RECORDED, REQUESTS, outcome, report, step_times
 from tools import now, pmap, spawn, unique, until
 from trial import LEDGER_RANKS
 
+JITTER_FLAGS = "--jitter share=2% --seed 7"
 SUMMARY = ("run", "state", "digest", "total_ns", "step_times", "events")
 
 
 class EarlierRelease:
-    """Works under the earlier release, and cuts the power amid uploads and with runs queued."""
+    """Makes traces and runs under the earlier release, and checks them later."""
 
     def __init__(self, t):
         c = self.cluster = t.cluster
         self.token, self.runs = t.new_token("earlier"), []
+        self.release = t.call("GET", "/v1/cluster").json["release"]
         for kind, words in INPUTS.items():
             name = f"earlier-{kind}"
             assert c.cli(f"{words} --name {name}").ok
@@ -32,7 +35,11 @@ class EarlierRelease:
                 rows = t.call("GET", f"/v1/runs/{run['run']}/{CSV}", timeout=120)
                 assert rows.ok, rows
                 self.runs.append((run, request, t.steps(run["run"]), rows.body))
-        t.open_ledger()
+        self.submits = []
+
+    def lose_power(self, t):
+        """Amid uploads, and with runs queued."""
+        c = self.cluster
 
         def upload():
             for number in range(8_000_000, 9_000_000):
@@ -97,8 +104,55 @@ class EarlierRelease:
                 expect("O3 D1", is_right, "a run that was queued at the upgrade differs", it)
 
 
+def hand_over(t, binary, replace_servers):
+    """Loads a cluster of the earlier release while `replace_servers` runs. No call may fail."""
+    earlier = EarlierRelease(t)
+    # The manual has users get the new command first.
+    t.cluster.binary = binary
+    reports, outcomes = [t.truth.reports["ocean"]], [t.truth.outcomes["ocean", "jitter"]]
+    reports.append(report(t.cli(f"{INPUTS['ocean']} --name before").json))
+    outcomes.append(outcome(t.cli(f"run before {JITTER_FLAGS}").json))
+    for writer in range(4, 8):
+        t.repeat(chunks.upload, 0.04, writer, [])
+    for _ in range(2):
+        t.repeat(never_fail, 0.1, reports, outcomes)
+        t.repeat(planted.check, 0.1, False)
+        t.repeat(earlier.check_run, 0.5)
+    t.repeat(traces.churn, 0.1, [], {})
+    t.repeat(traces.call_late, 1)
+    t.repeat(access.make_and_revoke, 0.5)
+    t.repeat(jobs.be_alerted, 1)
+    replace_servers()
+    t.stop_clients()
+    t.stop = threading.Event()
+    check_release(t, {earlier.release})
+    pmap(lambda kind: earlier.rebuilt(t, kind), INPUTS)
+    earlier.check_all(t)
+
+
+def replace_all(t, nemesis):
+    """Tries the new binary on one server and goes back, and then gives it to all in turn."""
+    c, order = t.cluster, nemesis.dice.sample(t.members, len(t.members))
+    for i, binary in [(order[-1], c.binary), (order[-1], c.server_binaries[0])] + [
+        (i, c.binary) for i in order
+    ]:
+        time.sleep(8)
+        c.server_binaries[i] = binary
+        replace(t, nemesis, i, 0)
+    c.run_release(c.binary)
+    time.sleep(20)
+
+
+def check_release(t, earlier_releases):
+    status = t.call("GET", "/v1/cluster").json
+    found = {it["release"] for it in status["servers"] if it["alive"]}
+    is_done = len(found) == 1 and not found & earlier_releases
+    expect("O13", is_done, "servers are not all upgraded", found)
+    earlier_releases.update(found)
+
+
 def replace(t, nemesis, i, releases_later):
-    """Restarts a server as the manual says, with this code under a later release's number."""
+    """Restarts a server as the manual says. It may pose as a later release."""
     record(upgrade=i, releases_later=releases_later)
     count("servers upgraded")
     nemesis.kill(i, how=signal.SIGTERM)
@@ -108,19 +162,19 @@ def replace(t, nemesis, i, releases_later):
     expect("O13", is_healthy, "an upgraded server does not get healthy", i, t.cluster.status())
 
 
-def never_fail(t):
-    """Commands of a user who knows nothing of the upgrade."""
+def never_fail(t, reports, outcomes):
+    """Commands of a user who knows nothing of the upgrade. Each release may answer its own way."""
     name = unique("rolling-")
     for words, summary, wanted in [
-        (f"{INPUTS['ocean']} --name {name}", report, t.truth.reports["ocean"]),
-        (f"run {name} --jitter share=2% --seed 7", outcome, t.truth.outcomes["ocean", "jitter"]),
-        (f"why {name} --step 3", lambda it: it["origin"]["rank"], 7),
-        (f"delete {name}", bool, True),
+        (f"{INPUTS['ocean']} --name {name}", report, reports),
+        (f"run {name} {JITTER_FLAGS}", outcome, outcomes),
+        (f"why {name} --step 3", lambda it: it["origin"]["rank"], [7]),
+        (f"delete {name}", bool, [True]),
     ]:
         r = t.cli(words)
         if not r.ok and t.faults:
             return
-        expect("O13", r.ok and summary(r.json) == wanted, "a command fails in an upgrade", words, r)
+        expect("O13", r.ok and summary(r.json) in wanted, "a command fails in an upgrade", words, r)
 
 
 def roll(t, nemesis, seconds):
@@ -128,23 +182,14 @@ def roll(t, nemesis, seconds):
     start, order = now(), nemesis.dice.sample(t.members, len(t.members))
     releases = {t.call("GET", "/v1/cluster").json["release"]}
 
-    def check_release():
-        found = {
-            it["release"] for it in t.call("GET", "/v1/cluster").json["servers"] if it["alive"]
-        }
-        expect(
-            "O13", len(found) == 1 and not found & releases, "servers are not all upgraded", found
-        )
-        releases.update(found)
-
     for i, releases_later in [(order[-1], 1), (order[-1], 0)] + [(i, 1) for i in order]:
         replace(t, nemesis, i, releases_later)
         time.sleep(5)
     t.rest()
-    check_release()
+    check_release(t, releases)
     each_s = max(5, (start + seconds - now()) / len(order))
     for i in order:
         replace(t, nemesis, i, 2)
         nemesis.rage(["kill", "pause", "cut", "power", "wipe", "no cache", "power all"], each_s)
     t.rest()
-    check_release()
+    check_release(t, releases)

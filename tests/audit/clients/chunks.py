@@ -85,11 +85,15 @@ def upload(t, writer, mine):
         read_back(t, key)
 
 
+def some_saved(t):
+    saved = [(key, data) for key, entry in t.ledger.items() for data in entry.saved]
+    return saved[:: len(saved) // 150 + 1]
+
+
 def check_copies(t):
     """Looks on the disks for some chunks' bytes, and sends them again. No fault may be left."""
     c = t.cluster
-    saved = [(key, data) for key, entry in t.ledger.items() for data in entry.saved]
-    sample, places = saved[:: len(saved) // 150 + 1], defaultdict(set)
+    sample, places = some_saved(t), defaultdict(set)
     if expect("S7", t.has_all_copies(), "copies are not made again", c.status()):
         for i in t.members:
             for path in (c.data(i) / "store/packs").glob("trace-*"):
@@ -108,6 +112,10 @@ def check_copies(t):
                 key,
                 places[key],
             )
+    repeat_saved(t, sample)
+
+
+def repeat_saved(t, sample):
     for key, data in sample:
         body = batch([chunk(*key[1:], data)])
         r = t.call("POST", f"/v1/uploads/{key[0]}/chunks", body, patience=60)

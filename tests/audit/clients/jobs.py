@@ -1,9 +1,12 @@
 """A client that plays a running job, watches it, and takes snapshots of it."""
 
+import json
 import random
+import re
+import time
 
-from history import count, expect, guarded
-from reference import RECORDED
+from history import count, expect, gist, guarded
+from reference import FAULTS, RECORDED, STALLS
 from tools import NEVER, spawn, unique
 from trial import Trace
 
@@ -88,3 +91,39 @@ def watch(t, job, done):
         mean_ns = sum(lengths[step] for step in steps) / len(steps)
         is_true = steps[-1] <= last_step and abs(span["mean_step_ns"] - mean_ns) < 1
         expect("V3", is_true, "watch gives steps that the job did not have", job, span, mean_ns)
+    expect("V5", not r.json["snapshot"], "a plain job is watched in snapshots", r)
+    if judged := (r.json["trend"] or {}).get("judged"):
+        steps = range(judged["first_step"], judged["last_step"] + 1)
+        wanted = {it for it in STALLS.items() if it[0] in steps}
+        expect("K6", faults_of(r.json) == wanted, "watch misses the planted stall", job, r.json)
+    if (r := t.ask("GET", "/metrics", timeout=20)).ok:
+        gauge = rf'\nripplecast_job_state{{trace="{job.name}",state="(\w+)"}} 1'
+        states = re.findall(gauge, r.body.decode())
+        if job.name in r.body.decode():
+            expect("V7", states in (["running"], ["silent"]), "a job's gauge is wrong", states)
+
+
+def faults_of(look):
+    return {(it["first_step"], *it["ranks"]) for it in look["findings"] if it["kind"] in FAULTS}
+
+
+def be_alerted(t):
+    """A job has one fault, so its watcher's command must run once."""
+    job = Trace(unique("alerting-"))
+    job.id = t.cluster.open(job.name, t.truth.uploads["short-job"][0])
+    alerts, ends = t.folder / f"{job.name}.alerts", []
+    alerts.touch()
+    words = f"watch {job.name} --on fault --exec 'cat >> {alerts}'"
+    watcher = spawn(lambda: ends.append(t.cli(words)))
+    for wave in t.truth.waves("short-job"):
+        t.send(job, wave)
+        t.progress()
+        time.sleep(0 if t.stop.is_set() else 2)
+    watcher.join()
+    if ends[0].ok:
+        found = [faults_of(json.loads(line)) for line in alerts.read_text().splitlines()]
+        expect("V6", found == [{(3, 7)}], f"{len(found)} alerts for one stall", job, found)
+    else:
+        expect("H8", t.excuses(ends[0]), "watch fails: " + gist(ends[0].body.decode()[-300:]), ends)
+    alerts.unlink()
+    t.delete(job)

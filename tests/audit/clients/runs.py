@@ -73,7 +73,8 @@ def path_of(run, question):
 def question(t):
     run = random.choice(t.runs[-25:] if random.random() < 0.75 else t.runs)
     asked = random.choice([*t.questions(run), "", "", ""])
-    r = t.ask("GET", path_of(run, asked), timeout=240)
+    name = random.choice([run.id, run.permanent_id or run.id])
+    r = t.ask("GET", path_of(run, asked).replace(run.id, name), timeout=240)
     t.judge(run, asked, r)
     if r.ok and asked:
         timed("question", r.start)

@@ -5,18 +5,28 @@ import time
 
 from cluster import PLAIN_HEADER
 from history import count, expect, gist, guarded
-from reference import INPUTS, QUESTIONS, RECORDED, RESTEP, essence, report
+from reference import (
+    COMMANDS,
+    INPUTS,
+    QUESTIONS,
+    RECORDED,
+    RESTEP,
+    SAMPLED,
+    advice,
+    essence,
+    report,
+)
 from tools import NEVER, now, pmap, spawn, unique
 from trial import Trace
 from wire import batch, chunk, data_of, is_chunk, key_of
 
-from clients.runs import submit
+from clients.runs import path_of, submit
 
 
 def bring(t, name, kind):
     """Imports by HTTP in any order, or by one or three commands."""
     trace = t.new_trace(name, kind)
-    if kind in t.truth.uploads and random.random() < 0.5:
+    if kind == SAMPLED or (kind in t.truth.uploads and random.random() < 0.5):
         header, items = t.truth.uploads[kind]
         trace.id = t.cluster.open(name, header)
         t.send(trace, random.sample(items, len(items)), random.choice([60000, 1 << 20]))
@@ -30,11 +40,11 @@ def bring(t, name, kind):
 
 
 def generate(t, trace, flags):
-    while not (r := t.cli(f"{INPUTS[trace.kind]} --name {trace.name} {flags}")).ok:
+    while not (r := t.cli(f"{COMMANDS[trace.kind]} --name {trace.name} {flags}")).ok:
         error, faults = r.json.get("error") or {}, t.during(r.start, r.end)
         count("imports given again")
         time.sleep(1)
-        is_excused = {"full": t.was_full(r), "unavailable": faults}.get(error.get("kind"))
+        is_excused = t.excuses(r)
         expect(
             "H8 L4 B3",
             is_excused,
@@ -64,6 +74,23 @@ def import_and_resend(t):
                 expect("S4", r.status in (409, 429), "a sealed trace takes other bytes", r)
             if not (r := t.ask("GET", f"{path}/{rank}/{number}")).again:
                 expect("S1 S5", r.ok and r.body == data_of(item), "a sealed chunk reads wrongly", r)
+    t.delete(trace)
+
+
+def advise_and_profile(t):
+    """On a trace of its own, since other clients delete the runs of theirs."""
+    trace = bring(t, unique("advised-"), random.choice([*INPUTS, *[SAMPLED] * 5]))
+    t.progress()
+    if trace.kind == SAMPLED:
+        submit(t, trace)
+        for run in [it for it in t.runs if it.trace is trace]:
+            for asked in (it for it in t.questions(run) if it.startswith("profile")):
+                t.judge(run, asked, t.call("GET", path_of(run, asked), timeout=120))
+        t.progress()
+    if (r := t.cli(f"advise {trace.name}")).ok:
+        expect("X2", advice(r.json) == t.truth.advice[trace.kind], "advice differs", trace, r)
+    else:
+        expect("H8", t.excuses(r), "a command fails: " + gist(r.body.decode()), r)
     t.delete(trace)
 
 
