@@ -177,6 +177,16 @@ impl Placement {
         Self { rows: self.rows_in(windows).to_vec() }
     }
 
+    /// The same rows, each as one cell with those that hold all of it. `None` if any has no such holder.
+    pub(crate) fn of_whole_rows(&self) -> Option<Self> {
+        let whole = |row: &Row| {
+            let (shards, holders) = (0..row.cells.last()?.shards.end, row.whole_holders());
+            let cells = (!holders.is_empty()).then(|| vec![Cell { shards, holders }])?;
+            Some(Row { windows: row.windows.clone(), cells })
+        };
+        Some(Self { rows: self.rows.iter().map(whole).collect::<Option<_>>()? })
+    }
+
     pub(super) fn first_holders(&self) -> BTreeSet<ServerId> {
         self.rows.iter().flat_map(Row::servers).collect()
     }

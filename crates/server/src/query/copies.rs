@@ -1,6 +1,6 @@
 //! Finds out which servers have their copies of a graph's tiles, if its build left those for later.
 //!
-//! A share that goes to a holder without them fetches its tiles, which takes ten times as long as reading them.
+//! A share or a task that goes to a holder without them fetches its tiles, which takes ten times as long as reading them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -53,7 +53,7 @@ pub(super) fn register(server: &Arc<Server>) {
 }
 
 /// Those of some holders that are known to have their tiles.
-pub(super) async fn confirmed(
+pub(crate) async fn confirmed(
     server: &Arc<Server>,
     graph: &Graph,
     mut holders: BTreeSet<ServerId>,

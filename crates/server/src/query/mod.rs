@@ -17,7 +17,7 @@
 mod cells;
 mod changed;
 mod chunks;
-mod copies;
+pub(crate) mod copies;
 mod desk;
 mod exchange;
 mod export;

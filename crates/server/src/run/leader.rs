@@ -1,7 +1,7 @@
 //! What the passes of one attempt at a run share, on its leader or on the head of a team: their
 //! workers, and their results.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -24,6 +24,7 @@ use super::work::Work;
 use crate::Server;
 use crate::build::{Graph, Placement};
 use crate::memory::room_bytes;
+use crate::query::copies;
 
 pub(super) struct Leader<'a> {
     pub server: &'a Arc<Server>,
@@ -51,6 +52,8 @@ pub(super) struct Shared {
     pub results: Results,
     pub tasks: u32,
     pub speeds: Speeds,
+    /// The second holders that are known to have their copies.
+    pub copied: BTreeSet<ServerId>,
     /// By pass.
     pub chains: BTreeMap<u32, Chain>,
     /// Tells when one of those has changed.
@@ -129,6 +132,16 @@ impl Leader<'_> {
         Ok(up)
     }
 
+    /// Finds out which second holders of some windows have their copies, if the build left those for later.
+    pub async fn confirm_copies(&self, windows: &Range<u32>) {
+        if self.graph.has_late_copies() {
+            let rows = self.placement.rows_in(windows).iter();
+            let seconds = rows.flat_map(|row| row.whole_holders().into_iter().skip(1)).collect();
+            let copied = copies::confirmed(self.server, self.graph, seconds).await;
+            self.shared.lock().copied.extend(copied);
+        }
+    }
+
     /// The servers that should work now.
     pub fn workers(&self, shape: &Shape) -> Result<Workers, ApiError> {
         let up = self.fit(shape)?;
@@ -178,6 +191,7 @@ impl Leader<'_> {
             shape,
             rows: self.placement.rows_in(&shape.scope),
             has_late_copies: self.graph.has_late_copies(),
+            copied: &shared.copied,
             speeds: &shared.speeds,
             workers: &together,
             apart: &apart,

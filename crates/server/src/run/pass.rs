@@ -38,8 +38,8 @@ const TICK: Duration = Duration::from_millis(50);
 const DOUBT_AFTER: u32 = 3;
 
 /// What fetching a program costs its two servers, and the longest that a task waits for a holder on that account.
-const MOVING_NS_AN_EVENT: u64 = 20;
-const MOST_MOVE_COST: Duration = Duration::from_secs(1);
+const MOVING_NS_AN_EVENT: u64 = 40;
+const MOST_MOVE_COST: Duration = Duration::from_secs(6);
 
 /// With this many events for each rank, a task's totals cost little beside it.
 const TOTALS_RANK_EVENTS: u64 = 4096;
@@ -117,6 +117,7 @@ impl<'a> Pass<'a> {
     ) -> Result<Self, ApiError> {
         let Work { pass, windows, done, recorded, .. } = work;
         let shape = Shape::of(model, leader.spec, work, !recorded.is_empty());
+        leader.confirm_copies(windows).await;
         let workers = leader.workers(&shape)?;
         let groups = leader.planning(model, &shape, &workers, |planner| planner.groups())?;
         let mut unwanted = vec![0..windows.start, windows.end..shape.windows.len() as u32];
@@ -260,8 +261,9 @@ impl<'a> Pass<'a> {
 
     /// Sending a task's tiles to a server that lacks them costs both of them many times what the task does.
     fn set_patience(&mut self) {
-        let slots: usize = self.groups.iter().map(|group| group.slots).sum();
-        let events = self.shape.events_in_scope / slots.max(1) as u64;
+        // Spare slots make no task smaller.
+        let busy = self.groups.iter().map(|group| group.slots.min(group.cores as usize));
+        let events = self.shape.events_in_scope / busy.sum::<usize>().max(1) as u64;
         let is_costly = !self.shape.outweighs_fetching() && self.work.recorded.is_empty();
         let cost = Duration::from_nanos(if is_costly { events * MOVING_NS_AN_EVENT } else { 0 });
         self.tasks.scheduler.handle_company(self.leader.runs() as u32 - 1);
@@ -397,6 +399,11 @@ impl<'a> Pass<'a> {
         else {
             return Ok(());
         };
+        tracing::trace!(
+            run = %self.leader.terms.run, pass = assignment.pass, windows = ?assignment.task.windows,
+            until = report.marks.last().map(|own| own.window), took = ?since.elapsed(),
+            efforts = ?report.efforts, "a task ended"
+        );
         if let Some(start) = tried {
             self.finish_trial(start, report, events);
             return Ok(());

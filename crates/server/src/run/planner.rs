@@ -3,7 +3,7 @@
 //! A partition is worth a thread only with enough ranks to outweigh a hand-over, and a server only
 //! with enough to outweigh a round trip. Cores beyond that take other tasks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use ripplecast_api::ApiError;
@@ -180,6 +180,11 @@ impl Shape {
         self.partitions.is_none() && self.parallel_segments * CREW_SERVERS >= servers
     }
 
+    /// Whether each task goes to one server, which reads whole windows.
+    pub fn has_lone_tasks(&self, servers: usize) -> bool {
+        self.is_single() || self.has_starts && self.parallel_segments * 2 >= servers
+    }
+
     /// Whether simulating a window takes far longer than sending its tiles to another server.
     pub fn outweighs_fetching(&self) -> bool {
         self.by_timestamp || self.variants > RANGE_VARIANTS
@@ -301,6 +306,8 @@ pub(super) struct Planner<'a> {
     pub rows: &'a [Row],
     /// Whether a crew may as yet lack its cells, so that it would have to fetch most of each window.
     pub has_late_copies: bool,
+    /// The second holders that are known to have their late copies.
+    pub copied: &'a BTreeSet<ServerId>,
     pub speeds: &'a Speeds,
     /// Never empty.
     pub workers: &'a [&'a Member],
@@ -343,9 +350,12 @@ impl Planner<'_> {
         self.workers.iter().map(|member| member.cores as usize).sum()
     }
 
-    /// How many of a row's holders have its tiles. Late copies are made only after the run as recorded.
-    fn holders(&self) -> usize {
-        if self.has_late_copies && self.shape.is_as_recorded { 1 } else { usize::MAX }
+    /// Those of a row's holders that have its tiles. The first always has.
+    fn with_tiles(&self, holders: Vec<ServerId>) -> impl Iterator<Item = ServerId> {
+        let has_them = |&(place, holder): &(usize, ServerId)| {
+            place == 0 || !self.has_late_copies || self.copied.contains(&holder)
+        };
+        holders.into_iter().enumerate().filter(has_them).map(|(_, holder)| holder)
     }
 
     /// As many groups as the graph can keep busy.
@@ -385,8 +395,8 @@ impl Planner<'_> {
             let whole = self.rows.iter().filter(|row| row.cells.len() == 1);
             let holds = |row: &&Row| {
                 let is_home = group.home.contains(&row.windows.start);
-                let holders = row.cells[0].holders.iter().take(self.holders());
-                holders.skip(usize::from(is_home)).any(|&own| own == group.servers[0])
+                let holders = self.with_tiles(row.whole_holders());
+                holders.skip(usize::from(is_home)).any(|own| own == group.servers[0])
             };
             let copies = whole.filter(holds);
             group.copies = copies.map(|row| row.windows.clone()).collect();
@@ -410,7 +420,7 @@ impl Planner<'_> {
         let workers = self.workers.iter().chain(self.apart);
         let mut groups = BTreeMap::from_iter(workers.map(|&it| (it.id, group(it))));
         for row in self.rows {
-            for (place, holder) in holders(row).into_iter().take(self.holders()).enumerate() {
+            for (place, holder) in self.with_tiles(holders(row)).enumerate() {
                 let Some(GroupPlan { home, copies, .. }) = groups.get_mut(&holder) else {
                     continue;
                 };

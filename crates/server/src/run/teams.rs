@@ -118,7 +118,11 @@ pub(super) async fn simulate(
 ) -> Result<(), ApiError> {
     let (shape, size) =
         (Shape::of(model, leader.spec, &work, false), leader.server.config.team_size);
-    let (fit, held) = (leader.fit(&shape)?, leader.placement.teams(size));
+    let fit = leader.fit(&shape)?;
+    // Servers that share a row's cells would all be one team, though each task needs only one of them.
+    let whole = shape.has_lone_tasks(fit.len()).then(|| leader.placement.of_whole_rows()).flatten();
+    let placement = whole.as_ref().unwrap_or(leader.placement);
+    let held = placement.teams(size);
     let holders: usize = held.iter().map(|(_, servers)| servers.len()).sum();
     if held.len() < 2 || !shape.keeps_busy(holders) {
         return pass::simulate(leader, model, work).await;
@@ -144,7 +148,9 @@ pub(super) async fn simulate(
         (FuturesUnordered::new(), leader.shared.lock().changes.subscribe());
     loop {
         for (team, work) in idle.extract_if(.., |(_, own)| !leader.has_done(own)) {
-            busy.push(delegate(leader, &shape, team, work).map_ok(move |work| (team, work)));
+            busy.push(
+                delegate(leader, (&shape, placement), team, work).map_ok(move |work| (team, work)),
+            );
         }
         // A team's trials are due again if those of the team before it come to another end.
         tokio::select! {
@@ -183,7 +189,7 @@ fn form(
 /// Has one head after another lead a team, until its windows are done.
 async fn delegate(
     leader: &Leader<'_>,
-    shape: &Shape,
+    (shape, placement): (&Shape, &Placement),
     team: &Team,
     mut work: Work,
 ) -> Result<Work, ApiError> {
@@ -200,7 +206,7 @@ async fn delegate(
             terms: leader.terms.clone(),
             id: leader.next_task(),
             servers: if servers.is_empty() { leader.fit(shape)? } else { servers },
-            placement: leader.placement.around(&work.windows),
+            placement: placement.around(&work.windows),
             passes_at_once: leader.passes_at_once,
             work: work.clone(),
             chain: match work.goal.is_trials() {
