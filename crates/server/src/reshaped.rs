@@ -28,12 +28,13 @@ use crate::Server;
 use crate::build::{self, Graph};
 use crate::calls::Until;
 use crate::memory::{self, User};
-use crate::run::{failure, source_failure, stopping};
+use crate::run::{failure, kept_tiles, source_failure, stopping};
 
 /// Edited windows take at most this part of `--memory`.
 const CACHE_PART: u64 = 4;
-/// What a window takes while it is being edited.
-const EDITING_BYTES_PER_EVENT: u64 = 220;
+/// What a window takes while it is being edited, and while a survey only reads it.
+const EDITING_BYTES_PER_EVENT: u64 = 120;
+const READING_BYTES_PER_EVENT: u64 = 30;
 const GRAPHS_KEPT: usize = 24;
 /// So many servers are asked for a survey before this one makes it.
 const KEEPERS: usize = 2;
@@ -67,7 +68,8 @@ impl Derived {
     /// If this server has all that they are made from.
     pub fn local(&self, server: &Server, read: &Read) -> Option<Vec<Bytes>> {
         let lacking = || SimError::Unavailable("the tiles are elsewhere".into());
-        self.reshaped.read(read, &|own| self.recorded.local(server, own).ok_or_else(lacking)).ok()
+        let recorded = |own: &Read| kept_tiles(server, &self.recorded, own).ok_or_else(lacking);
+        self.reshaped.read(read, &recorded).ok()
     }
 
     pub fn fetch(
@@ -354,8 +356,8 @@ impl Look {
     async fn answer(&self, server: &Arc<Server>) -> Result<Payload, ApiError> {
         let (recorded, reshape) = self.0.open(server).await?;
         let events = recorded.plan.windows.iter().map(|window| window.weight()).max().unwrap_or(0);
-        let (bytes, room_bytes) =
-            (events * EDITING_BYTES_PER_EVENT, memory::room_bytes(server.config.memory_bytes));
+        let each = if self.2.edits() { EDITING_BYTES_PER_EVENT } else { READING_BYTES_PER_EVENT };
+        let (bytes, room_bytes) = (events * each, memory::room_bytes(server.config.memory_bytes));
         if bytes > room_bytes {
             return Err(memory::refusal("changing the trace's graph", bytes, room_bytes));
         }

@@ -98,7 +98,7 @@ pub(crate) struct Places {
     posts: Vec<u32>,
     pub pieces: Pieces,
     pub order: Order,
-    lists: Vec<u32>,
+    pub lists: Vec<u32>,
 }
 
 /// A detail without its times, phases and peers. Decoding it takes most of the time, and the windows of a loop have

@@ -57,9 +57,18 @@ impl Pieces {
         Self { has, bounds, divided }
     }
 
-    /// Pieces that are only summed, and are of no tile.
-    pub fn with_bounds(bounds: Vec<u32>) -> Self {
-        Self { bounds, ..Self::default() }
+    pub fn entries(&self) -> usize {
+        self.has.len()
+    }
+
+    pub fn parts(&self) -> usize {
+        self.bounds[self.bounds.len() - 1] as usize
+    }
+
+    /// Whether an entry's gap is one, and its residual.
+    #[inline]
+    pub fn are_parts(&self, entry: usize) -> [bool; 2] {
+        [HAS_GAP, HAS_RESIDUAL].map(|flag| self.has[entry] & flag != 0)
     }
 
     /// Gives each part's piece, its entry, and 1 if it is a residual.
@@ -83,7 +92,7 @@ impl Pieces {
 
     /// For each part, what its entry has in a column.
     pub fn of_parts(&self, column: &[u32]) -> Vec<u32> {
-        let (mut all, mut next) = (vec![0; self.bounds[self.bounds.len() - 1] as usize + 2], 0);
+        let (mut all, mut next) = (vec![0; self.parts() + 2], 0);
         for (&has, &value) in self.has.iter().zip(column) {
             all[next..next + 2].fill(value);
             next += usize::from(has & HAS_GAP != 0) + usize::from(has & HAS_RESIDUAL != 0);
@@ -94,7 +103,7 @@ impl Pieces {
 
     /// For each part and after the last, the sum of those before it, modulo 2^64.
     pub fn sums_ns<T: Copy + Into<i64>>(&self, gap_ns: &[T], residual_ns: &[T]) -> Vec<i64> {
-        let mut sums = vec![0; self.bounds[self.bounds.len() - 1] as usize + 1];
+        let mut sums = vec![0; self.parts() + 1];
         let (mut sum, mut at) = (0i64, 1);
         for ((&has, &gap_ns), &ns) in self.has.iter().zip(gap_ns).zip(residual_ns) {
             if has & HAS_GAP != 0 {
@@ -113,7 +122,7 @@ impl Pieces {
     #[inline(always)]
     pub fn lengths(&self, mut parts_ns: Vec<i64>) -> Lengths {
         // An entry that lacks a part reads the next one, and takes none of it.
-        parts_ns.resize(self.bounds[self.bounds.len() - 1] as usize + 1, 0);
+        parts_ns.resize(self.parts() + 1, 0);
         let (mut gap_ns, mut residual_ns) = (vec![0; self.has.len()], vec![0; self.has.len()]);
         let mut next = 0;
         for ((&has, gap_ns), residual_ns) in self.has.iter().zip(&mut gap_ns).zip(&mut residual_ns)
@@ -231,10 +240,24 @@ impl Order {
         &values[self.firsts[code as usize] as usize..self.firsts[code as usize + 1] as usize]
     }
 
-    /// For each value, its place in the order of the packs.
+    /// Each pack's list, where that begins among all values, and the pack's values among those.
+    #[inline]
+    pub fn each_pack(&self) -> impl Iterator<Item = (Code, u32, &[u32])> {
+        let mut indices = &self.indices[..];
+        self.packs.iter().map(move |&count| {
+            let own;
+            (own, indices) = indices.split_at(count.into());
+            let list = self.firsts[1..6].iter().filter(|&&first| first <= own[0]).count();
+            (Code::ALL[list], self.firsts[list], own)
+        })
+    }
+
+    /// For each value: its pack's number times [`LANES`], and its place in that.
     pub fn places(&self) -> Vec<u32> {
         let mut places = vec![0; self.indices.len()];
-        (0..).zip(&self.indices).for_each(|(place, &index)| places[index as usize] = place);
+        for (first, (_, _, own)) in (0..).step_by(LANES).zip(self.each_pack()) {
+            (first..).zip(own).for_each(|(place, &index)| places[index as usize] = place);
+        }
         places
     }
 

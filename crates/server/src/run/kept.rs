@@ -103,9 +103,10 @@ fn keep(server: &Server, change: impl FnOnce(&mut Shelf)) {
 }
 
 /// Encoded tiles, if this server has them all. It may read the disk.
-pub(super) fn tiles(server: &Server, graph: &Arc<Graph>, read: &Read) -> Option<Vec<Bytes>> {
+pub(crate) fn tiles(server: &Server, graph: &Arc<Graph>, read: &Read) -> Option<Vec<Bytes>> {
     // An embedded server lasts for one command, which seldom reads anything twice.
-    if read.part != Part::Program || server.config.embedded {
+    // A changed graph's programs are soon made again from the recorded ones, which all runs share.
+    if read.part != Part::Program || server.config.embedded || graph.derived.is_some() {
         return graph.local(server, read);
     }
     let key = (Arc::as_ptr(graph).addr(), read.window, read.shards.start, read.shards.end);

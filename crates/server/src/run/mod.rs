@@ -49,7 +49,7 @@ use ripplecast_api::ApiError;
 use ripplecast_control::{JobId, JobKind};
 use ripplecast_sim::SimError;
 
-pub(crate) use kept::drop_kept;
+pub(crate) use kept::{drop_kept, tiles as kept_tiles};
 pub(crate) use needs::need;
 pub use published::{PublishedRun, open};
 pub(crate) use published::{is_former, open_with};

@@ -191,6 +191,21 @@ impl Posts {
         self.0.iter().copied().filter(|&id| id != u32::MAX)
     }
 
+    /// A bit for each [`Post`] that it has.
+    #[inline]
+    pub fn kinds(self) -> u8 {
+        (0..3).fold(0, |kinds, at| kinds | u8::from(self.0[at] != u32::MAX) << at)
+    }
+
+    /// Takes the next of some ids for each of its kinds.
+    #[inline]
+    pub fn of(kinds: u8, ids: &mut impl Iterator<Item = u32>) -> Self {
+        Self(
+            [1, 2, 4]
+                .map(|bit| if kinds & bit == 0 { None } else { ids.next() }.unwrap_or(u32::MAX)),
+        )
+    }
+
     pub fn ids_mut(&mut self) -> impl Iterator<Item = &mut u32> {
         self.0.iter_mut().filter(|id| **id != u32::MAX)
     }
@@ -258,12 +273,6 @@ impl Actions {
     pub fn events(&self, entries: &[Entry]) -> u64 {
         entries.iter().map(|it| u64::from(self[it].events)).sum()
     }
-}
-
-/// One shard's entries in a window.
-pub(super) struct Lines {
-    pub actions: Actions,
-    pub tracks: Vec<Vec<Entry>>,
 }
 
 #[inline]

@@ -8,7 +8,8 @@ use ripplecast_trace::Op;
 use rustc_hash::FxHashMap;
 
 use super::editor::Deadlock;
-use super::entry::{Actions, ByNode, Edges, Entry, Lines, Node, Origin, Posts, Vertices};
+use super::entry::{Actions, ByNode, Edges, Entry, Node, Origin, Posts, Vertices};
+use super::lines::Lines;
 
 /// A shard, and a track in it.
 type TrackAt = (usize, usize);
@@ -34,6 +35,8 @@ impl Reach {
         };
         let mut is_ready = ByNode(vertices.0.iter().map(carried).collect());
         let mut done = Vec::from_iter(shards.iter().map(|own| vec![0; own.tracks.len()]));
+        // For each track, how many posts and edges those entries have.
+        let mut passed = Vec::from_iter(shards.iter().map(|own| vec![[0; 2]; own.tracks.len()]));
         let mut going = Vec::from_iter(joins.iter().map(|&join| Waiter::Join(join, 0)));
         for (shard, own) in shards.iter().enumerate() {
             going.extend((0..own.tracks.len()).map(|track| Waiter::Track((shard, track))));
@@ -57,17 +60,24 @@ impl Reach {
                         })
                     }
                     &mut Waiter::Track((shard, track)) => {
-                        let done = &mut done[shard][track];
-                        let stop = shards[shard].tracks[track][*done..].iter().find_map(|entry| {
-                            for id in entry.posts.ids() {
+                        let (lines, done) = (&shards[shard], &mut done[shard][track]);
+                        let (line, [posts, edges]) =
+                            (&lines.tracks[track], &mut passed[shard][track]);
+                        let stop = line.entries[*done..].iter().find_map(|&entry| {
+                            let way = lines.way(entry);
+                            for &id in &line.posts[*posts..][..way.posts()] {
                                 fill(Node { shard: shard as u32, id }, &mut is_ready);
                             }
+                            let mut own = line.edges[*edges..][..way.edges as usize].iter();
                             let lacking =
-                                entry.edges.iter().find(|it| it.is_stand_in || !is_ready[it.from]);
-                            *done += usize::from(lacking.is_none());
+                                own.find(|it| lines.is_stand_in(it) || !is_ready[it.from]);
+                            if lacking.is_none() {
+                                (*done, *posts) = (*done + 1, *posts + way.posts());
+                                *edges += way.edges as usize;
+                            }
                             lacking
                         });
-                        stop.filter(|edge| !edge.is_stand_in).map(|edge| edge.from)
+                        stop.filter(|edge| !lines.is_stand_in(edge)).map(|edge| edge.from)
                     }
                 };
                 if let Some(node) = lacking {
@@ -90,8 +100,11 @@ impl Reach {
         let places = plan.rank_places();
         let held = |rank: usize| {
             let (shard, track) = places.get(rank).map(|it| (it.0.index(), it.1 as usize))?;
-            let Lines { actions, tracks } = &shards[shard];
-            tracks[track].get(self.done[shard][track]).map(|entry| (entry, &actions[entry]))
+            let (lines, done, mut entries) = (&shards[shard], self.done[shard][track], Vec::new());
+            lines.tracks[track].entries.get(done)?;
+            lines.unpack(track, &mut entries);
+            let entry = entries.swap_remove(done);
+            Some((lines.actions[&entry], entry))
         };
         let awaited = |entry: &Entry| {
             let first = entry.edges.iter().map(|it| it.from).find(|&it| !self.is_ready[it]);
@@ -104,8 +117,8 @@ impl Reach {
         let mut reached_from = vec![usize::MAX; places.len()];
         for first in 0..places.len() {
             let (mut rank, mut path) = (first, Vec::new());
-            while let Some((entry, action)) =
-                held(rank).filter(|_| reached_from[rank] == usize::MAX)
+            while reached_from.get(rank) == Some(&usize::MAX)
+                && let Some((action, entry)) = held(rank)
             {
                 reached_from[rank] = first;
                 path.push((
@@ -114,7 +127,7 @@ impl Reach {
                     action.region,
                     entry.phase,
                 ));
-                rank = awaited(entry);
+                rank = awaited(&entry);
             }
             if let Some(at) = path.iter().position(|own| own.0.index() == rank) {
                 return Some(Deadlock::Cycle(path.split_off(at)));

@@ -13,6 +13,7 @@ mod editor;
 mod entry;
 mod handshake;
 mod hold;
+mod lines;
 mod merge;
 mod notes;
 mod overlap;

@@ -20,11 +20,11 @@ pub(super) struct Recorded {
 }
 
 impl Recorded {
-    pub fn decode(bytes: &Bytes, for_entries: bool) -> Result<Self, TileError> {
+    pub fn decode(bytes: &Bytes) -> Result<Self, TileError> {
         let (program, mut inputs) = Decoder::default().inputs(ShardId(0), bytes)?;
         let detail = program.structure(bytes)?.without_lengths(program)?;
         inputs.slots.truncate(detail.tile.carried as usize);
-        let (places, post_regions) = (Places::of(&detail, for_entries), detail.post_regions());
+        let (places, post_regions) = (Places::of(&detail), detail.post_regions());
         Ok(Self { tile: detail.tile, places, carried: inputs.slots, post_regions })
     }
 
@@ -79,20 +79,21 @@ impl Recorded {
         }
     }
 
-    /// Each track's entries.
-    pub fn tracks(
+    /// Gives each track's entries, which must be taken.
+    pub fn each_track(
         &self,
         (nodes, base): (&[Node], u32),
         before: &ShardState,
-    ) -> impl Iterator<Item = Vec<Entry>> {
+        mut take: impl FnMut(usize, &mut Vec<Entry>),
+    ) {
         let (Self { tile, places, .. }, first_action) = (self, before.actions.len() as u32);
         let (mut post, mut edge) = (before.vertices.len() as u32 + tile.carried, 0);
-        tile.track_spans().map(move |(spans, mut entries)| {
-            let mut track = Vec::with_capacity(entries.len());
+        let mut all = Vec::new();
+        for (track, (spans, mut entries)) in tile.track_spans().enumerate() {
             for span in spans {
                 let (phase, first) = (span.phase.0.wrapping_sub(base) as i32, entries.start);
                 entries.start += span.entries as usize;
-                track.extend((first..entries.start).map(|entry| {
+                all.extend((first..entries.start).map(|entry| {
                     let (own, mut posts, mut edges) =
                         (tile.action_of(entry), Posts::NONE, Edges::default());
                     posts.set(Post::Own, own.posts.then_some(post));
@@ -119,8 +120,8 @@ impl Recorded {
                     }
                 }));
             }
-            track
-        })
+            take(track, &mut all);
+        }
     }
 }
 

@@ -65,6 +65,13 @@ pub(super) type Counted = (Sums, Vec<(u32, u32)>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ask(Question);
 
+impl Ask {
+    /// Whether it takes the memory to edit a window, and not only to read one.
+    pub fn edits(&self) -> bool {
+        matches!(self.0, Question::Steps(..))
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Question {
     Shapes(Range<u32>),

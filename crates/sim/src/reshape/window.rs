@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use ripplecast_tile::remap::{Relink, Remap};
+use ripplecast_tile::remap::{Relink, Remap, Table};
 use ripplecast_tile::{Edit, GraphPlan, Phase, Seen, TileError};
 use serde::{Deserialize, Serialize};
 
 use super::counts::Runs;
 use super::editor::{Editor, Findings, Nodes, Place};
-use super::entry::{ByNode, Lines, Mark, Node, Post, Vertex, Vertices};
+use super::entry::{Actions, ByNode, Entry, Mark, Node, Post, Vertex, Vertices};
 use super::handshake::{self, Reply};
 use super::hold::{Reach, take_held};
+use super::lines::Lines;
 use super::prices::{Links, Priced};
 use super::read::{Recorded, find_peers, mark_joins, slot_nodes};
 use super::state::{Keeper, ShardState, State, TrackState};
@@ -134,43 +135,41 @@ impl Setting<'_> {
     ) -> Lines {
         let (editor, Shard { recorded, nodes, before, state, findings }) = (self.editor, shard);
         let first: usize = self.plan.shards[..at].iter().map(|it| it.ranks.len()).sum();
-        let mut actions = recorded.actions(before);
-        let each = recorded.tracks((nodes, self.base), before).zip(&mut state.tracks).enumerate();
-        let tracks = each.map(|(track, (mut entries, state))| {
+        let mut lines = Lines::new(recorded.actions(before), state.tracks.len());
+        recorded.each_track((nodes, self.base), before, |track, entries| {
+            let (state, actions) = (&mut state.tracks[track], &mut lines.actions);
             state.phase = entries.last().map_or(state.phase, |last| last.phase);
             let place = &self.place(at, track, state);
             let own = (&mut state.counters[..], &mut state.is_dropping);
-            drop::mark((editor, place), own, (&mut entries, &actions), (vertices, findings));
+            drop::mark((editor, place), own, (entries, actions), (vertices, findings));
             for (clause, calls) in editor.calls.iter().enumerate() {
                 let own = (
                     &mut state.counters[clause],
                     &mut state.postponed[clause],
                     has_last[clause][first + track],
                 );
-                merge::mark(
-                    (calls, clause, place),
-                    own,
-                    (&mut entries, &mut actions),
-                    (vertices, findings),
-                );
+                merge::mark((calls, clause, place), own, (entries, actions), (vertices, findings));
             }
-            entries
+            lines.pack(track, entries);
         });
-        Lines { tracks: tracks.collect(), actions }
+        lines
     }
 
-    /// Changes a shard's edges. Gives the vertices that it adds, and its replies.
+    /// Changes a shard's edges, and reads its entries unless they have been `marked`. Gives the vertices that it adds, and its replies.
     fn edit(
         &self,
         (at, known): (usize, &Vertices),
         shard: &mut Shard,
-        lines: &mut Lines,
-    ) -> (Vec<Vertex>, Vec<Reply>) {
-        let (editor, Shard { state, findings, .. }, Lines { actions, tracks }) =
-            (self.editor, shard, lines);
+        marked: Option<Lines>,
+    ) -> (Lines, (Vec<Vertex>, Vec<Reply>)) {
+        let (editor, Shard { recorded, nodes: slots, before, state, findings }) =
+            (self.editor, shard);
         let mut nodes = Nodes { known, shard: at as u32, added: Vec::new(), replies: Vec::new() };
         let (mut priced, has_links) = (Priced::new(&editor.prices), editor.prices.links.is_some());
-        for (track, (entries, state)) in tracks.iter_mut().zip(&mut state.tracks).enumerate() {
+        let (tracks, is_marked) = (state.tracks.len(), marked.is_some());
+        let mut edit = |track: usize, entries: &mut Vec<Entry>, actions: &mut Actions| {
+            let state = &mut state.tracks[track];
+            state.phase = entries.last().filter(|_| !is_marked).map_or(state.phase, |it| it.phase);
             let place = &self.place(at, track, state);
             if editor.drops() {
                 drop::edit(place, (entries, actions), &nodes, findings);
@@ -208,8 +207,20 @@ impl Setting<'_> {
             if !state.held.is_empty() {
                 entries.splice(0..0, std::mem::take(&mut state.held));
             }
+        };
+        let mut lines = marked.unwrap_or_else(|| Lines::new(recorded.actions(before), tracks));
+        if is_marked {
+            let mut entries = Vec::new();
+            for track in 0..tracks {
+                lines.change((track, &mut entries), |own, actions| edit(track, own, actions));
+            }
+        } else {
+            recorded.each_track((slots, self.base), before, |track, entries| {
+                edit(track, entries, &mut lines.actions);
+                lines.pack(track, entries);
+            });
         }
-        (nodes.added, nodes.replies)
+        (lines, (nodes.added, nodes.replies))
     }
 
     /// Where only links change: prices a shard's edges, and leaves all else as it is.
@@ -222,6 +233,7 @@ impl Setting<'_> {
         let nodes = Nodes { known, shard: at as u32, added: Vec::new(), replies: Vec::new() };
         let (tile, mut priced) = (&recorded.tile, Priced::new(&self.editor.prices));
         let (mut all, mut edges) = (Vec::with_capacity(tile.edge_slot.len()), Vec::new());
+        let mut links = Table::default();
         for ((_, entries), &rank) in tile.track_spans().zip(&self.plan.shards[at].ranks) {
             for action in entries.map(|entry| tile.action_of(entry)).filter(|it| it.edges > 0) {
                 edges.extend(
@@ -231,10 +243,10 @@ impl Setting<'_> {
                 find_peers(&mut edges, known);
                 priced.place((rank, action.comm), &mut edges, &nodes, findings);
                 priced.cross((rank, action.comm), &mut edges, &nodes, findings);
-                all.extend(edges.drain(..).map(|edge| (edge.link, edge.cost.more_ns)));
+                all.extend(edges.drain(..).map(|it| links.number(&(it.link, it.cost.more_ns))));
             }
         }
-        Relink::new((tile, &recorded.places), all.iter().map(|(link, more_ns)| (link, *more_ns)))
+        Relink::new((tile, &recorded.places), (&links.items, &all))
     }
 
     /// Gives each merged send its replies. Those to sends that have yet to end stay in their shards' states.
@@ -260,8 +272,14 @@ impl Setting<'_> {
         shards.par_iter_mut().zip(lines).for_each(|(Shard { state, findings, .. }, lines)| {
             state.replies.sort_by_key(|it| it.send);
             let holds = prices.can_outgrow(prices.end());
-            for entries in &mut lines.tracks {
-                if handshake::resolve(entries, &state.replies, (&is_open, holds)) {
+            let resolve = |entries: &mut Vec<Entry>, _: &mut Actions| {
+                handshake::resolve(entries, &state.replies, (&is_open, holds))
+            };
+            let mut entries = Vec::new();
+            for track in 0..lines.tracks.len() {
+                if lines.tracks[track].edges.iter().any(|it| lines.is_stand_in(it))
+                    && lines.change((track, &mut entries), resolve)
+                {
                     findings.choose(None, |end| prices.can_outgrow(end));
                 }
             }
@@ -281,15 +299,16 @@ impl Setting<'_> {
         if let Some(deadlock) = reach.deadlock(self.plan, vertices, lines) {
             shards[shards.len() - 1].findings.deadlock.get_or_insert(deadlock);
         }
-        for (at, (shard, Lines { actions, tracks })) in shards.iter_mut().zip(lines).enumerate() {
-            for (track, entries) in tracks.iter_mut().enumerate() {
+        let mut entries = Vec::new();
+        for (at, (shard, lines)) in shards.iter_mut().zip(lines).enumerate() {
+            for (track, &done) in reach.done[at].iter().enumerate() {
                 let unready = |id| reach.is_ready[Node { shard: at as u32, id }] = false;
-                let held = take_held(
-                    (entries, actions),
-                    reach.done[at][track],
-                    shard.seen(track),
-                    unready,
-                );
+                let held = match done == lines.tracks[track].entries.len() {
+                    true => Default::default(),
+                    false => lines.change((track, &mut entries), |entries, actions| {
+                        take_held((entries, actions), done, shard.seen(track), unready)
+                    }),
+                };
                 let state = &mut shard.state.tracks[track];
                 (state.held, state.seen) = held;
             }
@@ -334,10 +353,7 @@ impl Setting<'_> {
         wants_tiles: bool,
     ) -> Result<Step, SimError> {
         let Self { plan, editor, window, base, .. } = *self;
-        let recorded = tiles
-            .par_iter()
-            .map(|it| Recorded::decode(it, !editor.calls.is_empty()))
-            .collect::<Result<Vec<_>, _>>()?;
+        let recorded = tiles.par_iter().map(Recorded::decode).collect::<Result<Vec<_>, _>>()?;
         let nodes = slot_nodes(&recorded, before);
         let open = |at: usize| {
             let (recorded, nodes, before) = (&recorded[at], &nodes[at][..], &before.shards[at]);
@@ -390,12 +406,14 @@ impl Setting<'_> {
             |runs: &Runs<Option<u32>>| Vec::from_iter(runs.each().map(|&it| it == Some(window)));
         let has_last = Vec::from_iter(self.last_windows.iter().map(is_here));
         let each = shards.par_iter_mut().zip(&mut vertices.0).enumerate();
-        let mut lines: Vec<_> =
-            each.map(|(at, (own, vertices))| self.mark((at, &has_last), own, vertices)).collect();
+        let marks = editor.drops() || editor.merges();
+        let marked: Vec<_> = each
+            .map(|(at, (own, vertices))| marks.then(|| self.mark((at, &has_last), own, vertices)))
+            .collect();
         let joins = mark_joins(&mut vertices);
-        let each = shards.par_iter_mut().zip(&mut lines).enumerate();
-        let (added, replies): (Vec<_>, _) =
-            each.map(|(at, (own, lines))| self.edit((at, &vertices), own, lines)).unzip();
+        let each = shards.par_iter_mut().zip(marked).enumerate();
+        let (mut lines, (added, replies)): (Vec<_>, (Vec<_>, _)) =
+            each.map(|(at, (own, marked))| self.edit((at, &vertices), own, marked)).unzip();
         vertices.0.iter_mut().zip(added).for_each(|(own, added)| own.extend(added));
         let mut is_ready = if editor.merges() {
             self.reply(&vertices, (&mut shards, &mut lines), replies);
@@ -426,15 +444,19 @@ impl Setting<'_> {
                 && own.state.tracks.iter().all(|it| it.held.is_empty())
                 && carry.len() == own.recorded.tile.carry.len()
         };
-        let tracks = || lines.iter().flat_map(|it| &it.tracks);
+        let ends_as_recorded = |own: &Lines| {
+            let mut lasts = own.tracks.iter().map(|it| it.entries.last());
+            lasts.all(|last| last.is_some_and(|&it| own.way(it).edit == Edit::None))
+        };
         let cut = plan.windows[window as usize].cut
             && shards.iter().zip(&carries).all(is_closed)
-            && tracks().all(|own| own.last().is_some_and(|it| it.edit == Edit::None));
+            && lines.iter().all(ends_as_recorded);
         let carried = if cut { 0 } else { carries.iter().map(|own| own.len() as u64).sum() };
         let mut phases = vec![[i32::MAX, i32::MIN]; plan.groups.len()];
-        for (first, last) in tracks().filter_map(|own| own.first().zip(own.last())) {
-            let own = &mut phases[plan.group_at(Phase(base.wrapping_add_signed(first.phase)))];
-            *own = [own[0].min(first.phase), own[1].max(last.phase)];
+        let spans = lines.iter().flat_map(|it| &it.tracks).map(|it| &it.spans);
+        for (&(first, _), &(last, _)) in spans.filter_map(|own| own.first().zip(own.last())) {
+            let own = &mut phases[plan.group_at(Phase(base.wrapping_add_signed(first)))];
+            *own = [own[0].min(first), own[1].max(last)];
         }
         phases.retain(|[first, last]| first <= last);
         let (outcome, findings) =

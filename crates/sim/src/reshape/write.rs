@@ -7,7 +7,8 @@ use ripplecast_tile::{
 };
 use ripplecast_trace::Nanos;
 
-use super::entry::{ByNode, Entry, Lines, Node, Origin, Posts, Vertices};
+use super::entry::{ByNode, Entry, Node, Origin, Vertices};
+use super::lines::Lines;
 use super::state::ShardState;
 
 /// One shard of a window.
@@ -43,7 +44,7 @@ pub(super) fn drafts(
         shares[by as usize].imports.extend((node.shard != by).then_some(node));
     };
     for (shard, own) in (0..).zip(&shards) {
-        let edges = own.lines.tracks.iter().flatten().flat_map(|entry| entry.edges.iter());
+        let edges = own.lines.tracks.iter().flat_map(|line| &line.edges);
         edges
             .map(|it| it.from)
             .chain(own.carry.iter().copied())
@@ -76,14 +77,16 @@ pub(super) fn drafts(
 
 fn draft(
     (shard, base): (usize, u32),
-    Edited { places, lines: Lines { actions: known, tracks }, carry, seen, before }: Edited,
+    Edited { places, lines, carry, seen, before }: Edited,
     Share { joins, imports, exports }: &Share,
     (vertices, is_used): (&Vertices, &[bool]),
 ) -> Draft {
-    let entries = tracks.iter().map(Vec::len).sum();
+    let Lines { actions: known, ways, edge_ways, tracks, .. } = lines;
+    let entries = tracks.iter().map(|it| it.entries.len()).sum();
+    let edges = tracks.iter().map(|it| it.edges.len()).sum();
     let (own, mut tile, mut sources) =
-        (&vertices.0[shard], Tile::default(), Sources::with_capacity(entries));
-    let (mut slot_of, mut slots) = (vec![u32::MAX; own.len()], Vec::new());
+        (&vertices.0[shard], Tile::default(), Sources::with_capacity(entries, edges));
+    let (mut slot_of, mut slots) = (vec![u32::MAX; own.len()], Vec::with_capacity(own.len()));
     let arrival =
         |id: usize| Arrival { time: Nanos::ZERO, rank: own[id].rank, region: own[id].region };
     // What is carried as recorded comes first.
@@ -96,49 +99,55 @@ fn draft(
 
     let (mut actions, mut links, mut seens) =
         (Table::default(), Table::default(), Table::default());
-    // For each known action and edit, the last edges and post that it came with, and its number then.
-    let mut last = vec![[(u32::MAX, 0); Edit::Added as usize + 1]; known.0.items.len()];
-    let (mut edge_nodes, mut gaps_ns) = (Vec::new(), Vec::with_capacity(entries));
+    // By way: its action's number without a post and with one, and its number among the sources'. Then the same for edges.
+    let mut numbers = vec![[None; 2]; ways.items.len()];
+    let mut edge_numbers = vec![None; edge_ways.items.len()];
+    let (mut edge_nodes, mut gaps_ns) = (Vec::with_capacity(edges), Vec::with_capacity(entries));
     tile.action.reserve_exact(entries);
-    for ((entries, seen), state) in tracks.into_iter().zip(&seen).zip(&before.tracks) {
+    tile.edge_link.reserve_exact(edges);
+    for ((line, seen), state) in tracks.into_iter().zip(&seen).zip(&before.tracks) {
         let first_span = tile.spans.len();
-        for same in entries.chunk_by(|a, b| a.phase == b.phase) {
-            tile.spans.push(Span {
-                phase: Phase(base.wrapping_add_signed(same[0].phase)),
-                entries: same.len() as u32,
-            });
-            sources.phases.push(same[0].phase);
+        for &(phase, entries) in &line.spans {
+            tile.spans.push(Span { phase: Phase(base.wrapping_add_signed(phase)), entries });
+            sources.phases.push(phase);
         }
         let spans = (tile.spans.len() - first_span) as u32;
         tile.tracks.push(Track { first_event: 0, spans, seen: seens.number(seen) });
         let events = |entry: &Entry| u64::from(before.actions[entry.action as usize].events);
         sources.earlier_events.push(state.held.iter().map(events).sum());
-        for entry in &entries {
-            let mut filled = entry.posts.ids().map(|id| id as usize).filter(|&id| is_used[id]);
-            let posts = entry.posts != Posts::NONE && filled.clone().next().is_some();
-            if posts {
-                filled.clone().for_each(|id| slot_of[id] = slots.len() as u32);
-                slots.extend(filled.next().map(arrival));
-            }
-            let (edit, edges) = (entry.edit, entry.edges.len() as u32);
-            let (key, last) =
-                (edges << 1 | u32::from(posts), &mut last[entry.action as usize][edit as usize]);
-            if last.0 != key {
-                let mut action = Action { posts, edges, edit, ..known[entry] };
-                if matches!(edit, Edit::Dropped | Edit::Postponed) {
-                    (action.sends, action.off_node_sends, action.off_node_bytes) = (0, 0, 0);
-                    action.unlinked = false;
+        let mut ids = line.posts.iter().map(|&id| id as usize);
+        for &[at, index] in &line.entries {
+            let (way, mut posts) = (&ways.items[at as usize], false);
+            let slot = slots.len() as u32;
+            for id in ids.by_ref().take(way.posts()).filter(|&id| is_used[id]) {
+                slot_of[id] = slot;
+                if !std::mem::replace(&mut posts, true) {
+                    slots.push(arrival(id));
                 }
-                *last = (key, actions.number(&action));
             }
-            tile.action.push(last.1);
-            gaps_ns.push(entry.gap.is_part().into());
-            sources.push_entry(entry.source, [entry.gap, entry.residual]);
-            for edge in entry.edges.iter() {
-                edge_nodes.push(edge.from);
-                tile.edge_link.push(links.number(&edge.link));
-                sources.push_edge(edge.cost);
-            }
+            let [action, of_sources] = *numbers[at as usize][usize::from(posts)]
+                .get_or_insert_with(|| {
+                    let (edit, edges) = (way.edit, way.edges);
+                    let known = known.0.items[way.action as usize];
+                    let mut action = Action { posts, edges, edit, ..known };
+                    if matches!(edit, Edit::Dropped | Edit::Postponed) {
+                        (action.sends, action.off_node_sends, action.off_node_bytes) = (0, 0, 0);
+                        action.unlinked = false;
+                    }
+                    [actions.number(&action), sources.entry_way(way.source, way.shares)]
+                });
+            tile.action.push(action);
+            gaps_ns.push(way.shares[0].is_part().into());
+            sources.push_entry(index, of_sources);
+        }
+        for edge in &line.edges {
+            let [link, of_sources] = *edge_numbers[edge.way as usize].get_or_insert_with(|| {
+                let way = &edge_ways.items[edge.way as usize];
+                [links.number(&way.link), sources.edge_way(&way.cost)]
+            });
+            edge_nodes.push(edge.from);
+            tile.edge_link.push(link);
+            sources.push_edge(edge.indices, of_sources);
         }
     }
     tile.gap.extend_ns(&gaps_ns);

@@ -1,336 +1,348 @@
-//! Takes a new program's times from the packs of its source, without going through single entries.
+//! Writes a new program's times from the packs of its source, by its [picks](super::picks).
 //!
-//! It lays the source's *values* in a row: those of its packs, then the parts of its pieces if any piece is divided
-//! anew, and last the few lengths that are needed of earlier windows. Each new time is a sum of shares of those.
+//! A pack that stays as it is gets copied, so the work goes by what has changed.
 
-use std::sync::{Arc, Mutex};
+use std::ops::Range;
 
 use bytes::Bytes;
 use ripplecast_trace::with_newer_instructions;
-use rustc_hash::FxHashSet;
 
-use super::lengths::{Share, Source, Sources, Table};
-use super::{MISFIT, shared};
-use crate::packed::{PADDING, Pack, Short, take_all};
-use crate::program::{Code, LANES};
-use crate::times::Pieces;
-use crate::{Detail, Lengths, Part, Program, Tile, TileError, Wiring, detail};
+use super::MISFIT;
+use super::lengths::{Fraction, Share};
+use super::picks::{Base, EXTRAS, Pick, Picks, REST, Rounded, Term};
+use crate::codec::frame;
+use crate::detail::unfolded;
+use crate::packed::{self, PADDING, Pack, Short, are_short, push_all, take_all};
+use crate::packer::{BATCH, Batch, push_batch};
+use crate::program::{Code, LANES, Mask, Preamble};
+use crate::{Lengths, Part, Tile, TileError};
 
-const NONE: u32 = u32::MAX;
-
-/// Where a source tile's lengths lie in its program.
-#[derive(Debug)]
-pub struct Places {
-    pub(super) wiring: Arc<Wiring>,
-    of_detail: Arc<detail::Places>,
-    /// For each entry, the part that its gap is and that of its residual, or [`NONE`].
-    part_of: Vec<[u32; 2]>,
-    /// For each piece, its place. For each edge, its place and its link.
-    pieces: Vec<u32>,
-    pub(super) edges: Vec<[u32; 2]>,
+/// What a window gives the picks.
+pub(super) struct Given<'a> {
+    /// The first is that of its own window.
+    pub sources: &'a [Bytes],
+    pub preamble: Preamble<'a>,
+    pub phases: Vec<i64>,
+    /// For each track, how many of its events an earlier source has.
+    pub earlier_events: &'a [u64],
+    pub links: usize,
+    pub reading: usize,
 }
 
-impl Places {
-    /// It has only those of the edges, unless it is `for_entries` too.
-    pub fn of(detail: &Detail, for_entries: bool) -> Self {
-        let (of_detail, order) = (detail.places.clone(), &detail.places.order);
-        let (places, mut part_of, mut pieces) = (order.places(), Vec::new(), Vec::new());
-        if for_entries {
-            let mut parts = 0..;
-            part_of = vec![[NONE; 2]; detail.tile.entries()];
-            of_detail
-                .pieces
-                .each_part(|_, entry, side| part_of[entry][side] = parts.next().unwrap_or(NONE));
-            pieces = order.list(&places, Code::Work).to_vec();
-        }
-        let edges = order.list(&places, Code::Edge).iter().zip(&detail.tile.edge_link);
-        let edges = edges.map(|(&place, &link)| [place, link]).collect();
-        Self { wiring: detail.program.wiring.clone(), of_detail, part_of, pieces, edges }
-    }
-
-    /// All of an entry's gap and of its residual.
-    #[inline]
-    pub fn shares(&self, entry: usize) -> [Share; 2] {
-        self.part_of[entry].map(|part| if part == NONE { Share::NONE } else { Share::WHOLE })
-    }
-
-    /// How many values each pack has.
-    pub(super) fn packs(&self) -> &[u8] {
-        self.of_detail.order.packs()
-    }
+/// What one reading takes of a value.
+#[derive(Clone, Copy)]
+enum Factor {
+    Nothing,
+    All,
+    /// With its sign.
+    Other(Fraction, i64),
 }
 
-/// A length of an earlier window: that window's place among the sources, an index, and which of its [`Lengths`].
-type Earlier = (usize, u32, usize);
-
-/// Which values make each new time. It names no rank or slot, so the shards of a grid share it.
-#[derive(Debug, PartialEq, Eq, Hash)]
-pub(super) struct Picks {
-    packs: Vec<u8>,
-    /// If any are divided anew, the place of each of the source's pieces.
-    divided: Option<Vec<u32>>,
-    earlier: Vec<Earlier>,
-    shares: Vec<Share>,
-    /// How `work` divides among the tile's pieces.
-    pieces: Pieces,
-    /// A value for each, and an index into `shares`.
-    work: (Vec<u32>, Vec<u16>),
-    /// For each edge: the value that its source costs less than its link, and that link. Either may be [`NONE`].
-    edges: Vec<[u32; 2]>,
-    /// The edges that have some work too, each with its value and its share.
-    edge_work: Vec<(u32, u32, u16)>,
+/// The values that terms name.
+struct Values<'a> {
+    packs: &'a [u8],
+    stream: &'a [u8],
+    /// Where each pack begins in the stream, and the last ends.
+    bounds: Vec<u32>,
+    /// The extras, and for those that are rounded what they leave.
+    extras: [Vec<i64>; 2],
+    /// By share.
+    factors: Vec<Factor>,
 }
 
-#[derive(Debug)]
-pub(super) struct Gather {
-    wiring: Arc<Wiring>,
-    /// If its picks have parts.
-    of_detail: Option<Arc<detail::Places>>,
-    picks: Arc<Picks>,
-}
-
-pub(super) struct Gathered {
-    pub first_events: Vec<i64>,
-    /// Of the work.
-    pub sums_ns: Vec<i64>,
-    pub cost_ns: Vec<i64>,
-}
-
-/// Numbers the values as they are named.
-struct Namer<'a> {
-    places: &'a Places,
-    backs: &'a [u32],
-    piece_of_part: Vec<u32>,
-    first_part: u32,
-    first_earlier: u32,
-    earlier: Vec<Earlier>,
-}
-
-impl Namer<'_> {
-    fn earlier(&mut self, source: Source, kind: usize) -> u32 {
-        self.earlier.push((self.backs.partition_point(|&it| it < source.back), source.index, kind));
-        self.first_earlier + self.earlier.len() as u32 - 1
-    }
-
-    /// The value of an entry's gap or residual. If it is one of several parts, also its piece's place and their number.
-    #[inline]
-    fn length(&mut self, source: Source, side: usize) -> (u32, Option<[u32; 2]>) {
-        if source.back > 0 {
-            return (self.earlier(source, side), None);
-        }
-        let part = self.places.part_of[source.index as usize][side];
-        let piece = self.piece_of_part[part as usize];
-        let place = self.places.pieces[piece as usize];
-        match self.places.of_detail.pieces.parts_of(piece).len() as u32 {
-            1 => (place, None),
-            parts => (self.first_part + part, Some([place, parts])),
-        }
-    }
-}
-
-impl Gather {
-    /// `pieces` are the new tile's.
-    pub fn of(
-        pieces: &Pieces,
-        (sources, backs): (&Sources, &[u32]),
-        places: Places,
-        known: &Mutex<FxHashSet<Arc<Picks>>>,
-    ) -> Self {
-        let bounds = &places.of_detail.pieces.bounds;
-        let mut piece_of_part = vec![0; bounds[bounds.len() - 1] as usize + 1];
-        bounds[1..].iter().for_each(|&first| piece_of_part[first as usize] = 1);
-        (1..piece_of_part.len()).for_each(|part| piece_of_part[part] += piece_of_part[part - 1]);
-        let first_part: u32 = places.packs().iter().copied().map(u32::from).sum();
-        let first_earlier = first_part + bounds[bounds.len() - 1];
-        let mut namer = Namer {
-            places: &places,
-            backs,
-            piece_of_part,
-            first_part,
-            first_earlier,
-            earlier: Vec::new(),
-        };
-
-        let mut shares = Table::default();
-        let ways = Vec::from_iter(
-            sources.entry_ways.items.iter().map(|way| way.1.map(|it| shares.number(&it) as u16)),
-        );
-        let (mut values, mut value_shares) =
-            (Vec::with_capacity(places.pieces.len()), Vec::with_capacity(places.pieces.len()));
-        let (mut ends, mut open, mut count) = (vec![0; pieces.bounds.len()], None, 0);
-        pieces.each_part(|piece, entry, side| {
-            let way = sources.entries[1][entry] as usize;
-            let (back, own) = sources.entry_ways.items[way];
-            if !own[side].is_nothing() {
-                let (mut value, within) =
-                    namer.length(Source { index: sources.entries[0][entry], back }, side);
-                // All the parts of a piece are that piece, unless each is rounded.
-                let within =
-                    within.filter(|_| own[side].is_whole()).map(|it| (it, piece, own[side]));
-                count = if within == std::mem::replace(&mut open, within) { count + 1 } else { 1 };
-                if let Some(([place, _], ..)) = within.filter(|it| it.0[1] == count) {
-                    values.truncate(values.len() + 1 - count as usize);
-                    value_shares.truncate(values.len());
-                    value = place;
-                }
-                values.push(value);
-                value_shares.push(ways[way][side]);
+/// Takes a pack of so many values. The other lanes get any.
+#[inline(always)]
+fn unpack(stream: &mut &[u8], count: u8, lanes: &mut [i64; LANES]) {
+    match Short::take(stream, !Mask::MAX.unbounded_shl(count.into())) {
+        Some(Short { base, width: 0, .. }) => lanes.fill(base.into()),
+        Some(pack) => {
+            let value = |at: u32| i64::from(pack.base) + i64::from(pack.offset(at));
+            match count {
+                ..=4 => (0..4).for_each(|at| lanes[at as usize] = value(at)),
+                // Writing all lanes is quicker than counting them.
+                _ => (0..).zip(lanes).for_each(|(at, own)| *own = value(at)),
             }
-            ends[piece + 1] = values.len() as u32;
-        });
+        }
+        None => {
+            let pack = Pack::take(stream, count.into());
+            (0..count.into()).zip(lanes).for_each(|(at, own)| *own = pack.get(at));
+        }
+    }
+}
 
-        let (mut edges, mut edge_work) = (Vec::with_capacity(sources.edges[0].len()), Vec::new());
-        for ((&edge, &work), &way) in
-            sources.edges[0].iter().zip(&sources.edges[1]).zip(&sources.edges[2])
+impl<'a> Values<'a> {
+    #[inline(always)]
+    fn new(picks: &'a Picks, stream: &'a [u8], given: Given) -> Result<Self, TileError> {
+        let (mut rest, mut bounds) = (stream, vec![0; picks.source_packs.len() + 1]);
+        for (end, &count) in bounds[1..].iter_mut().zip(&picks.source_packs) {
+            Pack::take(&mut rest, count.into());
+            *end = (stream.len() - rest.len()) as u32;
+        }
+        if rest != PADDING {
+            return Err(MISFIT);
+        }
+        let factor = |&(share, is_taken_away): &(Share, bool)| match share.in_reading(given.reading)
         {
-            let way = &sources.edge_ways.items[way as usize];
-            if !way.work.1.is_nothing() {
-                let (value, _) = namer.length(Source { index: work, ..way.work.0 }, 1);
-                edge_work.push((edges.len() as u32, value, shares.number(&way.work.1) as u16));
+            Fraction::NOTHING => Factor::Nothing,
+            Fraction::ALL if !is_taken_away => Factor::All,
+            fraction => Factor::Other(fraction, if is_taken_away { -1 } else { 1 }),
+        };
+        let (factors, mut extras) = (picks.shares.iter().map(factor).collect(), given.phases);
+        let earlier = given.sources[1..].iter().map(|it| Ok(Lengths::of(&Tile::decode(it)?)));
+        let earlier = earlier.collect::<Result<Vec<_>, TileError>>()?;
+        for &(source, index, kind) in &picks.earlier {
+            let Lengths { gap_ns, residual_ns, cost_ns } = &earlier[source - 1];
+            extras.push(*[gap_ns, residual_ns, cost_ns][kind].get(index as usize).ok_or(MISFIT)?);
+        }
+        let extras = [extras.clone(), extras];
+        let mut all = Self { packs: &picks.source_packs, stream, bounds, extras, factors };
+        if !picks.rounded.is_empty() {
+            all.add_rounded(picks, Part::Detail.own(&given.sources[0])?)?;
+        }
+        Ok(all)
+    }
+
+    #[inline(always)]
+    fn add_rounded(&mut self, picks: &Picks, mut detail: &[u8]) -> Result<(), TileError> {
+        frame(&mut detail)?;
+        let mut listed = vec![0; picks.lists.iter().sum::<u32>() as usize + LANES];
+        let mut next = 0;
+        for &count in &picks.lists {
+            for done in (0..count as usize).step_by(LANES) {
+                let count = LANES.min(count as usize - done);
+                let lanes = listed[next..].first_chunk_mut().expect("there is room");
+                unpack(&mut detail, count as u8, lanes);
+                next += count;
             }
-            edges.push(match way.edge.back {
-                0 => places.edges.get(edge as usize).copied().unwrap_or([NONE; 2]),
-                back => [namer.earlier(Source { index: edge, back }, 2), NONE],
-            });
         }
-        let mut named = values.iter().chain(edge_work.iter().map(|it| &it.1));
-        let has_parts = named.any(|value| (first_part..first_earlier).contains(value));
-        let (earlier, packs) = (namer.earlier, places.packs().to_vec());
-        let Places { wiring, of_detail, pieces, .. } = places;
-        let (divided, work) = (has_parts.then_some(pieces), (values, value_shares));
-        let (shares, pieces) = (shares.items, Pieces::with_bounds(ends));
-        let picks = shared(
-            Picks { packs, divided, earlier, shares, pieces, work, edges, edge_work },
-            known,
-        );
-        Self {
-            wiring,
-            of_detail: (has_parts || !picks.earlier.is_empty()).then_some(of_detail),
-            picks,
+        if detail != PADDING {
+            return Err(MISFIT);
         }
+        self.extras.iter_mut().for_each(|it| it.reserve_exact(picks.rounded.len()));
+        let (mut pack, mut lanes) = (usize::MAX, [0; LANES]);
+        for &Rounded { piece, listed: first, parts, own: [from, to], millionths } in &picks.rounded
+        {
+            if std::mem::replace(&mut pack, piece as usize / LANES) != pack {
+                self.unpack(pack, &mut lanes);
+            }
+            let (whole_ns, fraction) = (lanes[piece as usize % LANES], Fraction::of(millionths));
+            let later = &listed[first as usize..][..parts as usize - 1];
+            let mean_ns = whole_ns / i64::from(parts);
+            let sum_ns = |some: &[i64]| {
+                some.iter().fold(0i64, |sum, &it| sum.wrapping_add(unfolded(it, mean_ns)))
+            };
+            let (mut all_ns, mut share_ns) = (0i64, 0i64);
+            let mut add = |ns: i64| {
+                all_ns = all_ns.wrapping_add(ns);
+                share_ns = share_ns.wrapping_add(fraction.of_ns(ns));
+            };
+            if from == 0 {
+                add(whole_ns.wrapping_sub(sum_ns(later)));
+            }
+            for &folded in &later[from.max(1) as usize - 1..to as usize - 1] {
+                add(unfolded(folded, mean_ns));
+            }
+            self.extras[0].push(share_ns);
+            self.extras[1].push(all_ns.wrapping_sub(share_ns));
+        }
+        Ok(())
     }
 
-    /// How much of its own window's source it reads.
-    pub fn part(&self) -> Part {
-        if self.picks.divided.is_some() { Part::Detail } else { Part::Program }
+    #[inline(always)]
+    fn unpack(&self, pack: usize, lanes: &mut [i64; LANES]) {
+        unpack(&mut &self.stream[self.bounds[pack] as usize..], self.packs[pack], lanes);
     }
 
-    pub fn pieces(&self) -> &Pieces {
-        &self.picks.pieces
+    /// Where the source's pack lies, if some terms are no more than that.
+    #[inline(always)]
+    fn same_pack(&self, terms: &[Term], lanes: u8) -> Option<Range<usize>> {
+        let factor = |term: &Term| self.factors[usize::from(term.share)];
+        let mut counted = terms.iter().filter(|it| !matches!(factor(it), Factor::Nothing));
+        let term = counted.next()?;
+        let pack = term.from as usize / LANES;
+        let is_same = term.lanes == lanes
+            && self.packs.get(pack) == Some(&lanes)
+            && matches!(factor(term), Factor::All)
+            && counted.next().is_none();
+        is_same.then(|| self.bounds[pack] as usize..self.bounds[pack + 1] as usize)
     }
 
-    /// `more_ns` is for each edge.
-    pub fn read(
+    #[inline(always)]
+    fn sums(&self, terms: &[Term]) -> [i64; LANES] {
+        let (mut sums, mut pack, mut unpacked) = ([0i64; LANES], usize::MAX, [0; LANES]);
+        for &Term { from, share, to, lanes } in terms {
+            let factor = self.factors[usize::from(share)];
+            let values = match factor {
+                Factor::Nothing => continue,
+                _ if from >= EXTRAS => {
+                    &self.extras[usize::from(from & REST != 0)][(from % REST) as usize..]
+                }
+                _ => {
+                    if std::mem::replace(&mut pack, from as usize / LANES) != pack {
+                        self.unpack(pack, &mut unpacked);
+                    }
+                    &unpacked[from as usize % LANES..]
+                }
+            };
+            let each = sums[to.into()..].iter_mut().zip(values).take(lanes.into());
+            match factor {
+                Factor::Other(fraction, sign) => each.for_each(|(sum, &ns)| {
+                    *sum = sum.wrapping_add(fraction.of_ns(ns).wrapping_mul(sign))
+                }),
+                _ => each.for_each(|(sum, &ns)| *sum = sum.wrapping_add(ns)),
+            }
+        }
+        sums
+    }
+}
+
+/// Appends packs. It gathers those that are copied in a row, and those that are new.
+struct Writer<'a> {
+    source: &'a [u8],
+    uncopied: Range<usize>,
+    batch: Batch,
+    values: usize,
+    counts: Vec<u8>,
+    bytes: Vec<u8>,
+}
+
+impl<'a> Writer<'a> {
+    fn new(source: &'a [u8]) -> Self {
+        let (counts, bytes) = (Vec::with_capacity(BATCH), Vec::with_capacity(2 * source.len()));
+        Self { source, uncopied: 0..0, batch: [0; _], values: 0, counts, bytes }
+    }
+
+    #[inline(always)]
+    fn flush(&mut self) -> &mut Vec<u8> {
+        if !self.uncopied.is_empty() {
+            self.bytes.extend_from_slice(&self.source[std::mem::take(&mut self.uncopied)]);
+        } else if !self.counts.is_empty() {
+            push_batch(&self.batch, &self.counts, &mut self.bytes);
+            self.counts.clear();
+            self.values = 0;
+        }
+        &mut self.bytes
+    }
+
+    #[inline(always)]
+    fn copy(&mut self, pack: Range<usize>) {
+        if self.uncopied.is_empty() || self.uncopied.end != pack.start {
+            self.flush();
+            self.uncopied.start = pack.start;
+        }
+        self.uncopied.end = pack.end;
+    }
+
+    /// The lanes beyond `count` must be empty.
+    #[inline(always)]
+    fn push(&mut self, lanes: &[i64; LANES], count: u8) {
+        if !are_short(lanes) {
+            return packed::push(&lanes[..count.into()], self.flush());
+        } else if !self.uncopied.is_empty() || self.counts.len() == BATCH {
+            self.flush();
+        }
+        self.batch[self.values..][..LANES].copy_from_slice(&lanes.map(|it| it as u32));
+        self.values += usize::from(count);
+        self.counts.push(count);
+    }
+}
+
+impl Picks {
+    /// Each pack with its terms.
+    #[inline(always)]
+    fn each(&self) -> impl Iterator<Item = (Pick, &[Term])> {
+        let mut terms = &self.terms[..];
+        self.packs.iter().map(move |&pick| {
+            let own;
+            (own, terms) =
+                terms.split_at(if pick.code == Code::Wait { 0 } else { pick.count as usize });
+            (pick, own)
+        })
+    }
+
+    /// Gives no less than the dearest cost of each link. Unless the edges' terms are what each costs less than that,
+    /// it also gives each edge's cost, in the order of the packs.
+    #[inline(always)]
+    fn costs_ns(
         &self,
-        sources: &[Bytes],
-        reading: usize,
-        more_ns: impl Iterator<Item = i64>,
-    ) -> Result<Gathered, TileError> {
-        let program = Program::rewired(&sources[0], &self.wiring)?;
+        values: &Values,
+        source_ns: &[i64],
+        (links, reading): (usize, usize),
+    ) -> (Vec<i64>, Option<Vec<i64>>) {
+        let bases_ns = Vec::from_iter(self.bases.iter().map(|base| {
+            source_ns.get(base.source_link as usize).unwrap_or(&0) + base.more_ns[reading]
+        }));
+        let (mut dearest_ns, bases) = (vec![0; links], self.bases.iter().zip(&bases_ns));
+        bases.clone().for_each(|(base, &ns)| dearest_ns[base.link as usize] = ns);
+        let adds = |(share, factor): (&(Share, bool), &Factor)| {
+            share.1 && !matches!(factor, Factor::Nothing)
+        };
+        let is_kept = |(base, &ns): (&Base, &i64)| {
+            base.more_ns[reading] >= 0 && dearest_ns[base.link as usize] == ns
+        };
+        if !self.shares.iter().zip(&values.factors).any(adds) && { bases }.all(is_kept) {
+            return (dearest_ns, None);
+        }
+        dearest_ns.fill(0);
+        let (mut costs_ns, mut bases) =
+            (Vec::with_capacity(self.edge_base.len()), &self.edge_base[..]);
+        for (pick, terms) in self.each().filter(|it| it.0.code == Code::Edge) {
+            let own = bases.split_off(..pick.lanes.into()).expect("each lane has its base");
+            for (&base, less_ns) in own.iter().zip(values.sums(terms)) {
+                let ns = (bases_ns[base as usize] - less_ns).max(0);
+                let dearest_ns = &mut dearest_ns[self.bases[base as usize].link as usize];
+                if ns > *dearest_ns {
+                    std::hint::cold_path();
+                    *dearest_ns = ns;
+                }
+                costs_ns.push(ns);
+            }
+        }
+        (dearest_ns, Some(costs_ns))
+    }
+
+    /// Appends the program's times. Its longest piece is no shorter than the source's.
+    pub fn write(&self, given: Given, out: &mut Vec<u8>) -> Result<(), TileError> {
         with_newer_instructions(
             #[inline(always)]
-            || {
-                let (picks, preamble) = (&*self.picks, program.preamble());
-                let mut stream = preamble.rest;
-                let first_events = take_all(&mut stream, self.wiring.tracks as usize);
-                let values = self.values(stream, sources)?;
-                let shares = Vec::from_iter(picks.shares.iter().map(|it| it.in_reading(reading)));
-                let mut sums_ns = vec![0i64; picks.work.0.len() + 1];
-                let mut sum_ns = 0i64;
-                for ((own_ns, &value), &share) in
-                    sums_ns[1..].iter_mut().zip(&picks.work.0).zip(&picks.work.1)
-                {
-                    sum_ns = sum_ns
-                        .wrapping_add(shares[usize::from(share)].of_ns(values[value as usize]));
-                    *own_ns = sum_ns;
-                }
-                let at = |all: &[i64], place: u32| all.get(place as usize).copied().unwrap_or(0);
-                let mut cost_ns = vec![0; picks.edges.len()];
-                for ((cost_ns, &[value, link]), more_ns) in
-                    cost_ns.iter_mut().zip(&picks.edges).zip(more_ns)
-                {
-                    *cost_ns = at(&preamble.link_cost_ns, link) - at(&values, value) + more_ns;
-                }
-                for &(edge, value, share) in &picks.edge_work {
-                    cost_ns[edge as usize] +=
-                        shares[usize::from(share)].of_ns(values[value as usize]);
-                }
-                cost_ns.iter_mut().for_each(|ns| *ns = (*ns).max(0));
-                Ok(Gathered { first_events, sums_ns, cost_ns })
-            },
+            || self.write_times(given, out),
         )
     }
 
     #[inline(always)]
-    fn values(&self, mut stream: &[u8], sources: &[Bytes]) -> Result<Vec<i64>, TileError> {
-        let mut values = unpack(&self.picks.packs, &mut stream);
-        if stream != PADDING {
-            return Err(MISFIT);
-        }
-        let Some(of_detail) = &self.of_detail else { return Ok(values) };
-        let end = values.len() + of_detail.pieces.bounds.last().map_or(0, |&parts| parts as usize);
-        if let Some(places) = &self.picks.divided {
-            let piece_ns = Vec::from_iter(places.iter().map(|&place| values[place as usize]));
-            values.extend(of_detail.parts_ns(&piece_ns, Part::Detail.own(&sources[0])?)?);
-        }
-        values.resize(end, 0);
-        let earlier = sources[1..].iter().map(|tile| Tile::decode(tile).map(|it| Lengths::of(&it)));
-        let earlier = earlier.collect::<Result<Vec<_>, _>>()?;
-        for &(source, index, kind) in &self.picks.earlier {
-            let Lengths { gap_ns, residual_ns, cost_ns } = &earlier[source - 1];
-            let ns = *[gap_ns, residual_ns, cost_ns][kind].get(index as usize).ok_or(MISFIT)?;
-            // An edge's value is what it costs less than nothing.
-            values.push(if kind == 2 { -ns } else { ns });
-        }
-        Ok(values)
-    }
-
-    /// About the memory that it holds.
-    pub fn bytes(&self) -> usize {
-        let Picks { packs, divided, earlier, pieces, work, edges, edge_work, .. } = &*self.picks;
-        let lists =
-            size_of_val(&edges[..]) + size_of_val(&edge_work[..]) + size_of_val(&earlier[..]);
-        let picks = packs.len()
-            + 4 * divided.as_ref().map_or(0, Vec::len)
-            + pieces.bytes()
-            + 6 * work.0.len()
-            + lists;
-        let of_detail =
-            self.of_detail.as_ref().map_or(0, |it| it.pieces.bytes() + it.order.bytes());
-        picks / Arc::strong_count(&self.picks)
-            + of_detail
-            + 8 * self.wiring.instructions.len()
-            + 8 * edges.len()
-    }
-}
-
-/// The values of some packs, one after the other.
-#[inline(always)]
-fn unpack(packs: &[u8], stream: &mut &[u8]) -> Vec<i64> {
-    let all: usize = packs.iter().copied().map(usize::from).sum();
-    let (mut values, mut next) = (vec![0; all + LANES], 0);
-    for &count in packs {
-        // Writing all lanes is quicker than counting them.
-        let lanes: &mut [i64; LANES] = values[next..].first_chunk_mut().expect("there is room");
-        match Short::take(stream, ((1u32 << count) - 1) as u16) {
-            Some(Short { base, width: 0, .. }) => lanes.fill(base.into()),
-            Some(pack) if count <= 4 => {
-                (0..4).for_each(|at| {
-                    lanes[at as usize] = i64::from(pack.base) + i64::from(pack.offset(at))
-                });
-            }
-            Some(pack) => {
-                (0..)
-                    .zip(lanes)
-                    .for_each(|(at, own)| *own = i64::from(pack.base) + i64::from(pack.offset(at)));
-            }
-            None => {
-                let pack = Pack::take(stream, count.into());
-                (0..count.into()).zip(lanes).for_each(|(at, own)| *own = pack.get(at));
+    fn write_times(&self, mut given: Given, out: &mut Vec<u8>) -> Result<(), TileError> {
+        let Preamble { mut longest_ns, rest: mut stream, .. } = given.preamble;
+        let source_ns = std::mem::take(&mut given.preamble.link_cost_ns);
+        let mut first_events = take_all(&mut stream, given.earlier_events.len());
+        first_events.iter_mut().zip(given.earlier_events).for_each(|(own, &it)| *own -= it as i64);
+        let setting = (given.links, given.reading);
+        let values = Values::new(self, stream, given)?;
+        let (dearest_ns, costs_ns) = self.costs_ns(&values, &source_ns, setting);
+        let mut edges = costs_ns.as_ref().map(|all| all.iter().zip(&self.edge_base));
+        let (mut writer, mut waits) = (Writer::new(stream), &self.waits[..]);
+        for (Pick { code, lanes, count }, terms) in self.each() {
+            if code == Code::Wait {
+                let own = waits.split_off(..count as usize).expect("each wait has its bytes");
+                writer.flush().extend_from_slice(own);
+            } else if let Some(edges) = edges.as_mut().filter(|_| code == Code::Edge) {
+                let mut less_ns = [0; LANES];
+                for (less_ns, (ns, &base)) in less_ns[..lanes.into()].iter_mut().zip(edges) {
+                    *less_ns = dearest_ns[self.bases[base as usize].link as usize] - ns;
+                }
+                writer.push(&less_ns, lanes);
+            } else if let Some(pack) = values.same_pack(terms, lanes) {
+                writer.copy(pack);
+            } else {
+                let sums = values.sums(terms);
+                if code == Code::Work {
+                    longest_ns = sums.into_iter().fold(longest_ns, i64::max);
+                }
+                writer.push(&sums, lanes);
             }
         }
-        next += usize::from(count);
+        [&[longest_ns], &dearest_ns[..], &first_events].iter().for_each(|it| push_all(it, out));
+        out.extend_from_slice(writer.flush());
+        out.extend(PADDING);
+        Ok(())
     }
-    values.truncate(all);
-    values
 }

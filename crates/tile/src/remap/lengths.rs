@@ -30,6 +30,18 @@ impl Source {
         Self { index: index as u32, back: 0 }
     }
 
+    /// Leaves only how far back it lies, which many have in common.
+    #[inline]
+    pub fn take_index(&mut self) -> u32 {
+        std::mem::take(&mut self.index)
+    }
+
+    #[inline]
+    #[must_use]
+    pub fn with_index(self, index: u32) -> Self {
+        Self { index, ..self }
+    }
+
     /// As the next window names it.
     #[must_use]
     pub fn aged(self) -> Self {
@@ -88,21 +100,42 @@ impl Share {
         Self(self.0 | 2 << end as i32)
     }
 
+    /// All, in the readings that have it.
+    pub(super) fn as_whole(self) -> Self {
+        if self.is_nothing() { self } else { Self(Self::WHOLE.0 | self.0 & 15) }
+    }
+
+    /// The millionths that are rounded down, and whether it is what those leave.
+    #[inline]
+    pub(super) fn rounding(self) -> (u32, bool) {
+        let millionths = self.millionths();
+        (millionths.unsigned_abs() % Self::MILLION, millionths < 0 || self.is_whole())
+    }
+
     pub(super) fn in_reading(self, reading: usize) -> Fraction {
-        let millionths = if self.0 >> (1 + reading) & 1 == 1 { 0 } else { self.millionths() };
-        let is_rest = millionths < 0 || self.is_whole() && millionths != 0;
-        Fraction { millionths: u64::from(millionths.unsigned_abs() % Self::MILLION), is_rest }
+        let (millionths, is_rest) = self.rounding();
+        match self.0 >> (1 + reading) & 1 {
+            0 => Fraction { millionths: millionths.into(), is_rest },
+            _ => Fraction::NOTHING,
+        }
     }
 }
 
 /// A share in one reading: so many millionths, or what those leave.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Fraction {
     millionths: u64,
     is_rest: bool,
 }
 
 impl Fraction {
+    pub const NOTHING: Self = Self::of(0);
+    pub const ALL: Self = Self { millionths: 0, is_rest: true };
+
+    pub const fn of(millionths: u32) -> Self {
+        Self { millionths: millionths as u64, is_rest: false }
+    }
+
     #[inline(always)]
     pub fn of_ns(self, ns: i64) -> i64 {
         const MILLION: u64 = Share::MILLION as u64;
@@ -127,16 +160,29 @@ impl Cost {
     pub const ZERO: Self =
         Self { edge: Source::NONE, work: (Source::NONE, Share::NONE), more_ns: [0; 3] };
 
+    /// Those of its two sources.
+    #[inline]
+    pub fn take_indices(&mut self) -> [u32; 2] {
+        [self.edge.take_index(), self.work.0.take_index()]
+    }
+
+    #[inline]
+    pub fn set_indices(&mut self, [edge, work]: [u32; 2]) {
+        (self.edge.index, self.work.0.index) = (edge, work);
+    }
+
     pub fn add(&mut self, more_ns: Readings) {
         self.more_ns = std::array::from_fn(|at| self.more_ns[at] + more_ns[at]);
     }
 }
 
-/// Numbers values in the order in which they first come.
+/// Numbers values in the order in which they first come. It is quickest where they come in a loop.
 #[derive(Clone, Debug)]
 pub struct Table<T> {
     pub items: Vec<T>,
     numbers: FxHashMap<T, u32>,
+    /// For each, the last two others that have followed it.
+    next: Vec<[u32; 2]>,
     last: u32,
 }
 
@@ -149,20 +195,34 @@ impl<T> Default for Table<T> {
 impl<T> Table<T> {
     /// These keep their numbers, and may get others too.
     pub fn after(items: Vec<T>) -> Self {
-        Self { items, numbers: FxHashMap::default(), last: u32::MAX }
+        let next = vec![[u32::MAX; 2]; items.len()];
+        Self { items, numbers: FxHashMap::default(), next, last: u32::MAX }
     }
 }
 
 impl<T: Clone + Eq + Hash> Table<T> {
-    #[inline]
+    #[inline(always)]
     pub fn number(&mut self, item: &T) -> u32 {
-        if self.items.get(self.last as usize) != Some(item) {
-            self.last = self.numbers.get(item).copied().unwrap_or_else(|| {
-                self.items.push(item.clone());
-                *self.numbers.entry(item.clone()).or_insert(self.items.len() as u32 - 1)
-            });
+        let is_it = |number: u32| self.items.get(number as usize) == Some(item);
+        match self.next.get(self.last as usize) {
+            Some(_) if is_it(self.last) => {}
+            Some(&[next, _]) if is_it(next) => self.last = next,
+            Some(&[_, next]) if is_it(next) => self.last = next,
+            _ => self.look_up(item),
         }
         self.last
+    }
+
+    #[inline(never)]
+    fn look_up(&mut self, item: &T) {
+        let number = *self.numbers.entry(item.clone()).or_insert_with(|| {
+            self.items.push(item.clone());
+            self.next.push([u32::MAX; 2]);
+            self.items.len() as u32 - 1
+        });
+        if let Some(next) = self.next.get_mut(std::mem::replace(&mut self.last, number) as usize) {
+            *next = [number, next[0]];
+        }
     }
 }
 
@@ -186,31 +246,34 @@ pub struct Sources {
 }
 
 impl Sources {
-    pub fn with_capacity(entries: usize) -> Self {
+    pub fn with_capacity(entries: usize, edges: usize) -> Self {
         let mut all = Self::default();
         all.entries.iter_mut().for_each(|column| column.reserve_exact(entries));
-        // The first two ways are found without a search.
-        all.entry_ways.items =
-            Vec::from([Share::NONE, Share::WHOLE].map(|it| (0, [it, Share::WHOLE])));
+        all.edges.iter_mut().for_each(|column| column.reserve_exact(edges));
         all
     }
 
-    /// Takes the shares of the gap and of the residual.
-    #[inline]
-    pub fn push_entry(&mut self, source: Source, shares: [Share; 2]) {
-        self.entries[0].push(source.index);
-        self.entries[1].push(match (source.back, shares) {
-            (0, [Share::NONE, Share::WHOLE]) => 0,
-            (0, [Share::WHOLE, Share::WHOLE]) => 1,
-            way => self.entry_ways.number(&way),
-        });
+    /// Numbers the way of entries whose sources lie as far back, with these shares of the gap and of the residual.
+    pub fn entry_way(&mut self, source: Source, shares: [Share; 2]) -> u32 {
+        self.entry_ways.number(&(source.back, shares))
     }
 
     #[inline]
-    pub fn push_edge(&mut self, mut cost: Cost) {
-        self.edges[0].push(std::mem::take(&mut cost.edge.index));
-        self.edges[1].push(std::mem::take(&mut cost.work.0.index));
-        self.edges[2].push(self.edge_ways.number(&cost));
+    pub fn push_entry(&mut self, index: u32, way: u32) {
+        self.entries[0].push(index);
+        self.entries[1].push(way);
+    }
+
+    /// The same for edges, whose cost has had its [indices](Cost::take_indices) taken.
+    pub fn edge_way(&mut self, cost: &Cost) -> u32 {
+        self.edge_ways.number(cost)
+    }
+
+    #[inline]
+    pub fn push_edge(&mut self, [edge, work]: [u32; 2], way: u32) {
+        self.edges[0].push(edge);
+        self.edges[1].push(work);
+        self.edges[2].push(way);
     }
 
     /// How many windows back they lie, ascending from 0.
@@ -229,7 +292,6 @@ impl Sources {
 pub(super) struct PackedSources {
     columns: Vec<u8>,
     entry_ways: Vec<EntryWay>,
-    edge_way: Vec<u32>,
     edge_ways: Vec<Cost>,
     pub phases: Vec<i32>,
     pub earlier_events: Vec<u64>,
@@ -237,16 +299,15 @@ pub(super) struct PackedSources {
 
 impl PackedSources {
     pub fn of(sources: Sources) -> Self {
-        let Sources { entries: [entry, way], edges: [edge, work, mut edge_way], .. } = sources;
+        let Sources { entries: [entry, way], edges: [edge, work, edge_way], .. } = sources;
         let (mut plain, mut columns) = (Vec::new(), Vec::new());
         [entry, edge, work].iter().for_each(|column| narrow(&to_deltas(column), &mut plain));
-        narrow(&way, &mut plain);
+        [way, edge_way].iter().for_each(|column| narrow(column, &mut plain));
         compress_lightly(&plain, &mut columns);
         columns.shrink_to_fit();
-        edge_way.shrink_to_fit();
         let (entry_ways, edge_ways) = (sources.entry_ways.items, sources.edge_ways.items);
         let (phases, earlier_events) = (sources.phases, sources.earlier_events);
-        Self { columns, entry_ways, edge_way, edge_ways, phases, earlier_events }
+        Self { columns, entry_ways, edge_ways, phases, earlier_events }
     }
 
     /// `of_sources` are in the order of `backs`.
@@ -258,7 +319,8 @@ impl PackedSources {
         let plain = decompress_lightly(&mut &self.columns[..])?;
         let mut rest = &plain[..];
         let mut next = || widen(&mut rest);
-        let ([entry, edge, work], way) = ([next()?, next()?, next()?].map(from_deltas), next()?);
+        let [entry, edge, work] = [next()?, next()?, next()?].map(from_deltas);
+        let (way, edge_way) = (next()?, next()?);
         let source = |back: u32| &of_sources[backs.partition_point(|&it| it < back)];
         let ns = |all: &[i64], index: u32, share: Share| {
             share.in_reading(reading).of_ns(all.get(index as usize).copied().unwrap_or(0))
@@ -276,17 +338,12 @@ impl PackedSources {
                 + way.more_ns[reading])
                 .max(0)
         };
-        let cost_ns = edge.into_iter().zip(work).zip(&self.edge_way).map(of_edge).collect();
+        let cost_ns = edge.into_iter().zip(work).zip(&edge_way).map(of_edge).collect();
         Ok(Lengths { gap_ns, residual_ns, cost_ns })
-    }
-
-    /// What each edge costs more.
-    pub fn more_ns(&self, reading: usize) -> impl Iterator<Item = i64> {
-        self.edge_way.iter().map(move |&at| self.edge_ways[at as usize].more_ns[reading])
     }
 
     pub fn bytes(&self) -> usize {
         let ways = size_of_val(&self.entry_ways[..]) + size_of_val(&self.edge_ways[..]);
-        self.columns.len() + size_of_val(&self.edge_way[..]) + ways
+        self.columns.len() + ways
     }
 }

@@ -5,6 +5,8 @@
 
 mod gather;
 mod lengths;
+mod picks;
+mod places;
 mod relink;
 
 use std::hash::Hash;
@@ -15,18 +17,19 @@ use rayon::prelude::*;
 use ripplecast_trace::Nanos;
 use rustc_hash::FxHashSet;
 
-use self::gather::Gather;
-pub use self::gather::Places;
+use self::gather::Given;
 use self::lengths::PackedSources;
 pub use self::lengths::{Cost, Readings, Share, Source, Sources, Table, reading};
+use self::picks::Picks;
+pub use self::places::Places;
 pub use self::relink::Relink;
 use crate::codec::{CUT_SHORT, HEAD_BYTES};
 use crate::packed::{Pack, take_all};
 use crate::program::Code;
 use crate::schedule::schedule;
-use crate::times::Values;
 use crate::{
-    Arrival, End, Lengths, Part, Phase, Program, Recorded, Tile, TileError, TileTemplate, TileTimes,
+    Arrival, End, Lengths, Part, Phase, Program, Recorded, Tile, TileError, TileTemplate,
+    TileTimes, Wiring,
 };
 
 const MISFIT: TileError = TileError::Damaged("it has another shape than was surveyed");
@@ -38,7 +41,9 @@ pub struct Remap {
     slots: usize,
     sources: Arc<PackedSources>,
     backs: Vec<u32>,
-    gather: Gather,
+    /// That of the source in its own window.
+    wiring: Arc<Wiring>,
+    picks: Arc<Picks>,
 }
 
 /// A tile of a new window. Its lengths are left out, but a gap that is a part must not be empty.
@@ -79,10 +84,11 @@ impl Remap {
             let own = (&filled.slots(shard)[..], slots.brings_join(shard));
             let template = TileTemplate::new(&tile, own, &schedule, ends_at_cut).kept(&plans);
             let backs = sources.backs();
-            let gather =
-                Gather::of(&template.plan.pieces, (&sources, &backs), places, &known_picks);
+            let picks =
+                shared(Picks::of(&template.plan, (&sources, &backs), &places), &known_picks);
             let sources = shared(PackedSources::of(sources), &known_sources);
-            Self { template, slots: tile.slots() as usize, sources, backs, gather }
+            let (slots, wiring) = (tile.slots() as usize, places.wiring);
+            Self { template, slots, sources, backs, wiring, picks }
         });
         Ok(remaps.collect())
     }
@@ -94,16 +100,11 @@ impl Remap {
 
     /// How much of its own window's source tile its program needs.
     pub fn part_for_program(&self) -> Part {
-        self.gather.part()
+        if self.picks.rounded.is_empty() { Part::Program } else { Part::Detail }
     }
 
     fn phases(&self, base: Phase) -> Vec<i64> {
         self.sources.phases.iter().map(|&phase| i64::from(base.0) + i64::from(phase)).collect()
-    }
-
-    fn first_events(&self, of_source: impl Iterator<Item = i64>) -> Vec<i64> {
-        let both = of_source.zip(&self.sources.earlier_events);
-        both.map(|(first, &earlier)| first - earlier as i64).collect()
     }
 
     /// The tile as far as its program, from a source for each of its [`backs`](Self::backs). The earlier ones are whole.
@@ -112,19 +113,18 @@ impl Remap {
         sources: &[Bytes],
         (base, end): (Phase, Option<End>),
     ) -> Result<Bytes, TileError> {
-        let (plan, more_ns) = (&*self.template.plan, self.sources.more_ns(reading(end)));
-        let gathered = self.gather.read(sources, reading(end), more_ns)?;
-        let mut bytes =
-            Vec::with_capacity(self.template.head.len() + Part::Program.end(&sources[0])? + 256);
-        bytes.extend_from_slice(&self.template.head);
-        let values = Values {
-            first_events: &self.first_events(gathered.first_events.into_iter()),
-            phases: &self.phases(base),
-            pieces: (self.gather.pieces(), &gathered.sums_ns),
-            waits: &plan.waits,
-            edges: (plan.links, &plan.edge_link, &gathered.cost_ns),
+        let program = Program::rewired(&sources[0], &self.wiring)?;
+        let given = Given {
+            sources,
+            preamble: program.preamble(),
+            phases: self.phases(base),
+            earlier_events: &self.sources.earlier_events,
+            links: self.template.plan.links,
+            reading: reading(end),
         };
-        plan.order.write(values, &mut bytes);
+        let mut bytes = Vec::with_capacity(self.template.head.len() + 2 * program.times.len());
+        bytes.extend_from_slice(&self.template.head);
+        self.picks.write(given, &mut bytes)?;
         Part::Program.close(&mut bytes);
         Ok(bytes.into())
     }
@@ -141,10 +141,13 @@ impl Remap {
         let Lengths { gap_ns, residual_ns, cost_ns } =
             self.sources.lengths((&self.backs, &lengths), reading(end))?;
         let tracks = &tiles[0].tracks;
+        let first_events = tracks.iter().zip(&self.sources.earlier_events);
         Ok(self.template.encode(TileTimes {
             lengths_ns: [&gap_ns, &residual_ns, &cost_ns],
             phases: &self.phases(base),
-            first_events: &self.first_events(tracks.iter().map(|it| it.first_event as i64)),
+            first_events: &Vec::from_iter(
+                first_events.map(|(it, earlier)| (it.first_event - earlier) as i64),
+            ),
             began: &vec![start; tracks.len()],
             slots: &vec![Arrival { time: start, ..Arrival::default() }; self.slots],
         }))
@@ -154,7 +157,9 @@ impl Remap {
     pub fn bytes(&self) -> usize {
         self.template.bytes()
             + self.sources.bytes() / Arc::strong_count(&self.sources)
-            + self.gather.bytes()
+            + self.picks.bytes() / Arc::strong_count(&self.picks)
+            + size_of_val(&self.wiring.instructions[..])
+            + 8 * self.picks.edge_base.len()
     }
 }
 

@@ -1,7 +1,6 @@
 //! Tiles that differ from their sources only in their links. They keep their schedule, and nearly all their bytes.
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 
 use super::{MISFIT, Places, Readings, Table, reading};
 use crate::codec::{HEAD_BYTES, begin_program, frame};
@@ -31,35 +30,35 @@ pub struct Relink {
 const OF_EDGES: u8 = 1 << 7;
 
 impl Relink {
-    /// Takes the new link of each of a source's edges, with what it gains.
-    pub fn new<'a>(
+    /// Takes some new links with what each gains, and an index into those for each of a source's edges.
+    pub fn new(
         (tile, places): (&Tile, &Places),
-        edges: impl Iterator<Item = (&'a Link, Readings)>,
+        (new_links, new_link): (&[(Link, Readings)], &[u32]),
     ) -> Result<Self, TileError> {
-        let (wiring, mut links) = (&*places.wiring, Table::default());
-        let mut at_place = vec![0; places.packs().iter().map(|&it| usize::from(it)).sum()];
-        let mut last_of = FxHashMap::default();
-        for (&[place, old], (link, more_ns)) in places.edges.iter().zip(edges) {
-            let own = (old, *link, more_ns);
-            let last = last_of.entry(old).or_insert_with(|| links.number(&own));
-            if links.items[*last as usize] != own {
-                *last = links.number(&own);
-            }
-            at_place[place as usize] = *last;
-        }
-        let (mut edges, mut at_place) = ((**wiring.edges()?).clone(), &at_place[..]);
+        let (wiring, order, mut links) =
+            (&*places.wiring, &places.of_detail.order, Table::default());
+        // For each new link, the old one that it last came of, and their number.
+        let mut last = vec![[u32::MAX; 2]; new_links.len()];
+        let mut edges = (**wiring.edges()?).clone();
         let (mut packs, mut edge_link) =
-            (places.packs().to_vec(), Vec::with_capacity(edges.links.len()));
+            (order.packs().to_vec(), Vec::with_capacity(edges.links.len()));
         edges.links.clear();
-        for (pack, instruction) in
-            packs.iter_mut().zip(wiring.instructions.iter().filter(|it| it.code.has_pack()))
+        let instructions = wiring.instructions.iter().filter(|it| it.code.has_pack());
+        for ((pack, instruction), (_, first, own)) in
+            packs.iter_mut().zip(instructions).zip(order.each_pack())
         {
-            let own = at_place.split_off(..usize::from(*pack)).ok_or(MISFIT)?;
             edges.links.extend((instruction.code == Code::Cut).then_some(0));
-            if instruction.code == Code::Edge {
-                *pack |= OF_EDGES;
-                edges.links.extend(own);
-                edge_link.extend(own);
+            if instruction.code != Code::Edge {
+                continue;
+            }
+            *pack |= OF_EDGES;
+            for edge in own.iter().map(|&index| (index - first) as usize) {
+                let (old, new) = (places.edge_link[edge], new_link[edge] as usize);
+                if last[new][0] != old {
+                    last[new] = [old, links.number(&(old, new_links[new].0, new_links[new].1))];
+                }
+                edges.links.push(last[new][1]);
+                edge_link.push(last[new][1]);
             }
         }
         let changed = Wiring {
