@@ -181,6 +181,8 @@ def race_a_partial_seal(t):
             "B1 S3 S10", r.ok, f"a cut trace refuses its own chunk with {r.status}", key_of(item), r
         )
     if it["state"] == "ready" and it["partial"]:
+        run = t.cluster.wait(f"/v1/runs/{it['run']}", 900)
+        expect("B3 R2", run.get("state") == "published", "a cut trace's run is not published", run)
         r = t.call("GET", f"/v1/runs/{trace.name}/steps", timeout=60)
         expect("Q8", r.json.get("partial") == it["partial"], "an answer lacks the partial label", r)
     t.delete(trace)
