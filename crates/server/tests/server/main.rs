@@ -14,6 +14,7 @@ mod large_builds;
 mod lifecycle;
 mod lost_tiles;
 mod recovery;
+mod releases;
 mod strangers;
 mod tables;
 mod teams;

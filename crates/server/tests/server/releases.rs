@@ -1,0 +1,49 @@
+//! What a client hears from a server that stands by for another release.
+
+use ripplecast_api::{CLUSTER_HEADER, VERSION_HEADER};
+use ripplecast_net::Release;
+use ripplecast_server::{Config, Server, access};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::common::{member, start};
+
+/// The status of a reply, and the version and the cluster that it names.
+async fn stamps(server: &Server, call: &str) -> [Option<String>; 3] {
+    let mut stream = server.net.tunnel(server.id, false).await.unwrap();
+    let token = server.admin_token();
+    // A body of unknown length is passed on once, with no retries to wait for.
+    let head = format!("Authorization: Bearer {token}\r\nTransfer-Encoding: chunked");
+    let request = format!("{call} HTTP/1.1\r\nConnection: close\r\n{head}\r\n\r\n0\r\n\r\n");
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let mut reply = String::new();
+    stream.read_to_string(&mut reply).await.unwrap();
+    let header = |name: &str| {
+        let name = format!("{name}: ");
+        let mut values = reply.lines().filter_map(|line| line.strip_prefix(&name));
+        values.next().filter(|_| values.next().is_none()).map(String::from)
+    };
+    [reply.split(' ').nth(1).map(String::from), header(VERSION_HEADER), header(CLUSTER_HEADER)]
+}
+
+/// A client takes the version of a refusal unless that names another cluster, so it needs both.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reply_names_its_version_and_cluster_whether_or_not_its_call_could_be_passed_on() {
+    let folder = tempfile::tempdir().unwrap();
+    let keys = folder.path().join("access");
+    access::set_up(&keys, &[]).unwrap();
+    let secure = |release, config| Config { access: Some(keys.clone()), release, ..config };
+    let old = start(secure(Release::this(), member(folder.path(), 0, None))).await;
+    let new = start(secure(Release::this().later(1), member(folder.path(), 1, Some(&old)))).await;
+    assert!(new.stands_by());
+    let (least, cluster) = (new.control.catalogue().version, new.control.cluster().unwrap());
+
+    let passed_on = stamps(&new, "GET /v1/traces/none").await;
+    old.stop().await;
+    let refused = stamps(&new, "GET /v1/traces/none").await;
+    for ([status, version, named], expected) in [(passed_on, "404"), (refused, "503")] {
+        assert_eq!(status.as_deref(), Some(expected));
+        assert!(version.expect(expected).parse::<u64>().unwrap() >= least);
+        assert_eq!(named, Some(cluster.to_string()), "{expected}");
+    }
+    new.stop().await;
+}
