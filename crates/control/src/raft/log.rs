@@ -273,6 +273,16 @@ impl Log {
         flushed.ok_or_else(|| io::Error::other("the server is stopping"))
     }
 
+    /// Runs `work` where the writes run, and so not on Raft's thread.
+    pub(super) async fn offload<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let disk = self.state.lock().disk.clone();
+        let Some(disk) = disk else { return work() };
+        offload(&disk, work).await
+    }
+
     /// Writes a large snapshot that is about to be committed, so that no entry has to wait behind it.
     pub(super) async fn write_ahead(&self, meta: &SnapshotMeta, snapshot: &Bytes) {
         let disk = self.state.lock().disk.clone().filter(|_| snapshot.len() as u64 > LARGE_BYTES);

@@ -172,8 +172,8 @@ impl RaftSnapshotBuilder<Types> for Machine {
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let State { catalogue, outcomes, lineage, .. } = std::mem::take(&mut self.state);
-        let encode =
-            aside(catalogue.memory_bytes(), move || catalogue.snapshot(&lineage, &outcomes));
+        // Even a small one is the longest piece of work that heartbeats could wait behind.
+        let encode = self.log.offload(move || catalogue.snapshot(&lineage, &outcomes));
         let snapshot = Bytes::from(encode.await);
         self.log.write_ahead(&self.meta, &snapshot).await;
         self.log.commit(Edit::Snapshot(self.meta.clone(), snapshot.clone())).await?;

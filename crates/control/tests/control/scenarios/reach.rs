@@ -156,3 +156,23 @@ fn a_reply_that_was_on_its_way_during_a_fetch_starts_no_other() {
         });
     }
 }
+
+/// Each follower then finds its leader slow again and again, and holds its entries back each time.
+#[test]
+fn voters_whose_links_are_all_slow_keep_their_leader_and_commit_in_a_few_round_trips() {
+    for (seed, trip_ms, dead) in [(0, 160, 0), (1, 200, 0), (2, 160, 2), (3, 200, 2)] {
+        on_virtual_clock(seed, async {
+            let world = World::new(seed, &[0, 1, 2, 3, 4]).await;
+            let index = world.leader().unwrap();
+            (1..=dead).for_each(|step| world.kill((index + step) % 5, SimDisk::restart));
+            world.network.set_max_delay_ms(trip_ms);
+            let leader = world.get(index).unwrap();
+            let before = leader.leader();
+            for number in 0..100 {
+                let commit = leader.propose(create(&format!("t{number}")));
+                timeout(ms(10 * trip_ms), commit).await.expect("it is held back").unwrap();
+            }
+            assert_eq!(leader.leader(), before);
+        });
+    }
+}
