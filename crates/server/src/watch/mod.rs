@@ -29,6 +29,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use ripplecast_api::watch::{JobStatus, WatchQuery};
 use ripplecast_api::{ApiError, TraceId};
+use ripplecast_control::Haste;
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_trace::Step;
 use serde::{Deserialize, Serialize};
@@ -36,7 +37,7 @@ use utoipa_axum::routes;
 
 pub(crate) use self::follow::Followers;
 use crate::Server;
-use crate::auth::Auth;
+use crate::auth::LocalAuth;
 use crate::calls::NO_TIMEOUT;
 use crate::http::{Failure, Routes};
 use crate::query::route::{ask_in_turn, silence};
@@ -87,12 +88,17 @@ pub(crate) fn routes() -> Routes {
 )]
 async fn watch(
     State(server): State<Arc<Server>>,
-    Auth(caller): Auth,
+    LocalAuth(caller): LocalAuth,
     Path(name): Path<String>,
     Query(WatchQuery { wait_ms, after_step }): Query<WatchQuery>,
 ) -> Result<Response, Failure> {
+    // Every watcher asks each second. One slow read serves for both its token and its job.
+    let catalogue = server.control.read_with(Haste::Routine).await?;
+    let caller = match caller.token {
+        Some(token) => catalogue.caller(token, server.control.time().earliest)?,
+        None => caller,
+    };
     caller.may_read()?;
-    let catalogue = server.control.read().await?;
     let trace = catalogue.find_trace(&caller, &name)?;
     trace.check_has_events()?;
     if let Some(snapshot) = &trace.snapshot {
@@ -113,9 +119,7 @@ async fn watch(
 
 async fn look(server: &Arc<Server>, request: Look) -> Result<Payload, ApiError> {
     let Look { trace, version, wait_ms, after_step } = request;
-    if server.control.catalogue().version < version {
-        server.control.read().await?;
-    }
+    server.control.reach(version).await?;
     let status = follow::status(server, trace, Duration::from_millis(wait_ms), after_step).await?;
     Ok(Payload(serde_json::to_vec(&status).map_err(ApiError::internal)?.into()))
 }

@@ -62,9 +62,15 @@ async fn each_token_allows_only_its_role_over_tls() {
             make(&as_ana, TokenRequest { upload: Some("t".into()), ..TokenRequest::default() })
                 .unwrap();
         assert_eq!(refusal(Some(&upload)), Some(ErrorKind::Forbidden));
+        // This call checks its token by itself.
+        let watch = |token: &str| {
+            let status = client(&first, Some(token)).get::<()>("/v1/traces/t/watch", &());
+            status.unwrap_err().kind
+        };
+        assert_eq!([watch(&ana), watch(&upload)], [ErrorKind::NotFound, ErrorKind::Forbidden]);
 
         let revoked: Revoked = client(&second, Some(&admin)).delete("/v1/tokens/ana").unwrap();
-        assert_eq!(revoked.tokens, 2);
+        assert_eq!((revoked.tokens, watch(&ana)), (2, ErrorKind::Unauthenticated));
         assert_eq!(refusal(Some(&ana)), Some(ErrorKind::Unauthenticated));
     });
     first.stop().await;
