@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ripplecast_net::claim;
 use ripplecast_schedule::Claim;
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::Server;
@@ -13,20 +14,53 @@ const LULL: Duration = Duration::from_secs(2);
 /// On a cluster that is busy for so long, such work goes on behind all other.
 const LONGEST_WAIT: Duration = Duration::from_secs(600);
 
+/// How many pieces of work this server does for runs that are no jobs yet.
+#[derive(Default)]
+struct Preparations(watch::Sender<usize>);
+
+/// Counts as a job on this server, until it is dropped.
+pub(crate) struct Preparing(watch::Sender<usize>);
+
+impl Preparing {
+    pub fn begin(server: &Server) -> Self {
+        let count = server.state::<Preparations>().0.clone();
+        count.send_modify(|count| *count += 1);
+        Self(count)
+    }
+}
+
+impl Drop for Preparing {
+    fn drop(&mut self) {
+        self.0.send_modify(|count| *count -= 1);
+    }
+}
+
+async fn until_preparing(server: &Server, is_wanted: bool) {
+    let mut count = server.state::<Preparations>().0.subscribe();
+    count.wait_for(|&count| (count > 0) == is_wanted).await.ok();
+}
+
 /// Ends once the cluster has a build or a run.
 async fn job(server: &Server) {
-    server.control.until(|all| (!all.jobs.is_empty()).then_some(())).await;
+    tokio::select! {
+        biased;
+        () = server.control.until(|all| (!all.jobs.is_empty()).then_some(())) => {}
+        () = until_preparing(server, true) => {}
+    }
 }
 
 /// Whether the cluster has no job, and this server has had no part in a question for a while.
 pub(crate) fn is_quiet(server: &Server) -> bool {
-    server.control.catalogue().jobs.is_empty() && !crate::query::was_asked_within(server, LULL)
+    server.control.catalogue().jobs.is_empty()
+        && *server.state::<Preparations>().0.borrow() == 0
+        && !crate::query::was_asked_within(server, LULL)
 }
 
 /// Ends once it is quiet, and there has been no job for a while either.
 pub(crate) async fn lull(server: &Server) {
     loop {
         server.control.until(|all| all.jobs.is_empty().then_some(())).await;
+        until_preparing(server, false).await;
         if timeout(LULL, job(server)).await.is_err() && is_quiet(server) {
             return;
         }

@@ -2,7 +2,9 @@
 //!
 //! One server *keeps* a graph's survey. It leads that over the tiles' holders, and gives it to whoever asks.
 //! A survey follows from the trace and the scenario, so if its keeper fails, the next makes the same.
+//! In a large cluster both go through one *head* in each team, so that no server talks to all the others.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
@@ -27,6 +29,7 @@ use tokio_util::sync::CancellationToken;
 use crate::Server;
 use crate::build::{self, Graph};
 use crate::calls::Until;
+use crate::lull::Preparing;
 use crate::memory::{self, User};
 use crate::run::{failure, kept_tiles, source_failure, stopping};
 
@@ -36,7 +39,7 @@ const CACHE_PART: u64 = 4;
 const EDITING_BYTES_PER_EVENT: u64 = 120;
 const READING_BYTES_PER_EVENT: u64 = 30;
 const GRAPHS_KEPT: usize = 24;
-/// So many servers are asked for a survey before this one makes it.
+/// So many keepers or heads are asked before this server does their work.
 const KEEPERS: usize = 2;
 /// A server that edits a large window on its only core may be slow to answer pings.
 const UNTIL: Until = Until::LaterSilent(Limits { leniency: 1 });
@@ -58,6 +61,7 @@ pub(crate) fn drop_edits(server: &Server) {
 pub(crate) struct Derived {
     reshaped: Reshaped,
     recorded: Arc<Graph>,
+    survey: Bytes,
 }
 
 impl Derived {
@@ -206,7 +210,10 @@ fn decode<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T, ApiError> {
 }
 
 #[derive(Serialize, Deserialize)]
-struct GetSurvey(Wanted);
+enum GetSurvey {
+    OfKeeper(Wanted),
+    OfHead(Wanted),
+}
 
 impl Request for GetSurvey {
     const NAME: &'static str = "reshape.survey";
@@ -215,9 +222,15 @@ impl Request for GetSurvey {
     type Reply = Result<Payload, ApiError>;
 }
 
-/// A part of a survey, with the survey so far.
+/// Some parts of a survey. The reply has what each [tells](Told).
 #[derive(Serialize, Deserialize)]
-struct Look(Wanted, Payload, Ask);
+struct Look {
+    wanted: Wanted,
+    /// The survey so far.
+    known: Payload,
+    /// Each with the servers to pass it on to.
+    asks: Vec<(Ask, Vec<ServerId>)>,
+}
 
 impl Request for Look {
     const NAME: &'static str = "reshape.look";
@@ -227,9 +240,13 @@ impl Request for Look {
 }
 
 pub(crate) fn register(server: &Arc<Server>) {
-    server.handle(|server, _, GetSurvey(wanted)| async move {
+    server.handle(|server, _, request: GetSurvey| async move {
+        let (GetSurvey::OfKeeper(wanted) | GetSurvey::OfHead(wanted)) = &request;
         let (recorded, reshape) = wanted.open(&server).await?;
-        survey_here(&server, &recorded, &reshape).await.map(Payload)
+        Ok(Payload(match request {
+            GetSurvey::OfKeeper(_) => survey_here(&server, &recorded, &reshape).await?,
+            GetSurvey::OfHead(_) => derived(&server, &recorded, &reshape).await?.survey.clone(),
+        }))
     });
     server.handle(|server, _, look: Look| async move { look.answer(&server).await });
 }
@@ -258,19 +275,76 @@ pub(crate) fn graph<'a>(
     reshape: &'a Reshape,
 ) -> BoxFuture<'a, Result<Arc<Graph>, ApiError>> {
     async move {
-        let reshaper = reshaper(server, recorded, (reshape, None))?;
-        let key = reshaper.key();
+        let key = reshaper(server, recorded, (reshape, None))?.key();
         let make = async {
-            let survey = survey(server, recorded, reshape).await?;
-            let finish = move || reshaper.finish(Arc::new(decode(&survey)?)).map_err(failure);
+            let (reshaper, likeliest) = with_likeliest(server, recorded, reshape).await?;
+            let survey = match likeliest.filter(|_| reshaper.has_likeliest_survey()) {
+                Some(likeliest) => likeliest.survey.clone(),
+                None => survey(server, recorded, reshape).await?,
+            };
+            let bytes = survey.clone();
+            let finish = move || reshaper.finish(Arc::new(decode(&bytes)?)).map_err(failure);
             let reshaped = server.compute(finish).await?;
             let (plan, derived) =
-                (reshaped.plan().clone(), Derived { reshaped, recorded: recorded.clone() });
+                (reshaped.plan().clone(), Derived { reshaped, recorded: recorded.clone(), survey });
             Ok((Arc::new(recorded.changed(plan, derived)), 1))
         };
         server.state::<Kept>().graphs.load(&key, make).await
     }
     .boxed()
+}
+
+async fn derived(
+    server: &Arc<Server>,
+    recorded: &Arc<Graph>,
+    reshape: &Reshape,
+) -> Result<Arc<Derived>, ApiError> {
+    Ok(graph(server, recorded, reshape).await?.derived.clone().expect("it is a changed graph"))
+}
+
+/// What makes a changed graph, and for an end of a range, the likeliest graph that it needs.
+async fn with_likeliest(
+    server: &Arc<Server>,
+    recorded: &Arc<Graph>,
+    reshape: &Reshape,
+) -> Result<(Reshaper, Option<Arc<Derived>>), ApiError> {
+    let likeliest = match reshape.end() {
+        Some(_) => Some(derived(server, recorded, &reshape.at(None)).await?),
+        None => None,
+    };
+    let own = (reshape, likeliest.as_ref().map(|it| &it.reshaped));
+    Ok((reshaper(server, recorded, own)?, likeliest))
+}
+
+/// Who does what for one survey. Each list is in the order of asking.
+struct Roles {
+    keepers: Vec<ServerId>,
+    /// Each with its windows. None in a small cluster.
+    teams: Vec<(Range<u32>, Vec<ServerId>)>,
+}
+
+impl Roles {
+    /// The ends of a range have those of its likeliest graph, which they need.
+    fn of(server: &Server, recorded: &Graph, reshape: &Reshape) -> Result<Self, ApiError> {
+        let key = reshaper(server, recorded, (&reshape.at(None), None))?.key() as usize;
+        let mut keepers =
+            Vec::from_iter(recorded.placement.rows.iter().flat_map(build::Row::servers));
+        let mut teams = recorded.placement.teams(server.config.team_size);
+        teams.truncate(if teams.len() > 1 { teams.len() } else { 0 });
+        for all in teams.iter_mut().map(|team| &mut team.1).chain([&mut keepers]) {
+            let first = key % all.len();
+            all.rotate_left(first);
+            all.dedup();
+        }
+        Ok(Self { keepers, teams })
+    }
+}
+
+/// The first of some servers that are at work, as far as this one. So no two wait for each other.
+fn first_few(server: &Server, all: &[ServerId]) -> Vec<ServerId> {
+    let (catalogue, earlier) = (server.control.catalogue(), all.iter().copied());
+    let earlier = earlier.take_while(|&id| id != server.id);
+    earlier.filter(|&id| catalogue.is_at_work(id)).take(KEEPERS).collect()
 }
 
 /// Runs of windows, each with the servers that hold them.
@@ -308,16 +382,14 @@ async fn survey(
     recorded: &Arc<Graph>,
     reshape: &Reshape,
 ) -> Result<Bytes, ApiError> {
-    // The ends of a range have the keeper of its likeliest graph, which they need.
-    let (key, catalogue) =
-        (reshaper(server, recorded, (&reshape.at(None), None))?.key(), server.control.catalogue());
-    let holders = Vec::from_iter(recorded.placement.rows.iter().flat_map(build::Row::servers));
-    let from = holders.iter().cycle().skip(key as usize % holders.len()).take(holders.len());
-    let mut keepers = Vec::from_iter(from.copied().filter(|&id| catalogue.is_at_work(id)));
-    keepers.dedup();
-    keepers.truncate(KEEPERS);
-    let request = GetSurvey(Wanted::new(server, recorded, reshape));
-    ask_in_turn(server, (&request, &keepers), survey_here(server, recorded, reshape)).await
+    let Roles { keepers, teams } = Roles::of(server, recorded, reshape)?;
+    let team = teams.iter().map(|team| &team.1).find(|team| team.contains(&server.id));
+    let (heads, keepers) =
+        (first_few(server, team.map_or(&[], Vec::as_slice)), first_few(server, &keepers));
+    let wanted = Wanted::new(server, recorded, reshape);
+    let (of_head, of_keeper) = (GetSurvey::OfHead(wanted.clone()), GetSurvey::OfKeeper(wanted));
+    let here = survey_here(server, recorded, reshape).boxed();
+    ask_in_turn(server, (&of_head, &heads), ask_in_turn(server, (&of_keeper, &keepers), here)).await
 }
 
 async fn survey_here(
@@ -325,25 +397,30 @@ async fn survey_here(
     recorded: &Arc<Graph>,
     reshape: &Reshape,
 ) -> Result<Bytes, ApiError> {
-    let likeliest = match reshape.end() {
-        Some(_) => graph(server, recorded, &reshape.at(None)).await?.derived.clone(),
-        None => None,
-    };
-    let reshaper =
-        reshaper(server, recorded, (reshape, likeliest.as_ref().map(|it| &it.reshaped)))?;
+    let (reshaper, _) = with_likeliest(server, recorded, reshape).await?;
     let (key, wanted, own) =
         (reshaper.key(), Wanted::new(server, recorded, reshape), server.clone());
     let lead = async {
         let ((parts, holders), waiter) = (parts(server, recorded), Waiter::new());
         let _until_dropped = waiter.over.clone().drop_guard();
+        let teams = Roles::of(server, recorded, reshape)?.teams;
+        let team_of = |part: &Range<u32>| teams.partition_point(|it| it.0.end <= part.start);
+        let team_of = Vec::from_iter(parts.iter().map(team_of));
+        // The parts ascend, and so the answers keep their order.
         let ask_all = move |known: &Survey, asks: Vec<(usize, Ask)>| {
-            let (server, known) = (&own, Payload(encode(known)));
-            let ask = async |(part, ask): (usize, Ask)| {
-                let look = Look(wanted.clone(), known.clone(), ask);
+            let (server, known, mut by_team) = (&own, Payload(encode(known)), BTreeMap::new());
+            for (part, ask) in asks {
+                let all: &mut Vec<_> = by_team.entry(team_of[part]).or_default();
+                all.push((ask, holders[part].clone()));
+            }
+            let ask = async |(team, asks): (usize, _)| {
+                let look = Look { wanted: wanted.clone(), known: known.clone(), asks };
+                let heads = first_few(server, teams.get(team).map_or(&[], |team| &team.1));
                 let here = async { Ok(look.answer(server).await?.0) };
-                decode::<Told>(&ask_in_turn(server, (&look, &holders[part]), here).await?)
+                decode::<Vec<Told>>(&ask_in_turn(server, (&look, &heads), here).await?)
             };
-            waiter.wait(try_join_all(asks.into_iter().map(ask)))
+            let told = waiter.wait(try_join_all(by_team.into_iter().map(ask)))?;
+            Ok(told.into_iter().flatten().collect())
         };
         let lead = move || reshaper.survey(&parts, &ask_all).map(|survey| encode(&survey));
         let done = crate::priority::spawn_blocking(claim::inherit_blocking(lead)).await;
@@ -354,19 +431,32 @@ async fn survey_here(
 
 impl Look {
     async fn answer(&self, server: &Arc<Server>) -> Result<Payload, ApiError> {
-        let (recorded, reshape) = self.0.open(server).await?;
+        let _preparing = Preparing::begin(server);
+        let ask = async |(ask, holders): &(Ask, Vec<ServerId>)| {
+            let (wanted, known) = (self.wanted.clone(), self.known.clone());
+            let one = Self { wanted, known, asks: vec![(ask.clone(), Vec::new())] };
+            decode::<Vec<Told>>(
+                &ask_in_turn(server, (&one, holders), self.here(server, ask)).await?,
+            )
+        };
+        let told = try_join_all(Vec::from_iter(self.asks.iter().map(ask))).await?;
+        Ok(Payload(encode(&Vec::from_iter(told.into_iter().flatten()))))
+    }
+
+    async fn here(&self, server: &Arc<Server>, ask: &Ask) -> Result<Bytes, ApiError> {
+        let (recorded, reshape) = self.wanted.open(server).await?;
         let events = recorded.plan.windows.iter().map(|window| window.weight()).max().unwrap_or(0);
-        let each = if self.2.edits() { EDITING_BYTES_PER_EVENT } else { READING_BYTES_PER_EVENT };
+        let each = if ask.edits() { EDITING_BYTES_PER_EVENT } else { READING_BYTES_PER_EVENT };
         let (bytes, room_bytes) = (events * each, memory::room_bytes(server.config.memory_bytes));
         if bytes > room_bytes {
             return Err(memory::refusal("changing the trace's graph", bytes, room_bytes));
         }
         let held = memory::reserve(server, User::Other, bytes).await;
         let reshaper = reshaper(server, &recorded, (&reshape, None))?;
-        let (known, ask) = (decode::<Survey>(&self.1.0)?, self.2.clone());
+        let (known, ask) = (decode::<Survey>(&self.known.0)?, ask.clone());
         let answer = move |tiles: ReadTiles<'_>| {
             let _held = held;
-            reshaper.answer(&known, &ask, tiles).map(|told| Payload(encode(&told)))
+            reshaper.answer(&known, &ask, tiles).map(|told| encode(&vec![told]))
         };
         reading((server, recorded, false), answer).await
     }

@@ -253,6 +253,8 @@ pub struct Reshaping {
     pub has_ends: [bool; 2],
     /// If the job would deadlock in a reading that the trace leaves open, a note that says so.
     pub possible_deadlock: Option<String>,
+    /// By window, whether any of its collectives are left.
+    pub has_joins: Vec<bool>,
 }
 
 /// A rank's time before the messages that its listening thread received. Its main thread worked then, or waited.

@@ -44,7 +44,7 @@ pub struct TileTemplate {
     /// The bytes before the program's times.
     pub(crate) head: Vec<u8>,
     pub(crate) plan: Arc<Plan>,
-    inputs: inputs::Template,
+    pub(crate) inputs: inputs::Template,
     detail: detail::Template,
 }
 

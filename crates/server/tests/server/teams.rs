@@ -54,6 +54,16 @@ async fn teams_give_the_digest_and_totals_of_one_partition_even_if_one_of_them_s
     assert!(summary.servers >= 3);
     assert!(waits(spread).await == expected);
 
+    // Its survey goes through the teams' heads, before and after a team has stopped.
+    let changed = async |share: &str| {
+        let flags = format!(r#"{{"overlap": ["region=halo,share={share}"]}}"#);
+        let run = submit(&asker, &serde_json::from_str(&flags).unwrap(), None).await;
+        let RunSummary { digest, range, .. } = published(&asker, run).await;
+        (digest, range.unwrap())
+    };
+    let overlapped = changed("50%").await;
+    assert_ne!(overlapped.0, digest);
+
     let (earlier, hit) =
         (submit(&asker, &scenario, None).await, submit(&asker, &scenario, None).await);
     published(&asker, earlier).await;
@@ -71,5 +81,7 @@ async fn teams_give_the_digest_and_totals_of_one_partition_even_if_one_of_them_s
         assert_eq!(published(&asker, run).await.digest, digest);
         assert!(waits(run).await == expected);
     }
+    // Another spelling has a survey of its own.
+    assert_eq!(changed("50.0%").await, overlapped);
     join_all(left.iter().map(|server| server.stop())).await;
 }

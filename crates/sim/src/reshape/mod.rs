@@ -176,8 +176,8 @@ pub struct Reshaper {
     recorded: Arc<GraphPlan>,
     edits: Edits,
     end: Option<End>,
-    /// At an end, the order that the likeliest graph's search found.
-    best: Option<Vec<u32>>,
+    /// At an end, the likeliest graph's.
+    likeliest: Option<Arc<Survey>>,
     topology: Option<Arc<str>>,
     cache: Arc<Cache>,
     graph_key: u64,
@@ -195,13 +195,13 @@ impl Reshaper {
     ) -> Result<Self, SimError> {
         let scenario = serde_json::from_str(&reshape.clauses)
             .map_err(|_| SimError::Inconsistent("a task's scenario is damaged"))?;
-        let (edits, best) =
-            (Changes::read(&scenario)?.edits, likeliest.and_then(|it| it.survey.best.clone()));
+        let (edits, likeliest) =
+            (Changes::read(&scenario)?.edits, likeliest.map(|it| it.survey.clone()));
         let Recording { plan: recorded, key: graph_key, topology, cache } = recording;
         let end = reshape.end;
         let [key, edits_key] =
             [end, None].map(|end| hash(&(graph_key, reshape.at(end), &topology)));
-        Ok(Self { recorded, edits, end, best, topology, cache, graph_key, key, edits_key })
+        Ok(Self { recorded, edits, end, likeliest, topology, cache, graph_key, key, edits_key })
     }
 
     /// The end of the range whose recorded tiles it edits.
@@ -319,8 +319,9 @@ impl Reshaper {
         };
         let possible_deadlock = survey.possible_deadlock.as_deref().map(notes::possible_deadlock);
         let notes = notes::of((&self.edits, &editor), [&self.recorded, &plan], &survey.findings);
-        plan.reshaping =
-            Some(Reshaping { notes, has_ends: End::ALL.map(has_end), possible_deadlock });
+        let (has_ends, has_joins) =
+            (End::ALL.map(has_end), survey.windows.iter().map(|it| it.1.has_joins).collect());
+        plan.reshaping = Some(Reshaping { notes, has_ends, possible_deadlock, has_joins });
         for ((at, window), (_, outcome)) in (0..).zip(&mut plan.windows).zip(&survey.windows) {
             let phase = |counted| Phase(self.base(at).wrapping_add_signed(counted));
             window.phases =
@@ -384,12 +385,12 @@ impl Reshaped {
                     .collect();
             }
         };
-        let is_program = wanted.part == Part::Program;
+        let lacks_detail = wanted.part < Part::Detail;
         let part = remaps
             .iter()
             .map(Remap::part_for_program)
             .max()
-            .filter(|_| is_program)
+            .filter(|_| lacks_detail)
             .unwrap_or(Part::Detail);
         let mut sources =
             Vec::from_iter(source(0, wanted.shards.clone(), part)?.into_iter().map(|it| vec![it]));
@@ -409,11 +410,12 @@ impl Reshaped {
         let (base, start) = (Phase(reshaper.base(window)), self.plan.window_start(wanted.window));
         let own = (base, reshaper.end);
         let make = |(remap, sources): (&Remap, &Vec<Bytes>)| {
-            if is_program {
-                return Ok(remap.program(sources, own)?);
-            }
-            let tile = remap.tile(sources, own, start)?;
-            Ok(tile.slice(..wanted.part.end(&tile)?))
+            Ok(match lacks_detail {
+                true => {
+                    remap.program(sources, own, (wanted.part == Part::Inputs).then_some(start))?
+                }
+                false => remap.tile(sources, own, start)?,
+            })
         };
         match remaps.len() > 1 && reshaper.cache.threads > 1 {
             true => reshaper.cache.on_pool(|| remaps.par_iter().zip(&sources).map(make).collect()),

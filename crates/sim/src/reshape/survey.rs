@@ -117,12 +117,20 @@ impl Reshaper {
     pub fn survey(&self, parts: &[Range<u32>], ask: AskAll<'_>) -> Result<Survey, SimError> {
         // What the plan alone refuses costs no reading.
         self.editor(&Survey::default())?;
-        let mut leader = Leader { reshaper: self, parts, ask, survey: Survey::default() };
+        let survey = self.likeliest_of_same_tiles().cloned().unwrap_or_default();
+        if self.has_likeliest_survey() {
+            return Ok(survey);
+        }
+        let (windows, findings) = Default::default();
+        let survey = Survey { windows, findings, ..survey };
+        let mut leader = Leader { reshaper: self, parts, ask, survey };
         loop {
-            leader.find_shapes()?;
-            leader.search()?;
+            if leader.survey.shapes.is_empty() {
+                leader.find_shapes()?;
+                leader.search()?;
+                leader.count(&self.editor(&leader.survey)?.1)?;
+            }
             let (_, editor) = self.editor(&leader.survey)?;
-            leader.count(&editor)?;
             let Some((window, deadlock)) = leader.edit(&editor)? else { return Ok(leader.survey) };
             let words = deadlock.in_words(&self.recorded, self.base(window));
             let is_sure = self.end.is_none() && matches!(deadlock, Deadlock::PartlyDropped { .. });
@@ -131,6 +139,19 @@ impl Reshaper {
             }
             leader.survey = Survey { possible_deadlock: Some(words), ..Survey::default() };
         }
+    }
+
+    /// The likeliest graph's survey, if this is an end that edits the same recorded tiles.
+    fn likeliest_of_same_tiles(&self) -> Option<&Survey> {
+        let (likeliest, end) = self.likeliest.as_deref().zip(self.end)?;
+        let has_own_tiles = self.recorded.windows.iter().any(|it| it.has_end(end));
+        (!has_own_tiles && !likeliest.only_sure_edges()).then_some(likeliest)
+    }
+
+    /// Whether this is an end that differs only in lengths and costs, and so needs no survey of its own.
+    pub fn has_likeliest_survey(&self) -> bool {
+        let both = self.likeliest_of_same_tiles().zip(self.end);
+        both.is_some_and(|(likeliest, end)| !likeliest.findings.has_other_edges[end as usize])
     }
 
     /// The same in one process.
@@ -263,12 +284,12 @@ impl Leader<'_> {
     }
 
     fn search(&mut self) -> Result<(), SimError> {
-        let Reshaper { edits, recorded, end, .. } = self.reshaper;
+        let Reshaper { edits, recorded, likeliest, .. } = self.reshaper;
         let Some(place) = edits.place.as_ref().filter(|it| it.order == Some(Order::Best)) else {
             return Ok(());
         };
-        if end.is_some() {
-            self.survey.best.clone_from(&self.reshaper.best);
+        if let Some(likeliest) = likeliest {
+            self.survey.best.clone_from(&likeliest.best);
             return Ok(());
         }
         let mut kinds = FxHashMap::<u64, (u32, i64)>::default();

@@ -41,6 +41,7 @@ pub(super) struct Outcome {
     pub phases: Vec<[i32; 2]>,
     pub events: u64,
     pub carried: u64,
+    pub has_joins: bool,
 }
 
 #[derive(Debug)]
@@ -381,7 +382,7 @@ impl Setting<'_> {
         };
 
         if editor.calls.is_empty() {
-            mark_joins(&mut vertices);
+            let has_joins = !mark_joins(&mut vertices).is_empty();
             let each = shards
                 .par_iter_mut()
                 .enumerate()
@@ -392,8 +393,13 @@ impl Setting<'_> {
             let counted = |phase: &Phase| phase.0.wrapping_sub(base) as i32;
             let phases =
                 own.phases.iter().map(|it| [counted(it.start()), counted(it.end())]).collect();
-            let outcome =
-                Outcome { cut: own.cut, phases, events: own.events, carried: own.carried };
+            let outcome = Outcome {
+                cut: own.cut,
+                phases,
+                events: own.events,
+                carried: own.carried,
+                has_joins,
+            };
             return Ok(Step {
                 findings: findings_of(&mut shards),
                 after: after(shards),
@@ -459,8 +465,10 @@ impl Setting<'_> {
             *own = [own[0].min(first), own[1].max(last)];
         }
         phases.retain(|[first, last]| first <= last);
-        let (outcome, findings) =
-            (Outcome { cut, phases, events, carried }, findings_of(&mut shards));
+        let (outcome, findings) = (
+            Outcome { cut, phases, events, carried, has_joins: !joins.is_empty() },
+            findings_of(&mut shards),
+        );
         if !wants_tiles || findings.deadlock.is_some() {
             return Ok(Step { after: after(shards), outcome, findings, tiles: Tiles::None });
         }

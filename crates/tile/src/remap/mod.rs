@@ -107,11 +107,18 @@ impl Remap {
         self.sources.phases.iter().map(|&phase| i64::from(base.0) + i64::from(phase)).collect()
     }
 
+    fn inputs(&self, start: Nanos) -> (Vec<Nanos>, Vec<Arrival>) {
+        let arrival = Arrival { time: start, ..Arrival::default() };
+        (vec![start; self.wiring.tracks as usize], vec![arrival; self.slots])
+    }
+
     /// The tile as far as its program, from a source for each of its [`backs`](Self::backs). The earlier ones are whole.
+    /// With a `start`, it goes on to its inputs, which all get that time.
     pub fn program(
         &self,
         sources: &[Bytes],
         (base, end): (Phase, Option<End>),
+        start: Option<Nanos>,
     ) -> Result<Bytes, TileError> {
         let program = Program::rewired(&sources[0], &self.wiring)?;
         let given = Given {
@@ -126,6 +133,10 @@ impl Remap {
         bytes.extend_from_slice(&self.template.head);
         self.picks.write(given, &mut bytes)?;
         Part::Program.close(&mut bytes);
+        if let Some((began, slots)) = start.map(|it| self.inputs(it)) {
+            self.template.inputs.encode(&began, &slots, &mut bytes);
+            Part::Inputs.close(&mut bytes);
+        }
         Ok(bytes.into())
     }
 
@@ -140,16 +151,16 @@ impl Remap {
         let lengths = Vec::from_iter(tiles.iter().map(Lengths::of));
         let Lengths { gap_ns, residual_ns, cost_ns } =
             self.sources.lengths((&self.backs, &lengths), reading(end))?;
-        let tracks = &tiles[0].tracks;
-        let first_events = tracks.iter().zip(&self.sources.earlier_events);
+        let (began, slots) = self.inputs(start);
+        let first_events = tiles[0].tracks.iter().zip(&self.sources.earlier_events);
         Ok(self.template.encode(TileTimes {
             lengths_ns: [&gap_ns, &residual_ns, &cost_ns],
             phases: &self.phases(base),
             first_events: &Vec::from_iter(
                 first_events.map(|(it, earlier)| (it.first_event - earlier) as i64),
             ),
-            began: &vec![start; tracks.len()],
-            slots: &vec![Arrival { time: start, ..Arrival::default() }; self.slots],
+            began: &began,
+            slots: &slots,
         }))
     }
 

@@ -7,6 +7,7 @@ use futures::future::join_all;
 use ripplecast_api::ApiError;
 use ripplecast_sim::{Model, Unpacker};
 use ripplecast_store::Owner;
+use ripplecast_tile::program::Code;
 use ripplecast_tile::{WindowId, Wiring};
 
 use super::estimate::{self, Estimate};
@@ -37,6 +38,8 @@ const PATIENCE: u64 = 3;
 const PERIODIC_PATIENCE: u64 = 8;
 /// Without random noise or collectives, a large grid takes up to half as many events for each rank to forget its start.
 const FORGETTING_EVENTS: u64 = 400_000;
+/// That is for a job that waits often. What counts is each rank's waits, and it takes up to half as many as this.
+const FORGETTING_WAITS: u64 = 80_000;
 /// Under random noise it takes up to so many, for each rank along its side.
 const SIDE_EVENTS: u64 = 250;
 /// A sweep cannot prune the paths of ranks that wait more often than this between two cuts.
@@ -185,7 +188,11 @@ impl<'a> Job<'a> {
         let memory =
             if model.has_noise() { SIDE_EVENTS * ranks.isqrt() } else { FORGETTING_EVENTS };
         let joins = |own: &Option<Arc<Wiring>>| own.as_ref().is_none_or(|it| it.joins > 0);
-        let has_joins = at_cuts || self.sampled().await.iter().any(joins);
+        // The samples are of the recorded graph.
+        let mut middle = self.slabs[self.slabs.len() / 2].clone();
+        let keeps_joins = (model.plan().reshaping.as_ref())
+            .is_none_or(|own| middle.any(|at| own.has_joins[at as usize]));
+        let has_joins = at_cuts || keeps_joins && self.sampled().await.iter().any(joins);
         let forgets_soon = has_joins || self.core_events() >= memory * ranks;
         let keeps =
             forgets_soon && !self.has_cached_ends && matches!(leader.terms.owner, Owner::Run(_));
@@ -198,7 +205,11 @@ impl<'a> Job<'a> {
             {
                 self.beats_groups(work, PASSES).await?
             }
-            false => is_long && self.beats_groups(work, PASSES).await?,
+            false => {
+                is_long
+                    && self.rank_waits().await.is_some_and(|waits| waits >= FORGETTING_WAITS)
+                    && self.beats_groups(work, PASSES).await?
+            }
         };
         Ok(pays.then_some((if keeps { Way::Kept } else { Way::Guessed }, has_joins)))
     }
@@ -265,6 +276,17 @@ impl<'a> Job<'a> {
         let goal = if may_sweep { Goal::SweptTrials } else { Goal::Trials };
         let batch_events = if is_alone { fitting } else { u64::MAX };
         Ok(Some(Plan { way: Way::InTurn, goal, slabs, patience_events: 0, batch_events }))
+    }
+
+    /// About how often a rank waits in all. `None` if no tile can be had at once.
+    async fn rank_waits(&self) -> Option<u64> {
+        let (mut waits, mut tracks) = (0, 0);
+        for wiring in self.sampled().await.into_iter().flatten() {
+            let own = wiring.instructions.iter().filter(|it| it.code == Code::Wait);
+            waits += own.map(|it| u64::from(it.mask.count_ones())).sum::<u64>();
+            tracks += u64::from(wiring.tracks);
+        }
+        (waits * self.model.plan().windows.len() as u64).checked_div(tracks)
     }
 
     /// The wiring of a few tiles of the middle slab, as far as they can be had at once.
