@@ -49,6 +49,8 @@ const MAX_PASS_THREADS: u64 = 128;
 const CORE_EVENTS: u64 = 9_000_000;
 /// Going by timestamp takes about this many times as long, and following a difference as much less.
 pub(super) const PACE_STEP: u64 = 10;
+/// The least that is worth a task of a difference.
+pub(super) const DIFFERENCE_EVENTS: u64 = CORE_EVENTS * PACE_STEP;
 /// The most events in a task, from one core up to many. Each may have totals to cache, but
 /// a question about a part of it simulates up to half of it again, on one server.
 const MAX_EVENTS: Range<u64> = 150_000_000..400_000_000;
@@ -224,7 +226,7 @@ impl Shape {
         let GroupPlan { servers, cores, .. } = &groups[0];
         let is_one_server = groups.iter().flat_map(|it| &it.servers).all(|it| *it == servers[0]);
         if self.is_difference {
-            let (least, most) = (CORE_EVENTS * PACE_STEP, MAX_EVENTS.end);
+            let (least, most) = (DIFFERENCE_EVENTS, MAX_EVENTS.end);
             let least = if is_one_server || *cores > 1 { least } else { 2 * least };
             return Sizes { least, most, longest_segment: unsplit.unwrap_or(most) };
         }
@@ -530,6 +532,8 @@ impl Planner<'_> {
         for (member, share) in members.iter().zip(shares) {
             let halves = has_two_tasks && members.len() == 1 && member.cores > TASK_CORES;
             let cores = if halves { member.cores / 2 } else { member.cores };
+            // Passes that go side by side fill the cores with no hand-overs.
+            let cores = cores.min((member.cores / self.passes as u32).max(1));
             let ranks: usize = share.clone().map(|shard| shards[shard as usize].ranks.len()).sum();
             let partitions = self.worth(ranks, PARTITION_RANKS).min(cores as usize);
             servers.extend(std::iter::repeat_n(member.id, partitions));

@@ -1,7 +1,8 @@
 //! When a difference gives up. All that its task has done is then lost, so there are two limits.
 //!
 //! It must be cheaper so far than simulating every tile. And its work on a wave that may yet reach
-//! everyone must be small beside the task: that is all since the last cut, and whatever was wide.
+//! everyone must be small beside the task: that is all since the last cut, and whatever was wide,
+//! less what the narrow sections after it have saved.
 
 /// Simulating only what differs pays while no more than one in this many tiles does.
 pub const RARITY: u32 = 4;
@@ -20,7 +21,7 @@ pub(super) struct Budget {
     /// Of the tiles that woke, and of all: so far, and as they were at the last cut.
     counts: [u64; 2],
     at_cut: [u64; 2],
-    /// Of the tiles that woke between two cuts along with too many others.
+    /// Of the tiles that woke between two cuts along with too many others, less those that have slept since to make up for them.
     wide: u64,
     /// Of those that woke since the last cut, in sections that end at none.
     open: u64,
@@ -52,7 +53,10 @@ impl Budget {
 
     pub fn pass_cut(&mut self) {
         let [woken, all] = [0, 1].map(|at| self.counts[at] - self.at_cut[at]);
-        self.wide += if woken * self.rarity > all { woken } else { 0 };
+        self.wide = match all.checked_sub(woken * self.rarity) {
+            Some(saved) => self.wide.saturating_sub(saved / self.rarity.max(1)),
+            None => self.wide + woken,
+        };
         (self.at_cut, self.open) = (self.counts, 0);
     }
 
@@ -86,6 +90,13 @@ mod tests {
     fn a_wave_is_followed_while_cuts_keep_it_narrow_or_it_dies_out() {
         assert_eq!(finished(true, |_| 20), 100);
         assert_eq!(finished(false, |section| if section < 10 { 20 } else { 0 }), 100);
+    }
+
+    #[test]
+    fn bursts_do_not_add_up_if_narrow_sections_make_up_for_each() {
+        assert_eq!(finished(true, |section| if section % 10 == 9 { 100 } else { 10 }), 100);
+        let in_a_row = |section| if (80..90).contains(&section) { 100 } else { 10 };
+        assert!(finished(true, in_a_row) <= 85);
     }
 
     #[test]

@@ -103,8 +103,9 @@ impl Estimate {
         let sized = Vec::from_iter(chains.into_iter().map(|own| (leader.events(own.clone()), own)));
         let Some((most, longest)) = sized.iter().max_by_key(|own| own.0) else { return Ok(None) };
         let (events, serial_events) = (sized.iter().map(|own| own.0 as f64).sum(), *most as f64);
+        let own_cores = (cores / leader.passes_at_once as f64).floor().max(1.);
         if serial_events < LEAST_EVENTS
-            || is_one_server && serial_events * cores <= LEAST_GAIN * events * partitions
+            || is_one_server && serial_events * own_cores <= LEAST_GAIN * events * partitions
         {
             return Ok(None);
         }

@@ -14,7 +14,7 @@ use super::estimate::{self, Estimate};
 use super::slabs::{self, Slabs, Unit};
 use crate::run::leader::Leader;
 use crate::run::pass;
-use crate::run::planner::Shape;
+use crate::run::planner::{DIFFERENCE_EVENTS, Shape};
 use crate::run::state::State;
 use crate::run::work::{Goal, Work};
 
@@ -100,10 +100,12 @@ pub(super) async fn plan(
     let Some(job) = Job::of(leader, model, work)? else { return Ok(None) };
     let guessing = if may_guess { job.guessing(work).await? } else { None };
     let way = guessing.map_or(Way::InTurn, |own| own.0);
-    if !work.recorded.is_empty() && (way != Way::Kept || !job.at_cuts) {
+    let may_split = way == Way::Kept && job.at_cuts;
+    if !work.recorded.is_empty() && (!may_split || job.keeps_difference_whole()?) {
         let touched = work.windows.clone().filter(|&at| model.touches(at..at + 1)).count();
         let cores = if way == Way::InTurn { PRUNING_CORES } else { DIFFERENCE_CORES };
-        if !model.has_noise()
+        if may_split
+            || !model.has_noise()
             || way == Way::InTurn && !Unpacker::suits(model)
             || touched * job.each < cores * work.windows.len()
         {
@@ -142,6 +144,14 @@ impl<'a> Job<'a> {
 
     fn core_events(&self) -> u64 {
         self.model.plan().events() / self.busy_cores() as u64
+    }
+
+    /// A short slab takes a burst for a wave that reaches everyone, and the whole pass then goes on with all ranks. So a pass
+    /// that is worth one task of a difference stays whole, unless a cluster would be as quick even then.
+    fn keeps_difference_whole(&self) -> Result<bool, ApiError> {
+        let Self { leader, shape, each, .. } = self;
+        Ok(shape.events_in_scope <= DIFFERENCE_EVENTS
+            && (each / leader.passes_at_once < DIFFERENCE_CORES || leader.fit(shape)?.len() == 1))
     }
 
     /// Whether an earlier attempt has left trials, or needs them.
