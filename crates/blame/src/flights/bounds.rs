@@ -242,16 +242,6 @@ pub(crate) struct Limit {
     pub doubt_ns: i64,
 }
 
-impl Limit {
-    /// Below every path's: all that a call stays after its causes may have been lost, and nothing is proven.
-    pub const LOWEST: Self = Self {
-        quickest_ns: [i64::MIN / 2, 0],
-        own_ns: [0; 2],
-        any_ns: [0; 2],
-        doubt_ns: i64::MAX / 2,
-    };
-}
-
 impl Figures for Limit {
     const COUNT: usize = 7;
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use itertools::Itertools;
+use rayon::slice::ParallelSliceMut;
 use ripplecast_sim::lanes_where;
 use ripplecast_tile::program::{LANES, Mask, lanes_of};
 use ripplecast_tile::{GraphPlan, Phase, RegionId, Shard, WindowId};
@@ -23,7 +23,7 @@ use crate::Summary;
 pub(crate) enum Limits {
     /// With the windows that have a long call without flights, ascending.
     Of(Arc<KeptLimits>, Arc<[u32]>),
-    /// All paths have the [lowest](Limit::LOWEST).
+    /// No flight need take any time, so all that a call lasts after its causes is [open](Slower::open_ns). Nothing else is told.
     Lowest,
 }
 
@@ -35,7 +35,7 @@ impl Limits {
 }
 
 /// What one rank lost in one region.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Cell {
     ns: i64,
     most_ns: i64,
@@ -82,8 +82,8 @@ impl Default for LimitsRow {
 /// The held calls of one shard.
 pub(super) struct Holding<'a> {
     ranks: &'a [RankId],
-    /// By track.
-    limits: Vec<Option<&'a [(Path, Limit)]>>,
+    /// By track. It is empty if they are the lowest.
+    limits: Vec<&'a [(Path, Limit)]>,
     paths: Paths<LimitsRow>,
     /// Of a call: each flight by its place, with a row that has its paths in some lanes.
     found: Vec<(usize, usize, Mask)>,
@@ -100,12 +100,12 @@ impl<'a> Holding<'a> {
             let later = &limits?[limits?.partition_point(|(path, _)| path.rank < rank)..];
             Some(&later[..later.partition_point(|(path, _)| path.rank == rank)])
         };
-        let limits = ranks.iter().map(of_rank).collect();
+        let limits = ranks.iter().map_while(of_rank).collect();
         Self { ranks, limits, paths, found, cells, lasts: vec![0; ranks.len()] }
     }
 
     pub fn has_limits(&self) -> bool {
-        self.limits.iter().flatten().any(|limits| !limits.is_empty())
+        self.limits.iter().any(|limits| !limits.is_empty())
     }
 
     /// Notes the call in one lane, which has outlasted the quickest limits of all its flights.
@@ -117,8 +117,8 @@ impl<'a> Holding<'a> {
         let mut first = None;
         for &(flight, row, _) in self.found.iter().filter(|found| found.2 >> lane & 1 == 1) {
             let (row, latest_ns) = (&self.paths.rows[row], call.flights[flight].latest_ns[lane]);
-            let limit = self.limits[track].map(|all| all[row.state.places[lane] as usize].1);
-            let Limit { quickest_ns, own_ns, any_ns, doubt_ns } = limit.unwrap_or(Limit::LOWEST);
+            let (_, limit) = self.limits[track][row.state.places[lane] as usize];
+            let Limit { quickest_ns, own_ns, any_ns, doubt_ns } = limit;
             let due_ns =
                 |[flight_ns, stay_ns]: [i64; 2]| (latest_ns + flight_ns).max(ready_ns + stay_ns);
             let path = row.path((self.ranks, classes), lane);
@@ -143,6 +143,20 @@ impl<'a> Holding<'a> {
         let cell = Cell {
             ns, most_ns, unlinked_ns, relaying_ns, excess_ns, since_ns, spent_ns, worst, may_be_larger,
         };
+        self.book(call, lane, cell);
+    }
+
+    /// The same under the lowest limits, which need no paths.
+    #[inline(never)]
+    fn note_open(&mut self, call: &Closing, lane: usize) {
+        let ns = call.blocked_until_ns[lane] - call.ready_ns[lane];
+        let [most_ns, unlinked_ns] = if call.unlinked >> lane & 1 == 1 { [0, ns] } else { [ns, 0] };
+        self.book(call, lane, Cell { most_ns, unlinked_ns, ..Cell::default() });
+    }
+
+    #[inline(always)]
+    fn book(&mut self, call: &Closing, lane: usize, cell: Cell) {
+        let track = call.bundle * LANES + lane;
         let key = (Phase(call.phases[lane] as u32), call.region, self.ranks[track]);
         match self.cells.get_mut(self.lasts[track]).filter(|last| last.0 == key) {
             Some((_, last)) => last.add(cell),
@@ -160,13 +174,14 @@ impl Sum for Holding<'_> {
     fn add(&mut self, call: &Closing, classes: &Classes) {
         let Closing { ready_ns, blocked_until_ns: until_ns, .. } = call;
         let mut held = call.mask & lanes_where(|lane| until_ns[lane] > ready_ns[lane]);
+        if self.limits.is_empty() {
+            return lanes_of(held).for_each(|lane| self.note_open(call, lane));
+        }
         let begin = |row: &mut Row<LimitsRow>, lane: usize| {
             let (path, all) =
                 (row.path((self.ranks, classes), lane), self.limits[call.bundle * LANES + lane]);
-            let limit = all.map_or(Ok((0, Limit::LOWEST)), |all| {
-                all.binary_search_by(|own| own.0.cmp(&path)).map(|at| (at, all[at].1))
-            });
-            if let Ok((place, Limit { quickest_ns, .. })) = limit {
+            if let Ok(place) = all.binary_search_by(|own| own.0.cmp(&path)) {
+                let Limit { quickest_ns, .. } = all[place].1;
                 let LimitsRow { quickest_ns: [flight_ns, stay_ns], places } = &mut row.state;
                 ([flight_ns[lane], stay_ns[lane]], places[lane]) = (quickest_ns, place as u32);
             }
@@ -189,12 +204,21 @@ impl Sum for Holding<'_> {
     }
 }
 
+/// Leaves one value for each key, ascending. Runs that ascend already are only merged.
+fn sum_by_key<K: Copy + Ord + Send, V: Copy + Send>(
+    all: &mut Vec<(K, V)>,
+    add: impl Fn(&mut V, V),
+) {
+    all.par_sort_by_key(|own| own.0);
+    all.dedup_by(|next, kept| (next.0 == kept.0).then(|| add(&mut kept.1, next.1)).is_some());
+}
+
 /// A phase that has further windows.
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Open {
     /// How many of its windows have been seen, and how many it has.
     windows: [u32; 2],
-    cells: BTreeMap<(RegionId, RankId), Cell>,
+    cells: Vec<((RegionId, RankId), Cell)>,
 }
 
 /// The sums of some consecutive windows. Only the phases that cross their ends have a cell for each rank.
@@ -202,7 +226,8 @@ struct Open {
 pub(crate) struct Held {
     open: BTreeMap<Phase, Open>,
     slower: Vec<Slower>,
-    rank_ns: BTreeMap<RankId, i64>,
+    /// Ascending, as each phase's cells are.
+    rank_ns: Vec<(RankId, i64)>,
 }
 
 impl Held {
@@ -220,28 +245,24 @@ impl Held {
         }
         for ((phase, region, rank), cell) in shards.iter_mut().flat_map(|it| it.sum.cells.drain(..))
         {
-            let cells = &mut held.open.entry(phase).or_default().cells;
-            cells.entry((region, rank)).and_modify(|known| known.add(cell)).or_insert(cell);
+            held.open.entry(phase).or_default().cells.push(((region, rank), cell));
         }
+        held.open.values_mut().for_each(|open| sum_by_key(&mut open.cells, Cell::add));
         held
     }
 
     /// Takes in that of other windows.
     pub fn merge(&mut self, other: Self) {
         self.slower.extend(other.slower);
-        other
-            .rank_ns
-            .into_iter()
-            .for_each(|(rank, ns)| *self.rank_ns.entry(rank).or_default() += ns);
+        self.add_to_ranks(other.rank_ns);
         for (phase, more) in other.open {
             let open = match self.open.entry(phase) {
                 Entry::Vacant(place) => place.insert(more),
                 Entry::Occupied(known) => {
                     let open = known.into_mut();
                     open.windows[0] += more.windows[0];
-                    for (key, cell) in more.cells {
-                        open.cells.entry(key).and_modify(|known| known.add(cell)).or_insert(cell);
-                    }
+                    open.cells.extend(more.cells);
+                    sum_by_key(&mut open.cells, Cell::add);
                     open
                 }
             };
@@ -251,16 +272,21 @@ impl Held {
         }
     }
 
+    fn add_to_ranks(&mut self, more: impl IntoIterator<Item = (RankId, i64)>) {
+        let known = self.rank_ns.len();
+        self.rank_ns.extend(more.into_iter().filter(|&(_, ns)| ns > 0));
+        if self.rank_ns.len() > known {
+            sum_by_key(&mut self.rank_ns, |sum_ns, ns| *sum_ns += ns);
+        }
+    }
+
     fn close(&mut self, phase: Phase) {
-        let cells = self.open.remove(&phase).expect("the phase is open").cells;
-        for (region, cells) in &cells.into_iter().chunk_by(|((region, _), _)| *region) {
-            let cells = Vec::from_iter(cells.map(|((_, rank), cell)| (rank, cell)));
-            for (rank, cell) in &cells {
-                *self.rank_ns.entry(*rank).or_default() += cell.ns;
-            }
+        let all = self.open.remove(&phase).expect("the phase is open").cells;
+        self.add_to_ranks(all.iter().map(|&((_, rank), cell)| (rank, cell.ns)));
+        for cells in all.chunk_by(|last, next| last.0.0 == next.0.0) {
             let worst =
-                cells.iter().max_by_key(|(rank, cell)| (cell.ns, cell.most_ns, Reverse(*rank)));
-            let &(rank, cell) = worst.expect("a chunk has a cell");
+                cells.iter().max_by_key(|((_, rank), it)| (it.ns, it.most_ns, Reverse(*rank)));
+            let &((region, rank), cell) = worst.expect("a chunk has a cell");
             self.slower.push(Slower {
                 phase,
                 region,
