@@ -72,7 +72,8 @@ impl Derived {
     /// If this server has all that they are made from.
     pub fn local(&self, server: &Server, read: &Read) -> Option<Vec<Bytes>> {
         let lacking = || SimError::Unavailable("the tiles are elsewhere".into());
-        let recorded = |own: &Read| kept_tiles(server, &self.recorded, own).ok_or_else(lacking);
+        let recorded =
+            |own: &Read| kept_tiles(server, &self.recorded, own, None).ok_or_else(lacking);
         self.reshaped.read(read, &recorded).ok()
     }
 

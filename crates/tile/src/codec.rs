@@ -38,10 +38,16 @@ pub enum TileError {
     Cycle,
 }
 
-/// A tile's bytes, as far as its times.
-pub(crate) fn begin_program(wiring: &Wiring, tile: &Tile) -> Vec<u8> {
+/// How a tile begins, before any of its parts is closed.
+pub(crate) fn head() -> Vec<u8> {
     let mut bytes = vec![0; HEAD_BYTES];
     bytes[0] = VERSION;
+    bytes
+}
+
+/// A tile's bytes, as far as its times.
+pub(crate) fn begin_program(wiring: &Wiring, tile: &Tile) -> Vec<u8> {
+    let mut bytes = head();
     // A run of an irregular job decodes new wiring in every tile, so that has the faster codec.
     compress_lightly(&wiring.to_bytes(), &mut bytes);
     let peers = tile.inlets.iter().map(|it| it.from).chain(tile.outlets.iter().map(|it| it.to));

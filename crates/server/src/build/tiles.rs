@@ -15,7 +15,7 @@ use ripplecast_graph::{BuildError, Seam};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_sim::Read;
 use ripplecast_store::{CacheKey, Owner};
-use ripplecast_tile::{Part, WindowId};
+use ripplecast_tile::{End, Part, WindowId};
 use ripplecast_trace::ChunkHash;
 use serde::{Deserialize, Serialize};
 
@@ -233,6 +233,16 @@ impl Graph {
         }
         let part = read.part.min(self.plan.windows[read.window.index()].last_part());
         self.shelf(read.window).read_here(server, read.shards.clone(), Part::Program..=part)
+    }
+
+    /// The same with [one end's](End::alone) programs and inputs alone, which spares it the other parts' files.
+    pub fn local_end(&self, server: &Server, read: &Read, end: End) -> Option<Vec<Bytes>> {
+        if self.derived.is_some() {
+            return self.local(server, read);
+        }
+        let (shelf, shards) = (self.shelf(read.window), read.shards.clone());
+        let all = shelf.read_here(server, shards, Part::Ends..=Part::Ends)?;
+        all.iter().map(|ends| end.alone(ends, Part::Inputs).ok()).collect()
     }
 
     /// One encoded tile for each shard.

@@ -4,13 +4,14 @@
 //! have a fixed share of it, and one that is in use is not pushed out by another, since runs read
 //! theirs in a circle.
 
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use ripplecast_sim::{Read, Scratch, Task, Workspace};
-use ripplecast_tile::{Part, WindowId};
+use ripplecast_tile::{End, Part, WindowId};
 use rustc_hash::FxHashMap;
 
 use crate::build::Graph;
@@ -26,7 +27,7 @@ const PROGRAMS_PART: u64 = 8;
 
 /// A graph's address, which no other can have while a [`Weak`] holds it.
 type GraphKey = usize;
-type ReadKey = (GraphKey, WindowId, u32, u32);
+type ReadKey = (GraphKey, WindowId, Range<u32>, Option<End>);
 
 struct Programs {
     tiles: Vec<Bytes>,
@@ -67,7 +68,7 @@ impl Shelf {
         }
         if self.bytes + programs.bytes <= limit_bytes && !self.programs.contains_key(&key) {
             self.bytes += programs.bytes;
-            self.programs.insert(key, programs);
+            self.programs.insert(key.clone(), programs);
         }
         self.programs.contains_key(&key)
     }
@@ -102,19 +103,29 @@ fn keep(server: &Server, change: impl FnOnce(&mut Shelf)) {
     });
 }
 
-/// Encoded tiles, if this server has them all. It may read the disk.
-pub(crate) fn tiles(server: &Server, graph: &Arc<Graph>, read: &Read) -> Option<Vec<Bytes>> {
+/// Encoded tiles, if this server has them all, or of those only an `end`'s programs and inputs. It may read the disk.
+pub(crate) fn tiles(
+    server: &Server,
+    graph: &Arc<Graph>,
+    read: &Read,
+    end: Option<End>,
+) -> Option<Vec<Bytes>> {
+    let stored = || match end {
+        Some(end) => graph.local_end(server, read, end),
+        None => graph.local(server, read),
+    };
     // An embedded server lasts for one command, which seldom reads anything twice.
     // A changed graph's programs are soon made again from the recorded ones, which all runs share.
-    if read.part != Part::Program || server.config.embedded || graph.derived.is_some() {
-        return graph.local(server, read);
+    let is_small = read.part == Part::Program || end.is_some();
+    if !is_small || server.config.embedded || graph.derived.is_some() {
+        return stored();
     }
-    let key = (Arc::as_ptr(graph).addr(), read.window, read.shards.start, read.shards.end);
+    let key = (Arc::as_ptr(graph).addr(), read.window, read.shards.clone(), end);
     if let Some(own) = server.state::<Kept>().0.lock().programs.get_mut(&key) {
         own.used = Instant::now();
         return Some(own.tiles.clone());
     }
-    let tiles = graph.local(server, read)?;
+    let tiles = stored()?;
     let bytes = tiles.iter().map(|tile| (tile.len() + size_of::<Bytes>()) as u64).sum();
     let (used, _graph) = (Instant::now(), Arc::downgrade(graph));
     let programs = Programs { tiles: tiles.clone(), bytes, used, _graph };
@@ -180,7 +191,7 @@ mod tests {
         let (mut shelf, now) = (Shelf::default(), Instant::now());
         let mut offer = |window, used| {
             let programs = Programs { tiles: Vec::new(), bytes: 40, used, _graph: Weak::new() };
-            (shelf.offer((0, WindowId(window), 0, 1), programs, 100), shelf.bytes)
+            (shelf.offer((0, WindowId(window), 0..1, None), programs, 100), shelf.bytes)
         };
         let later = now + 100 * UNUSED_AFTER;
         assert_eq!([offer(0, now - UNUSED_AFTER), offer(1, later)], [(true, 40), (true, 80)]);

@@ -190,9 +190,10 @@ impl Driver<'_> {
     }
 
     fn local_tiles(&self, reads: &[Read], ahead: &Ahead) -> Option<Vec<Bytes>> {
-        let Shared { server, graph, .. } = self.shared;
+        let Shared { server, graph, model, .. } = self.shared;
         let local = |read: &Read| {
-            (!ahead.contains_key(&read.window)).then(|| kept::tiles(server, graph, read))?
+            let end = model.end_without_detail(read);
+            (!ahead.contains_key(&read.window)).then(|| kept::tiles(server, graph, read, end))?
         };
         Some(reads.iter().map(local).collect::<Option<Vec<_>>>()?.concat())
     }

@@ -31,7 +31,7 @@ use crate::scenario::limits;
 use crate::scenario::select::Selection;
 use crate::scenario::{Costs, NoiseClock, Scenario, ScenarioError, Variants, refuse};
 use crate::vector::{InstructionSet, Lanes, Narrow, Single};
-use crate::{RARITY, mending};
+use crate::{RARITY, Read, mending};
 
 /// The most variants that share one pass over the graph.
 pub const MAX_VARIANTS: usize = 8;
@@ -513,12 +513,21 @@ impl Model {
 
     /// The last part of a tile that its rules need.
     pub(crate) fn part(&self, window: WindowId, shard: ShardId) -> Part {
-        let changes = |own: &Rules| own.changes_an_event(&self.plan, window, shard);
         match self.end_in(window) {
             Some(_) => Part::Ends,
-            None if self.variants.iter().any(changes) => Part::Detail,
+            None if self.changes_an_event(window, shard) => Part::Detail,
             None => Part::Program,
         }
+    }
+
+    fn changes_an_event(&self, window: WindowId, shard: ShardId) -> bool {
+        self.variants.iter().any(|own| own.changes_an_event(&self.plan, window, shard))
+    }
+
+    /// The end whose tiles it takes out of those that it reads, if their programs and inputs will do.
+    pub fn end_without_detail(&self, Read { window, shards, .. }: &Read) -> Option<End> {
+        let has_edits = || shards.clone().any(|at| self.changes_an_event(*window, ShardId(at)));
+        self.end_in(*window).filter(|_| !has_edits())
     }
 
     /// Whether it needs the single events of more than a few shards.
