@@ -35,3 +35,7 @@ These are from a debug build (`opt-level = 1`) on 32 shared cores. A release bui
 On MITgcm 89% of the samples lay in editing windows. One lock made all edits take turns, which bounds the wall time by their CPU time, over 5 s.
 So windows of up to 2^18 events are now edited side by side. At a load of over 200 that raised the system time from 2 s to 7 s, and gained nothing that could be seen.
 The solver was not profiled. Its steps differ in length, so its windows probably share no edits.
+
+In an optimised build with [packed tracks](changed-graphs.md#on-300-machines), MITgcm took 1.3, 1.6 and 2.1 s on new homes at a load of 97, against 1.8, 1.9 and 2.2 before. At a load of 165 it took 2.1 to 2.7 s.
+Its user time stayed at 1.6 to 2.0 s, which the seven tries share among the cores. An idle machine was not measured.
+On 112 steps of `ocean` with 65,536 ranks, four one-thread servers took 6.5 s for its one try, an overlap. **Predicted** for the hour on 300 machines: 8 to 10 s, or about 30 if `diagnose` has not been asked before.

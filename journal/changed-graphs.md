@@ -48,9 +48,42 @@ But for merges, digests and ranges are those of before, also in 25 runs on five 
 
 **Like shards sharing an edit was not built.** The coasts of `ocean` make its shards differ, as a real decomposition does.
 
-**What stands in the way** of a quick merge: it took 13 edits of 2.1 s. Its three kinds of window have other edges at the ends of the range, and an edit holds about 120 MB, so six fill the cache and some are made twice.
-A group that spans several windows has an edit for each. All servers make the same ones, so the next step is to make each once and send it, or to shrink it to its runs of alike ranks.
-A read of a remap also costs three times what the engine does, since it unpacks and packs every value. Packs that stay as they are could be copied.
+## On 300 machines
+
+At `c611380e` the hour took 8.4 s for a placement, 32 for an overlap and 26 for its `why`, and over 70 for a drop. The phase tables showed four causes.
+
+| Cause | How it showed | Change |
+|---|---|---|
+| An edit took a gigabyte, 48 bytes for each entry and over 100 for each edge | Local servers peaked at 2.7 GB, where they drop their edits to make room. A quarter of an edit's time was page faults | Tracks stay packed between the stages. Ways that many entries share are numbered by a table that predicts the next from the last |
+| A read unpacked and packed every value | 7.4 CPU s a core for an overlap's two passes, where a plain one takes 0.5 | A remap lists runs of lanes for each pack, and copies a pack that is one whole run. A piece's parts are rounded once for both of its shares |
+| A survey's keeper talked to all servers, in three rounds for each end | Traffic took over a third of its core, and the first calls took 1.8 s. While all fetched a placement's survey, a second keeper made it again | Calls go through the 13 teams' heads. An end has no survey, or only the last round. The trace's summary gives way |
+| The planner sampled the recorded graph for collectives | A drop of all of them spent 22 s on trials that never settled, and then 27 s on sweeps in turn | The survey says which windows keep any. Guesses also need 80,000 waits a rank. A recorded start is read without its detail |
+
+These are CPU seconds of the busiest of four one-thread servers with 3 GiB, each with 28 steps of `ocean` on 65,536 ranks, as in the hour. The binaries took turns, on a machine with a load of 130 to 150 on 32 cores.
+The flags are those of `benches/hour.py`, and the merge is `every=20`. The last column is **a prediction,** from these ratios and the phases above.
+
+| | Before | After | Predicted for the hour |
+|---|---|---|---|
+| Placement | 3.5, 2.0, 2.1 | 1.8, 2.0, 2.0 | 4 to 5 s with its `why`. All of the gain is in the survey's calls, which four servers do not show |
+| Overlap | 11.7, 10.7, 16.2 | 4.2, 6.1, 6.1 | 10 to 13 s |
+| Its `why` | 7.4, 7.3, 7.1 | 3.1, 3.3, 3.8 | About 15 s |
+| Drop | 9.6, 10.7, 10.6 | 4.3, 4.9, 4.4 | About 35 s |
+| Merge | 39.1, 38.4, 35.7 | 13.2, 12.0, 13.2 | About 25 s |
+
+By themselves, in single profiles of an overlap: the packed tracks took one server's edits from 13 CPU s to between 1.9 and 3.4, and the copied packs took its passes from 6.0 s to 2.0.
+The first two changes left a drop at 7.4 s on the busiest server, for 7.0. Its gain is the last change's.
+Digests were the same in all these runs. So were digests, ranges and the answers of `why` in 70 runs on three real and five generated traces.
+
+**What stands in the way,** worst first:
+
+1. **A job without collectives is swept in turn,** at 90 ms a slab. Guesses cannot help `ocean`: on 1,024 ranks its steps equal the true ones only 450 to 650 steps after a level start, and on 4,096 hardly within 700.
+2. **A merge has an edit for each window of its cycle,** of about 1.1 s. `every=20` has five such windows, and `every=21` has 21, which overfill the cache and are made again in each pass.
+   Windows in which all exchanges are postponed differ only in the sums that they hand on, so they could share an edit.
+3. **`why` after a divided overlap makes a whole loss table,** with 33 GB of cells, since it takes the stall out by `--mend`. A `--shorten event=` that takes from both parts of a block would spare that, but would change the answer's flags.
+4. **The first and the last window have edits of their own,** so two servers make twice as many as the others, and all wait for them.
+5. **A placement's three passes** take about 2.5 s, one after the other.
+
+Making each edit on one server and sending it was not built. An edit is one serial piece of work, so that gains only where there are many kinds of window, and each remap's bytes cost about what making it does.
 
 ## What failed
 
