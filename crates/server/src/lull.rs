@@ -85,3 +85,19 @@ pub(crate) async fn in_lulls<F: Future>(server: &Server, ask: impl Fn() -> F) ->
     }
     ask().await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_run_that_is_being_prepared_ends_a_lull() {
+    use futures::FutureExt;
+
+    let folder = tempfile::tempdir().unwrap();
+    let server = Server::start(crate::Config::embedded(folder.path().join("data"))).await.unwrap();
+    let has_job = || job(&server).now_or_never().is_some();
+    assert!(is_quiet(&server) && !has_job());
+    let [first, second] = [(); 2].map(|()| Preparing::begin(&server));
+    drop(first);
+    assert!(!is_quiet(&server) && has_job());
+    drop(second);
+    assert!(is_quiet(&server) && !has_job());
+    server.stop().await;
+}
