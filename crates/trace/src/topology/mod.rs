@@ -60,6 +60,7 @@ impl Topology {
         let (mut name, mut switch) = (None, Switch::default());
         for word in line.split_whitespace() {
             let (key, value) = word.split_once('=').unwrap_or((word, ""));
+            let value = value.strip_prefix('"').and_then(|it| it.strip_suffix('"')).unwrap_or(value);
             match key.to_ascii_lowercase().as_str() {
                 "switchname" => name = Some(value.to_owned()),
                 "nodes" => {
@@ -161,7 +162,7 @@ fn expand(list: &str, room: &mut usize) -> Result<Vec<String>, String> {
         }
         (begun, rest) = (longer, after);
     }
-    if all.iter().any(|name| name.is_empty() || name.contains(']')) {
+    if all.iter().any(|name| name.is_empty() || name.contains([']', '"'])) {
         Err(malformed())
     } else {
         Ok(all)
@@ -180,7 +181,7 @@ mod tests {
     fn lists_keep_their_padding_and_multiply() {
         let names = expand("a,r[1-2]n[09-10,7]", &mut { MAX_NAMES }).unwrap();
         assert_eq!(names, ["a", "r1n09", "r1n10", "r1n7", "r2n09", "r2n10", "r2n7"]);
-        for list in ["", "a,", "a[1", "a[2-1]", "a[x]", "a]", "a[0-4000000000]"] {
+        for list in ["", "a,", "a[1", "a[2-1]", "a[x]", "a]", "\"a", "a[0-4000000000]"] {
             assert!(expand(list, &mut { MAX_NAMES }).is_err(), "{list}");
         }
     }
@@ -195,6 +196,12 @@ mod tests {
         let twins = ["top", "s0"].map(|name| crossing(&fat, name).unwrap().has_twin);
         assert_eq!((top.has_twin, leaf.has_twin, twins), (false, false, [true, false]));
         assert!(crossing(TREE, "s2").is_err() && crossing("SwitchName=a Nodes=cn08", "a").is_err());
+    }
+
+    #[test]
+    fn a_value_may_be_quoted() {
+        let plain = Topology::read("SwitchName=s0 Nodes=cn[08-09],x LinkSpeed=1").unwrap();
+        assert_eq!(Topology::read(r#"SwitchName="s0" Nodes="cn[08-09],x" LinkSpeed="1""#), Ok(plain));
     }
 
     #[test]
