@@ -94,7 +94,7 @@ Making each edit on one server and sending it was not built. An edit is one seri
 
 ## Accuracy
 
-[The manual](../docs/accuracy.md#predictions) has the judge's counts. Programs 9000..9499 had given 95.8% in their range, at a median width of 89%. Programs 146000000..146000499 give 96.7% and 104%. Only the first set guided these:
+[The manual](../docs/accuracy.md#predictions) has the judge's counts, for programs 200000155..200000354. The fixes of merges' deadlocks and of placements left those at 96.1%, and took the width from 93% to 92%. Programs 9000..9499 had given 95.8% in their range, at a median width of 89%. Programs 146000000..146000499 gave 96.7% and 104%. Only the first set guided these:
 
 - **A dropped or overlapped collective mostly gained more than its range allowed,** in 12 of 24 misses among programs 9000..9299, by 12 to 94%. In those that were traced, calls kept a microsecond or so that had been waiting, under the build's bound for an edge.
   The low end now moves out by a third of its gain. Drops went from 96% to 99%, and their width from 0 to 33%.
@@ -106,5 +106,5 @@ After that scoring, the low end of an overlap or merge lost the pauses between i
 **The width cannot reach half the change from the trace alone.** An overlap's high end is a library that moves nothing meanwhile, so its range is all of its gain. With `progress=async` the median of all is 65%.
 What is left is a collective's crossings of a switch, from one round to all.
 
-**Open.** Placements [on a bad fit](bugs/place-trusts-a-bad-fit.md) and [on a scattering network](bugs/place-misses-real-reruns.md) can miss.
-A switch is charged to the reply of a synchronous send, which the judge does not do, so 146000475 is overpriced twice.
+**Open.** Placements [on a scattering network](bugs/place-misses-real-reruns.md) can miss. Of 14 misses among programs 200000155..200000354, seven are dropped or overlapped collectives, six of which gain more
+than their range allows and have a reduce or a gather. Five are placements, four of them overpriced. None of these was traced.

@@ -27,7 +27,7 @@ A time is the seconds of the program's own loop. A prediction is that plus the p
 - **Like runs differ by 20% or more on these machines,** so the aim of 2% cannot be judged. LAMMPS even ran quicker with its added sums than without, in the mean. A range holds the doubts of one trace, and not that scatter.
 - **Large gains are foreseen.** GROMACS without its barriers took a seventh of the time, PETSc without norms two fifths, and LAMMPS a half. LAMMPS's gain is overstated: its median was 5.3 s for a real 6.8.
 - **GROMACS's placement is missed, both ways and beyond the scatter.** The direction is right, but the change is about half of the real one, and no range holds the real median.
-  [Its page](bugs/place-misses-real-reruns.md) has the cause, and the wider ranges of later commits.
+  [Its page](bugs/place-misses-real-reruns.md) has the cause, and what later commits mended.
 - Without `--step-count`, a recording of LAMMPS with barriers on three ranks got 8 steps for its 200.
 
 No merge was tried, since none of these programs has a switch for one. Each rank was started on its own machine, and the spools were put together afterwards.

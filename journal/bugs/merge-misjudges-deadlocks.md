@@ -12,12 +12,36 @@ A circle that needs only the sure edges is refused. One that needs a doubtful ed
 The same holds for a circle through the edges that only an end of the range has, which used to refuse the whole run.
 
 An eager send may end a window before its receive does, so the sender's call is held over until its message has been matched.
-The graph does not say which of an exchange's requests a message completes. The sender waits for the first `MPI_Irecv` of the receiver's exchange, which invents no circle, and can miss one that needs a later request.
 
-**Still open,** as a second reader (a model) showed. Both ranks post a small `MPI_Irecv`, send 8 KB, and then post the receive for that. Merged by eight they would deadlock, but `run` predicts a gain of 0.7% with no note.
-Without the first receive it is refused. The trace tells the two apart, so these are not two truths. The graph must say which post a message was matched with.
-An edge from the exchange's last post would warn of every ring that posts and sends side by side. The expected failure is `tests/known_issues/explanations/merge-misjudges-deadlocks.py`.
+**Reopened** by a second reader (a model). The sender waited for the first `MPI_Irecv` of the receiver's exchange. So a rank that posts a small receive, sends 8 KB and then posts the receive for that was said to run.
+
+**Second fix.** The cause was that a tile did not say which request a wait completes. Each action now has the number of transfers that it opens, and each wait or test a list of those that it completes, counted back.
+[The edit](../../crates/sim/src/reshape/requests.rs) follows them, so both ends of a handshake are the true calls.
+
+| Option | |
+|---|---|
+| An edge from the exchange's last post | Would refuse every ring that posts and sends side by side |
+| A field in each message's link | A halo would have a link for each neighbour, which the engine pays for. An eager send has no edge, and so no link |
+| An edge from each request's post | Turns waits for eager sends into rows of every program |
+| **A table of lists in the detail** | A loop has a few, and programs are as they were. Kept |
+
+A generator of programs that post in any order (`ripplecast-judge merges`) then showed more of the kind:
+
+- A test that completed only an eager send had no edge, and was taken to have failed. Exchanges were miscounted, and merges that run were refused.
+- Under a real MPI, a local call such as `MPI_Send_init` or `MPI_Pack` parted an exchange in two, with the same effect. It now counts as compute.
+- The wait for postponed messages came before a barrier or compute that lies between an exchange's posts and its waits. It now follows the last receive.
+- With several messages from one peer, the bytes joined whichever was completed first. The handshake is now sure only for a message that outgrows the limit by its own counterparts. If only the sum of all does, the run has a note.
+
+| Programs | Deadlock, and refused | Deadlock, and not refused | Run, and refused | Run, with a note | Run |
+|---|---|---|---|---|---|
+| 2000..2199, before | 16 | 15 | 5 | 4 | 160 |
+| The same, after | 31 | 0 | 0 | 14 | 155 |
+| 1000..1039 under Open MPI and MPICH, after | 4 | 0 | 0 | 1 | 35 |
+
+A real job counts as deadlocked if it has not ended in 10 s. Seeds 0..199, and 1000 under Open MPI, guided the fix.
+
+**Limits.** A request is followed until two more exchanges have been made, or for a step if its call is not selected. The sends of one `MPI_Startall` all end with the first.
 
 **The refusal of the judge's program 8143 was right.** Rank 3 makes seven exchanges a step, and rank 0 six, so their groups of three fall apart. The judge had counted a seventh for rank 0: a wait for no requests, which makes no call. It now counts only exchanges that have calls.
 
-**Tests.** `changes::a_merge_that_takes_blocking_sends_past_the_eager_limit_deadlocks` and `changes::a_merge_that_runs_is_not_refused` in `crates/cli`.
+**Tests.** `changes::a_merge_is_refused_exactly_if_the_merged_program_deadlocks`, `changes::a_merge_that_takes_blocking_sends_past_the_eager_limit_deadlocks` and `changes::a_merge_that_runs_is_not_refused` in `crates/cli`.

@@ -13,5 +13,27 @@ The all-to-alls are the lesser part: they take about 1.0 s of a rank's time in b
 
 **Expected failure.** `tests/known_issues/explanations/place-misses-real-reruns.py`, on 30 steps of the first recording in turn.
 
-**Mended in part.** The range now allows the costs between nodes to be as slow as the transfers that their fit misses. From the recordings in blocks it reaches 10.4, 10.0 and 10.6 s, and holds all three real times.
-From those in turn it still misses, and the likeliest figures are as they were. They would need each path's mean residual, added to or taken from each message that moves.
+**Mended in part.** The fit now keeps the mean flight, and that of the slowest quarter. [A placement](../../crates/sim/RESHAPE.md#flights-that-scatter) takes the residual from a call whose messages all come onto its node, and gives the mean to one whose first leaves it.
+Those 30 steps took 53.4 ms each, and 26.8 ms in blocks.
+
+| | Predicted step | Range |
+|---|---|---|
+| Before, with the range widened by the fit's error | 44.6 ms | 33.8 to 46.1 |
+| With residuals and mean flights | 34.1 ms | 33.4 to 46.6 |
+| And with queues that follow the traffic, in the range | 34.1 ms | 20.0 to 46.6 |
+
+The guess that mean residuals would do was half right. The messages that stay between nodes take 20 of the 34 ms, so in the real job they must have become quicker too, or the machines had.
+A trace does not tell scatter that follows the traffic from scatter that does not, so the judge now has both twins. Their flights have 10 to 500 us of latency, and an exponential part with a mean of half to twice that.
+
+| Programs 200000155..200000354 | Within 10% or in the range | Median error | Median width |
+|---|---|---|---|
+| Scatter stays, before | 42 of 56 | 70% | 138% |
+| After | 57 of 59 | 50% | 676% |
+| Scatter follows the traffic, before | 21 of 52 | 90% | 68% |
+| After | 41 of 51 | 72% | 140% |
+
+**Still open.** The figure for GROMACS is 27% over the real step, where the expected failure allows 25%. Most misses of the twins understate a loss. Their causes were not traced, but these are known:
+
+- Only messages count as traffic, and scatter is mostly measured on them. A job of collectives shows neither.
+- A wait that has more messages between nodes than before ends with the slowest of more, and gains nothing for that.
+- A mean flight leaves out that ranks wait for each other's slow ones.

@@ -40,7 +40,9 @@ mod vain;
 
 pub use answers::Answers;
 pub use case::Case;
-pub use changed::{ChangeScore, save_changes, score_changes, summarise_changes};
+pub use changed::{
+    ChangeScore, MergeScore, Verdict, save_changes, score_changes, score_merge, summarise_changes,
+};
 pub use check::{Checker, Claim, FalseClaim, Rows};
 pub use counts::Counts;
 pub use disguise::Disguise;

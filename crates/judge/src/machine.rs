@@ -30,6 +30,8 @@ pub struct Machine {
     pub call_ns: i64,
     pub on_node: Link,
     pub off_node: Link,
+    /// The mean of what a message between nodes takes longer, by an exponential distribution.
+    pub scatter_ns: i64,
     /// A node whose links have so much more latency.
     pub slow_node: Option<(u32, i64)>,
     /// How many times as long a byte takes on that node's links.
@@ -58,6 +60,7 @@ impl Machine {
                 byte_ns: pick(rng, &[0.08, 0.1, 0.3, 0.8]),
                 once_ns: 0,
             },
+            scatter_ns: 0,
             slow_node: None,
             slow_node_bytes: 1.,
             eager_bytes: pick(rng, &[4096, 16_384, 65_535]),

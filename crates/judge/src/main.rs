@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use ripplecast_judge::trial::{self, JobKind, Trial};
 use ripplecast_judge::{
     Case, Checker, Counts, Disguise, Interpreter, Mixed, Mpi, Pair, PairScore, Product, examine,
-    save_changes, score_changes, summarise_changes,
+    save_changes, score_changes, score_merge, summarise_changes,
 };
 
 #[derive(Parser)]
@@ -41,6 +41,15 @@ enum Command {
         ripplecast: PathBuf,
         #[arg(value_parser = seeds)]
         seeds: Range<u64>,
+    },
+    /// Checks that --merge is refused exactly if the merged program deadlocks, on programs that post in any order
+    Merges {
+        ripplecast: PathBuf,
+        #[arg(value_parser = seeds)]
+        seeds: Range<u64>,
+        /// Runs even seeds under Open MPI and odd ones under MPICH, and not under the executor
+        #[arg(long)]
+        real: bool,
     },
     /// Writes a seed's event tables and its listing for a real MPI, and prints its truth.
     /// mixed.csv has the faults that `diagnose` is scored on, and unchanged.csv is what `changes` predicts from
@@ -79,6 +88,9 @@ fn main() -> Result<ExitCode> {
         Command::Pairs { ripplecast, seeds } => return pairs(&Product::start(&ripplecast)?, seeds),
         Command::Changes { ripplecast, seeds } => {
             return changes(&Product::start(&ripplecast)?, seeds);
+        }
+        Command::Merges { ripplecast, seeds, real } => {
+            return merges(&Product::start(&ripplecast)?, seeds, real);
         }
         Command::Show { seed, folder } => return show(seed, folder).map(|()| ExitCode::SUCCESS),
         Command::Check { ripplecast, trace, flags } => {
@@ -144,6 +156,23 @@ fn pairs(product: &Product, seeds: Range<u64>) -> Result<ExitCode> {
         scores.iter().map(|it| it.contradictions).sum::<usize>()
     );
     Ok(u8::from(10 * scores.iter().filter(|it| it.holds()).count() < 9 * scores.len()).into())
+}
+
+fn merges(product: &Product, seeds: Range<u64>, is_real: bool) -> Result<ExitCode> {
+    let build = |mpi| is_real.then(|| Interpreter::build(mpi, product.folder())).transpose();
+    let interpreters = [build(Mpi::OpenMpi)?, build(Mpi::Mpich)?];
+    let score = |seed| {
+        let mpi = interpreters[seed as usize % 2].as_ref();
+        let score = score_merge(product, mpi, seed).with_context(|| format!("seed {seed}"))?;
+        if !score.holds() {
+            println!("{seed}: {score:?}");
+        }
+        Ok(score)
+    };
+    let mut scores: Vec<_> = seeds.par_bridge().map(score).collect::<Result<_>>()?;
+    scores.sort_unstable();
+    scores.chunk_by(PartialEq::eq).for_each(|same| println!("{} of {:?}", same.len(), same[0]));
+    Ok(u8::from(!scores.iter().all(|it| it.holds())).into())
 }
 
 fn changes(product: &Product, seeds: Range<u64>) -> Result<ExitCode> {

@@ -68,6 +68,13 @@ impl Product {
         })
     }
 
+    /// For a table whose flights are so long that the product would rightly ask about its clocks.
+    pub(crate) fn import_with_true_clocks(&self, table: &Table, name: &str) -> Result<Value> {
+        let file = tempfile::Builder::new().suffix(".csv").tempfile_in(self.folder())?;
+        table.save(file.path())?;
+        self.ask(&["import", &file.path().to_string_lossy(), "--name", name, "--keep-clocks"])
+    }
+
     /// The change in a trace's total time that a scenario is said to make, and whether the answer
     /// says that the trace cannot tell a cost.
     pub(crate) fn predict(

@@ -16,7 +16,8 @@ use crate::program::Code;
 use crate::times::{Order, Pieces, Values};
 use crate::tracks::{self, FLAG_BITS, Start, each_lane};
 use crate::{
-    Action, Durations, Inlet, Phase, Program, Seen, ShardId, Span, Tile, TileError, Track, Wiring,
+    Action, Completion, Durations, Inlet, Phase, Program, Seen, ShardId, Span, Tile, TileError,
+    Track, Wiring,
 };
 
 /// No length in a tile is longer, so that sums of them cannot overflow.
@@ -43,6 +44,7 @@ impl Lengths {
 pub(crate) struct Tables {
     pub actions: Vec<Action>,
     seen: Vec<Vec<Seen>>,
+    completions: Vec<Vec<Completion>>,
 }
 
 impl Tables {
@@ -129,7 +131,11 @@ pub(crate) struct Template {
 
 impl Template {
     pub fn new(tile: &Tile, flags: &[u8], pieces: &Pieces) -> Self {
-        let tables = Tables { actions: tile.actions.clone(), seen: tile.seen.clone() };
+        let tables = Tables {
+            actions: tile.actions.clone(),
+            seen: tile.seen.clone(),
+            completions: tile.completions.clone(),
+        };
         let mut plain = postcard::to_stdvec(&tables).expect("tables serialise");
         let flagged = |(action, &flags): (&u32, &u8)| action << FLAG_BITS | u32::from(flags);
         let columns: [Vec<u32>; 3] = [
@@ -193,6 +199,7 @@ impl Structure {
             actions: tables.actions,
             links: wiring.links.decode()?,
             seen: tables.seen,
+            completions: tables.completions,
             tracks: tracks.collect(),
             spans: entries.into_iter().map(|entries| Span { phase: Phase(0), entries }).collect(),
             action: flagged.iter().map(|word| word >> FLAG_BITS).collect(),

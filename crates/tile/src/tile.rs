@@ -57,7 +57,20 @@ pub struct Action {
     pub ties: u32,
     /// If it starts a collective: a hash of the communicator, which is 0 for the world's.
     pub comm: u32,
+    /// How many transfers its start opens: sends, receives and parts in collectives.
+    pub opens: u32,
+    /// If it is a wait or test that completes any, one more than their index in `Tile::completions`.
+    pub completes: u32,
     pub edit: Edit,
+}
+
+/// A transfer that a wait or test completes. Edges do not tell, since an eager message has none from its receive's post.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Completion {
+    /// How many the rank has opened after it.
+    pub back: u32,
+    /// Whether it is a receive with a [`LinkKind::Message`] edge. Those edges are in the same order.
+    pub has_message: bool,
 }
 
 /// What a change to the program has made of an entry. A recorded graph has none.
@@ -327,6 +340,7 @@ pub struct Tile {
     pub actions: Vec<Action>,
     pub links: Vec<Link>,
     pub seen: Vec<Vec<Seen>>,
+    pub completions: Vec<Vec<Completion>>,
     pub tracks: Vec<Track>,
     pub spans: Vec<Span>,
 
@@ -361,6 +375,11 @@ impl Tile {
     #[inline]
     pub fn action_of(&self, entry: usize) -> &Action {
         &self.actions[self.action[entry] as usize]
+    }
+
+    pub fn completed_by(&self, action: &Action) -> &[Completion] {
+        let own = action.completes.checked_sub(1).and_then(|at| self.completions.get(at as usize));
+        own.map_or(&[], Vec::as_slice)
     }
 
     #[inline]

@@ -47,6 +47,15 @@ pub struct SlowNode {
     pub is_hidden: bool,
 }
 
+/// What the flights between nodes that calls waited for really took. The fit follows only the quicker ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scatter {
+    /// The path with the mean of them all, if that is clearly slower than the fit.
+    pub mean: Option<LogGps>,
+    /// That with the mean of the slowest quarter.
+    pub slow: LogGps,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transfers {
     /// On a node and between nodes, by [`End`]: the G of a transfer that no call waited for, if that
@@ -56,6 +65,7 @@ pub struct Transfers {
     pub hidden_latency_ns: Option<i64>,
     /// On a node and between nodes, the least and the most that the eager limit may be.
     pub eager_bytes: [[u64; 2]; 2],
+    pub scatter: Scatter,
     /// Ascending.
     pub slow_nodes: Vec<SlowNode>,
 }

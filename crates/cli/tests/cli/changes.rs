@@ -1,8 +1,9 @@
 //! What-ifs that change the program or its placement.
 
 use std::path::Path;
+use std::process::Command;
 
-use ripplecast_judge::{ChangeScore, Product, score_changes};
+use ripplecast_judge::{ChangeScore, Product, score_changes, score_merge};
 
 use crate::support::{Site, int};
 
@@ -65,7 +66,7 @@ fn a_stall_in_a_divided_block_is_removed_whole() {
 fn a_changed_job_does_not_claim_the_accuracy_of_a_changed_network() {
     let site = sea(Site::embedded());
     let said = site.text("run sea --merge region=halo,every=2 --network latency=+5us");
-    assert!(said.contains("of placements 93%") && !said.contains("over 98%"), "{said}");
+    assert!(said.contains("of placements 91%") && !said.contains("over 98%"), "{said}");
 }
 
 #[test]
@@ -175,12 +176,39 @@ fn score_of(seed: u64, kind: &str) -> ChangeScore {
     score_changes(&product, seed).unwrap().into_iter().find(|it| it.kind == kind).unwrap()
 }
 
-/// One wait ends a small message on a node and a large one between nodes, and the fit gives its time to the first.
+/// One wait ends a small message on a node and a large one between nodes. Small synchronous sends come before their receives.
 #[test]
-fn a_placement_doubts_a_fit_that_is_far_slower_on_a_node() {
+fn a_wait_for_both_paths_is_not_charged_to_the_one_on_a_node() {
     let place = score_of(146_000_428, "place");
-    let (said_ns, _) = place.predicted.clone().unwrap();
-    assert!((said_ns - place.true_ns).abs() < place.total_ns / 10, "{place}");
+    let (said_ns, [low_ns, high_ns]) = place.predicted.clone().unwrap();
+    assert!((said_ns - place.true_ns).abs() < place.total_ns / 100, "{place}");
+    assert!((low_ns..=high_ns).contains(&place.true_ns) && high_ns < place.total_ns / 2, "{place}");
+}
+
+/// The table has steps 41 to 70 of GROMACS on 12 ranks, dealt in turn to four machines. In blocks those steps really took 26.8 ms each.
+#[test]
+fn a_placements_range_holds_a_real_job_on_a_network_that_scatters() {
+    let site = Site::embedded();
+    let packed = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../tests/known_issues/explanations/gromacs-cyclic.csv.xz"
+    );
+    let table = Command::new("xz").args(["-dc", packed]).output().unwrap().stdout;
+    std::fs::write(site.path("md.csv"), table).unwrap();
+    site.json("import md.csv --name md");
+    let run = site.json("run md --place order=block");
+    let [low_ns, high_ns] = [0, 1].map(|end| int(&run["range"]["mean_step_ns"][end]));
+    assert!((low_ns..high_ns).contains(&26_800_000), "{run}");
+    assert!(int(&run["step_times"]["mean_ns"]) < 35_000_000, "{run}");
+}
+
+/// Ranks post in any order, blocking or not. The judge's `merges --real` runs the same programs under a real MPI.
+#[test]
+fn a_merge_is_refused_exactly_if_the_merged_program_deadlocks() {
+    let product = Product::start(Path::new(env!("CARGO_BIN_EXE_ripplecast"))).unwrap();
+    let scores = Vec::from_iter((0..40).map(|seed| score_merge(&product, None, seed).unwrap()));
+    assert!(scores.iter().all(|it| it.holds()), "{scores:?}");
+    assert!(scores.iter().filter(|it| it.deadlocks).count() >= 3, "{scores:?}");
 }
 
 /// Ranks receive up to three messages from one peer in turn, on both sides of the eager limit.

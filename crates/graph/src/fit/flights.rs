@@ -9,7 +9,7 @@ use std::ops::Range;
 use ripplecast_tile::{LinkKind, LogGps};
 
 use super::line::{Line, Point};
-use super::rivals::Floor;
+use super::rivals::{Floor, USUAL_PER_BYTE_NS};
 use super::sample::Message;
 use super::{beats, misfit, quantile};
 use crate::read::Role;
@@ -106,6 +106,12 @@ pub(crate) fn crowd_bytes(sizes: impl Iterator<Item = u64>, path: &LogGps) -> u6
     if count > 1 { sum } else { 0 }
 }
 
+/// Whether messages would be slower on a node than between nodes, and than on any usual network.
+fn is_slower_on_node([on_node, off_node]: &[Line; 2]) -> bool {
+    on_node.per_byte_ns > off_node.per_byte_ns.max(USUAL_PER_BYTE_NS[1])
+        || on_node.latency_ns > off_node.latency_ns.max(FAR_OVER_NS as f64)
+}
+
 impl Cause {
     fn point(&self, protocol: Protocol, own_ns: f64) -> Point {
         let crossings = match protocol {
@@ -141,6 +147,8 @@ impl Wait {
             }
             let cause = |kind, posted_ns: i64| {
                 let (crossings, age_ns) = (paths[path].crossings(kind, bytes), end_ns - posted_ns);
+                // The data of a small synchronous send do not wait for its receive, whose post only sends an answer.
+                let bytes = if kind == LinkKind::Synchronous && !is_large { 0 } else { bytes };
                 let charged = bytes.saturating_sub(1) as f64;
                 Cause { path, nodes, bytes, age_ns: age_ns as f64, crossings, is_of_send, charged }
             };
@@ -301,15 +309,22 @@ impl Waits {
             tried.push([lines, next]);
             next
         };
-        let [from_bytes, from_defaults] =
-            starts.map(|lines| (0..ROUNDS).fold(lines, |it, _| improve(it)));
+        let mut settle = |lines| (0..ROUNDS).fold(lines, |it, _| improve(it));
+        let [from_bytes, from_defaults] = starts.map(&mut settle);
         let fit = |lines| {
             let error = self.mean_error(&lines, protocol);
             Fit { lines, skips_handshake: false, protocol, error }
         };
         let (first, second) =
             (fit(from_bytes), (from_defaults != from_bytes).then(|| fit(from_defaults)));
-        second.filter(|second| second.error < first.error).unwrap_or(first)
+        let best = second.filter(|second| second.error < first.error).unwrap_or(first);
+        if !is_slower_on_node(&best.lines) {
+            return best;
+        }
+        // A call that ends messages on both paths does not show which took its time. So this holds only if it
+        // also follows from giving all of that to the messages between nodes.
+        let from_between = settle([defaults[0], starts[0][1]]);
+        if is_slower_on_node(&from_between) { best } else { fit(from_between) }
     }
 
     /// The slowest line that the quicker calls allow, if all their time went into bytes.

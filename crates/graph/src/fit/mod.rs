@@ -172,7 +172,9 @@ pub(crate) fn network(
     let hidden_latency_ns =
         transfers::hidden_latency_ns(&lines[1], &flights[1]).filter(|_| nodes > 1);
     let slow_nodes = slow_nodes.into_iter().filter_map(|slow| slow.beyond(&lines[1])).collect();
-    let transfers = Transfers { hidden_per_byte_fs, hidden_latency_ns, eager_bytes, slow_nodes };
+    let scatter = transfers::scatter((&lines[1], network.off_node), &points[1]);
+    let transfers =
+        Transfers { hidden_per_byte_fs, hidden_latency_ns, eager_bytes, scatter, slow_nodes };
     (LinkCosts { network, transfers }, evidence, rivals)
 }
 

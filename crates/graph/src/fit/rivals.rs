@@ -15,7 +15,7 @@ use super::{ENOUGH, quantile};
 /// No fit is trusted to better than this share of a flight.
 const LEAST_SCATTER: f64 = 0.02;
 /// Where nothing in the trace bounds G, it is taken to lie between 400 and 8 Gbit/s.
-const USUAL_PER_BYTE_NS: [f64; 2] = [0.02, 1.];
+pub(super) const USUAL_PER_BYTE_NS: [f64; 2] = [0.02, 1.];
 /// Of each size, about so many calls are tried.
 const CALLS_PER_CLASS: usize = 64;
 /// A parameter is tried at this many distances from its fit, on either side.

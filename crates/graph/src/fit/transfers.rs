@@ -7,7 +7,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use ripplecast_tile::{OwnCost, SLOWEST_LATENCY_NS, SLOWEST_PER_BYTE_FS, SlowNode};
+use ripplecast_tile::{
+    LogGps, OwnCost, SLOWEST_LATENCY_NS, SLOWEST_PER_BYTE_FS, Scatter, SlowNode,
+};
 
 use super::flights::Flight;
 use super::line::{Line, Point};
@@ -16,6 +18,8 @@ use crate::survey::FAR_OVER_NS;
 
 /// So large a share of the flights may seem quicker than they were, by the errors of clocks.
 const ODD_SHARE: f64 = 0.02;
+/// And so large a share may have met a stall.
+const STALLED_SHARE: f64 = 0.005;
 
 /// For each class of flights, the one that shows best how quick they can be. No transfer outlasted the call that closed it.
 fn quickest(fitted: &Line, flights: &[Flight]) -> BTreeMap<(u32, i64), Point> {
@@ -53,6 +57,44 @@ pub(super) fn hidden_latency_ns(fitted: &Line, flights: &[Flight]) -> Option<i64
     let ceilings_ns = quickest(fitted, flights).into_values().map(ceiling);
     let most_ns = ceilings_ns.fold(SLOWEST_LATENCY_NS as f64, f64::min);
     (most_ns > fitted.latency_ns).then_some(most_ns as i64)
+}
+
+/// Takes a path's fit, and the flights that calls waited for. Each stretches L or G, whichever is more of its cost.
+pub(super) fn scatter((fitted, path): (&Line, LogGps), points: &[Point]) -> Scatter {
+    // For each: the pace and the fitted cost of its flights, ascending. The odd slowest are stalls, and count as the next.
+    let [of_latency, of_bytes] = [false, true].map(|is_of_bytes| {
+        let is_own =
+            |it: &&Point| (2. * fitted.transfer_ns(it.bytes) > fitted.cost_ns(it)) == is_of_bytes;
+        let paced = |it: &Point| (it.flight_ns / fitted.cost_ns(it).max(1.), fitted.cost_ns(it));
+        let mut all = Vec::from_iter(points.iter().filter(is_own).map(paced));
+        all.sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1)));
+        let odd = (all.len() as f64 * STALLED_SHARE).ceil() as usize;
+        let Some(&(most, _)) = all.iter().nth_back(odd).filter(|_| all.len() >= ENOUGH) else {
+            return Vec::new();
+        };
+        all.into_iter().map(|(pace, cost_ns)| (pace.min(most), cost_ns)).collect()
+    });
+    // The mean flight and its fitted cost, from some share of them on.
+    let means_ns = |all: &[(f64, f64)], from: f64| {
+        let own = &all[(all.len() as f64 * from) as usize..];
+        let sums_ns = own.iter().fold([0.; 2], |[a, b], &(pace, ns)| [a + pace * ns, b + ns]);
+        sums_ns.map(|ns| ns / own.len().max(1) as f64)
+    };
+    let stretched = |from: f64| {
+        let [by_latency, by_bytes] = [&of_latency, &of_bytes].map(|all| {
+            let [flight_ns, cost_ns] = means_ns(all, from);
+            (flight_ns / cost_ns.max(1.) - 1.).max(0.)
+        });
+        let fixed_ns = (path.latency_ns + path.overhead_ns) as f64;
+        LogGps {
+            latency_ns: path.latency_ns + (fixed_ns * by_latency) as i64,
+            per_byte_fs: path.per_byte_fs + (path.per_byte_fs as f64 * by_bytes) as i64,
+            ..path
+        }
+    };
+    let means = [&of_latency, &of_bytes].map(|all| means_ns(all, 0.));
+    let is_wide = means.iter().any(|&[flight_ns, cost_ns]| is_slow(flight_ns, cost_ns));
+    Scatter { mean: is_wide.then(|| stretched(0.)), slow: stretched(0.75) }
 }
 
 /// A node whose flights are all slow.

@@ -1,10 +1,13 @@
 //! Numbers the actions of a shard's entries.
 
-use ripplecast_tile::{Action, Edit};
+use std::ops::Range;
+
+use ripplecast_tile::{Action, Completion, Edit};
 use ripplecast_trace::Op;
+use rustc_hash::FxHashMap;
 
 use super::call::{Kind, op_code};
-use super::track::Half;
+use super::track::{Half, Track};
 use crate::read::Role;
 use crate::recipe::Communicator;
 use crate::table::{Keyed, Table};
@@ -14,6 +17,8 @@ use crate::table::{Keyed, Table};
 pub(super) struct Linked {
     pub edges: u32,
     pub unlinked: bool,
+    /// As in its [`Action`].
+    pub completes: u32,
 }
 
 /// None of them posts, since that is not known yet.
@@ -22,26 +27,31 @@ pub(super) struct Actions {
     pub items: Vec<Action>,
     words: Table<Words>,
     /// For the action of a plain call, that of the latest of its kind with edges or sends.
-    latest: Vec<([u64; 3], u32)>,
+    latest: Vec<([u64; 4], u32)>,
 }
 
 /// All of an [`Action`], in a form that is quick to compare.
 #[derive(Clone, Eq)]
-struct Words([u64; 5]);
+struct Words([u64; 6]);
 
 impl PartialEq for Words {
     /// Word by word, since a vector's load would wait for the stores that made them.
     #[inline(always)]
-    fn eq(&self, Self([a, b, c, d, e]): &Self) -> bool {
-        self.0[0] == *a && self.0[1] == *b && self.0[2] == *c && self.0[3] == *d && self.0[4] == *e
+    fn eq(&self, Self([a, b, c, d, e, f]): &Self) -> bool {
+        self.0[0] == *a
+            && self.0[1] == *b
+            && self.0[2] == *c
+            && self.0[3] == *d
+            && self.0[4] == *e
+            && self.0[5] == *f
     }
 }
 
 impl Keyed for Words {
     #[inline(always)]
     fn key(&self) -> u64 {
-        let [a, b, c, d, e] = self.0;
-        a ^ b.rotate_left(20) ^ (c ^ d ^ e).rotate_left(40)
+        let [a, b, c, d, e, f] = self.0;
+        a ^ b.rotate_left(20) ^ (c ^ d ^ e ^ f).rotate_left(40)
     }
 }
 
@@ -57,7 +67,8 @@ impl Words {
             pair(action.sends, action.off_node_sends),
             // A polling loop sends nothing.
             action.off_node_bytes | u64::from(action.last_pause_us),
-            action.comm.into(),
+            pair(action.comm, action.completes),
+            action.opens.into(),
         ])
     }
 }
@@ -81,10 +92,42 @@ impl Sends {
     }
 }
 
+/// Numbers the lists of what a shard's waits and tests complete.
+#[derive(Default)]
+pub(super) struct Completions {
+    pub lists: Vec<Vec<Completion>>,
+    numbers: FxHashMap<Vec<Completion>, u32>,
+    current: Vec<Completion>,
+    latest: u32,
+}
+
+impl Completions {
+    /// The [`Action::completes`] of the call with these `closes`, after which the track has so many `later` halves.
+    #[inline]
+    pub fn of(&mut self, track: &Track, closes: Range<usize>, later: usize) -> u32 {
+        let opened = (track.halves.len() - later) as u32 - track.carried;
+        let last = track.first_ordinal.wrapping_add(opened).wrapping_sub(1);
+        let has_message = |half: &Half| half.role == Role::Recv && half.partner().is_some();
+        self.current.clear();
+        self.current.extend(closes.map(|close| Completion {
+            back: last.wrapping_sub(track.closes[close]),
+            has_message: track.closed_half(close).is_some_and(|at| has_message(&track.halves[at])),
+        }));
+        if self.lists.get(self.latest as usize) != Some(&self.current) {
+            self.latest = self.numbers.get(&self.current).copied().unwrap_or_else(|| {
+                self.lists.push(self.current.clone());
+                *self.numbers.entry(self.current.clone()).or_insert(self.lists.len() as u32 - 1)
+            });
+        }
+        self.latest + 1
+    }
+}
+
 /// That of a call that starts and ends in the window.
 #[inline(always)]
 pub(super) fn whole(kind: &Kind, linked: Linked, sent: Sends) -> Action {
-    let (&Kind { op, region, events, .. }, Linked { edges, unlinked }) = (kind, linked);
+    let (&Kind { op, region, events, opens, .. }, Linked { edges, unlinked, completes }) =
+        (kind, linked);
     let (Sends(sends, off_node_sends, off_node_bytes, comm), resumes, posts) = (sent, false, false);
     Action {
         op,
@@ -100,6 +143,8 @@ pub(super) fn whole(kind: &Kind, linked: Linked, sent: Sends) -> Action {
         off_node_bytes,
         ties: 0,
         comm,
+        opens,
+        completes,
         edit: Edit::None,
     }
 }
@@ -109,7 +154,7 @@ impl Actions {
     pub fn of_kinds(&mut self, kinds: &[Kind]) -> Vec<u32> {
         let plain = |kind| self.number(whole(kind, Linked::default(), Sends::default()), kind);
         let all = kinds.iter().map(plain).collect();
-        self.latest.resize(self.items.len(), ([u64::MAX; 3], 0));
+        self.latest.resize(self.items.len(), ([u64::MAX; 4], 0));
         all
     }
 
@@ -118,9 +163,9 @@ impl Actions {
     pub fn of_whole(&mut self, (index, kind): (usize, &Kind), linked: Linked, sent: Sends) -> u32 {
         let pair = |low: u32, high: u32| u64::from(low) | u64::from(high) << 32;
         let edges = linked.edges << 1 | u32::from(linked.unlinked);
-        let own = [pair(edges, sent.3), pair(sent.0, sent.1), sent.2];
-        let ([a, b, c], number) = self.latest[index];
-        if (a ^ own[0]) | (b ^ own[1]) | (c ^ own[2]) == 0 {
+        let own = [pair(edges, sent.3), pair(sent.0, sent.1), sent.2, linked.completes.into()];
+        let ([a, b, c, d], number) = self.latest[index];
+        if (a ^ own[0]) | (b ^ own[1]) | (c ^ own[2]) | (d ^ own[3]) == 0 {
             return number;
         }
         self.latest[index] = (own, self.number(whole(kind, linked, sent), kind));

@@ -240,7 +240,10 @@ impl<'a> Anchor<'a> {
                 self.note_high_end((call, kind), edges);
             }
         }
-        Some((call.end_ns - self.current.ready_ns, Linked { edges: edges as u32, unlinked }))
+        Some((
+            call.end_ns - self.current.ready_ns,
+            Linked { edges: edges as u32, unlinked, completes: 0 },
+        ))
     }
 
     /// A wait for a GPU counts as compute, so that its stalls are the rank's. It begins only once the device has done
@@ -279,7 +282,7 @@ impl<'a> Anchor<'a> {
         }
         (
             length_ns,
-            Linked { edges: (self.draft.edge_slot.len() - first_edge) as u32, unlinked: false },
+            Linked { edges: (self.draft.edge_slot.len() - first_edge) as u32, ..Linked::default() },
         )
     }
 

@@ -3,10 +3,10 @@
 use ripplecast_tile::{
     Action, Arrival, Durations, End, Link, Recorded, RegionId, Seen, Shard, Tile,
 };
-use ripplecast_trace::{Nanos, RankId};
+use ripplecast_trace::{Nanos, Op, RankId};
 use rustc_hash::FxHashMap;
 
-use super::actions::{Actions, Linked, Sends, whole};
+use super::actions::{Actions, Completions, Linked, Sends, whole};
 use super::anchor::Anchor;
 use super::emit::{Layout, Slot};
 use super::ends::Changes;
@@ -117,6 +117,7 @@ pub(super) struct Drafter<'a> {
     draft: Draft,
     prices: Prices,
     seen: Table<&'a [Seen]>,
+    completions: Completions,
     /// By the address of a group's kinds, [their actions](Actions::of_kinds).
     plain: FxHashMap<usize, Vec<u32>>,
     /// The current track's calls that open halves or are more than work.
@@ -134,8 +135,8 @@ impl<'a> Drafter<'a> {
         draft.tile.gap = Durations::with_capacity(entries);
         draft.tile.residual = Durations::with_capacity(entries);
         draft.reserve_edges(tracks.map(|track| track.closes.len()).sum::<usize>() * 9 / 16);
-        let (prices, seen, plain, busy, lengths_ns) = Default::default();
-        Self { window, layout, bans, draft, prices, seen, plain, busy, lengths_ns }
+        let (prices, seen, completions, plain, busy, lengths_ns) = Default::default();
+        Self { window, layout, bans, draft, prices, seen, completions, plain, busy, lengths_ns }
     }
 
     /// A shard's draft, in a window that is known to be causal.
@@ -185,7 +186,9 @@ impl<'a> Drafter<'a> {
     #[inline(never)]
     fn add_calls(&mut self, rank: u32, track: &'a Track, checks: bool) -> Option<()> {
         let (kinds, calls, done) = (&*track.kinds, track.calls.as_slice(), track.done as usize);
-        let Self { window, layout, bans, draft, prices, plain, busy, lengths_ns, .. } = self;
+        let Self {
+            window, layout, bans, draft, prices, completions, plain, busy, lengths_ns, ..
+        } = self;
         let ([gaps_ns, residuals_ns], mut all_actions) =
             (lengths_ns, std::mem::take(&mut draft.tile.action));
         let plain =
@@ -216,8 +219,12 @@ impl<'a> Drafter<'a> {
                 close += kind.closes as usize;
             }
             let opened = halves.split_off(..kind.opens as usize).unwrap_or_default();
+            if kind.closes > 0 && matches!(kind.op, Op::Wait | Op::Test) {
+                let closes = close - kind.closes as usize..close;
+                linked.completes = completions.of(track, closes, halves.len());
+            }
             let sent = Sends::of(opened, &window.recipe.communicators);
-            if linked.edges | sent.0 | sent.3 | u32::from(linked.unlinked) != 0 {
+            if linked.edges | linked.completes | sent.0 | sent.3 | u32::from(linked.unlinked) != 0 {
                 own[index] =
                     anchor.draft.actions.of_whole((own[index] as usize, kind), linked, sent);
             }
@@ -252,8 +259,9 @@ impl<'a> Drafter<'a> {
     }
 
     pub fn finish(self) -> Draft {
-        let Self { mut draft, seen, prices, .. } = self;
+        let Self { mut draft, seen, completions, prices, .. } = self;
         draft.tile.seen = seen.items.into_iter().map(<[Seen]>::to_vec).collect();
+        draft.tile.completions = completions.lists;
         draft.tile.links = prices.into_links();
         draft.rests_on_times |= draft.ends.iter().any(Changes::has_any);
         draft

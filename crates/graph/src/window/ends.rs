@@ -70,6 +70,7 @@ impl Changes {
             tile: Tile {
                 links: tile.links.clone(),
                 seen: tile.seen.clone(),
+                completions: tile.completions.clone(),
                 tracks: tile.tracks.clone(),
                 spans: tile.spans.clone(),
                 action: tile.action.clone(),
@@ -177,8 +178,14 @@ fn divide_loops(tile: &mut Tile, worked: &[usize]) {
                 residuals_ns.push(residual_ns);
                 continue;
             }
-            let first = Action { events: action.events - 1, edges: 0, unlinked: false, ..action };
-            let last = Action { events: 1, resumes: false, posts: false, ..action };
+            let first = Action {
+                events: action.events - 1,
+                edges: 0,
+                completes: 0,
+                unlinked: false,
+                ..action
+            };
+            let last = Action { events: 1, resumes: false, posts: false, opens: 0, ..action };
             actions.extend([first, last].map(&mut number));
             gaps_ns.push(residual_ns);
             residuals_ns.extend([0, 0]);

@@ -1,5 +1,6 @@
 //! Scores the what-ifs that change a program or its placement. The truth is the program run again with the change.
 
+mod deadlocks;
 mod rewrite;
 
 use std::collections::BTreeMap;
@@ -9,8 +10,11 @@ use std::path::Path;
 use anyhow::Result;
 use fastrand::Rng;
 
+pub use self::deadlocks::{MergeScore, Verdict, score_merge};
+use crate::execute::try_execute;
 use crate::generate::pick;
-use crate::program::{Call, Program};
+use crate::machine::Link;
+use crate::program::{Call, Instruction, Program};
 use crate::{Machine, Product, Scale, Shape, execute, generate};
 
 /// Steps are short, so that communication matters.
@@ -22,6 +26,8 @@ const FIXED_EXCHANGES: [&str; 3] = ["alltoallv", "mprobe", "bsend"];
 
 /// The same overlaps, asked by a user who knows that the executor moves messages during compute. They are not among "All".
 const TOLD: [&str; 2] = ["told overlap of exchanges", "told overlap of collectives"];
+/// Nor is a placement where latency scatters as it does between virtual machines.
+const SCATTERED: [&str; 2] = ["place, where latency scatters", "place, where messages queue"];
 
 /// One change to one program. Times are changes of the total.
 #[derive(Clone, Debug)]
@@ -67,8 +73,9 @@ impl fmt::Display for ChangeScore {
         let flags: String = self.flags.join(" ").chars().take(60).collect();
         write!(
             f,
-            "{}: {flags} on {:?} is {:+.2}%, ",
+            "{}: {}: {flags} on {:?} is {:+.2}%, ",
             self.seed,
+            self.kind,
             self.features,
             percent(self.true_ns)
         )?;
@@ -99,6 +106,7 @@ fn program_of(seed: u64, rng: &mut Rng) -> Program {
     program
 }
 
+#[derive(Clone)]
 struct Change {
     kind: &'static str,
     flags: [String; 2],
@@ -208,30 +216,76 @@ pub fn save_changes(seed: u64, folder: &Path) -> Result<()> {
     let Some((program, machine, changes)) = drawn(seed) else { return Ok(()) };
     execute(&program, &machine, None).table.save(&folder.join("unchanged.csv"))?;
     for Change { kind, program, machine, .. } in changes {
-        if let Ok(done) = std::panic::catch_unwind(|| execute(&program, &machine, None)) {
+        if let Some(done) = try_execute(&program, &machine) {
             done.table.save(&folder.join(format!("{}.csv", kind.replace(' ', "-"))))?;
         }
     }
     Ok(())
 }
 
-/// Predicts each change to a seed's program from one recording of it.
+/// Predicts each change to a seed's program from one recording of it, and its placement from one on a network that scatters too.
 pub fn score_changes(product: &Product, seed: u64) -> Result<Vec<ChangeScore>> {
     let Some((program, machine, changes)) = drawn(seed) else { return Ok(Vec::new()) };
-    let (recorded, name) = (execute(&program, &machine, None), format!("changed-{seed}"));
-    product.import(&recorded.table, &name)?;
+    // A recording on one node says nothing of that network.
+    if program.ranks() <= machine.ranks_per_node {
+        return score(product, (seed, &program, &machine), changes);
+    }
+    let rng = &mut Rng::with_seed(seed ^ 0x7363_6174);
+    let latency_ns = pick(rng, &[10_000, 50_000, 500_000]);
+    let scatter_ns = latency_ns * pick(rng, &[1, 2, 4]) / 2;
+    let nodes = |own: &Machine| (0..program.ranks()).map(|rank| own.node(rank)).collect();
+    let scattering = |own: &Machine| Machine {
+        placement: nodes(own),
+        off_node: Link { latency_ns, ..own.off_node },
+        scatter_ns,
+        ..own.clone()
+    };
+    // On half of them the scatter is queueing, and follows the number of messages between nodes.
+    let is_queueing = rng.bool();
+    let placed = changes.iter().filter(|it| it.kind == "place").map(|it| {
+        let mut own = scattering(&it.machine);
+        let [old, new] = [&machine, &own].map(|machine| messages_between_nodes(&program, machine));
+        if is_queueing && old > 0 {
+            own.scatter_ns = scatter_ns * new.min(4 * old) / old;
+        }
+        Change { kind: SCATTERED[usize::from(is_queueing)], machine: own, ..it.clone() }
+    });
+    let placed = placed.collect();
+    let plain = score(product, (seed, &program, &machine), changes)?;
+    Ok([plain, score(product, (seed, &program, &scattering(&machine)), placed)?].concat())
+}
+
+fn messages_between_nodes(program: &Program, machine: &Machine) -> i64 {
+    let of_rank = |(rank, mut code): (u32, Vec<Instruction>)| {
+        let sends = code.iter_mut().flat_map(|it| rewrite::sends(&mut it.call));
+        sends.filter(|it| machine.node(it.peer) != machine.node(rank)).count() as i64
+    };
+    (0..).zip(program.code.iter().cloned()).map(of_rank).sum()
+}
+
+fn score(
+    product: &Product,
+    (seed, program, machine): (u64, &Program, &Machine),
+    changes: Vec<Change>,
+) -> Result<Vec<ChangeScore>> {
+    let recorded = execute(program, machine, None);
+    let name = format!("changed-{seed}-{}", machine.scatter_ns);
+    match machine.scatter_ns {
+        0 => product.import(&recorded.table, &name)?,
+        _ => product.import_with_true_clocks(&recorded.table, &name)?,
+    };
     let score = |Change { kind, flags, program: changed, machine }| {
         let (total_ns, flags) = (recorded.total_ns(), Vec::from(flags));
         let predicted =
             product.predict(&name, &flags).map(|(ns, range, _)| (ns, range.unwrap_or([ns; 2])));
-        // The executor panics at a deadlock, which the product should have refused.
-        let truth = std::panic::catch_unwind(|| execute(&changed, &machine, None).total_ns());
+        // The product should have refused a deadlock.
+        let truth = try_execute(&changed, &machine).map(|it| it.total_ns());
         let (true_ns, predicted) = match (truth, predicted) {
-            (Ok(ns), predicted) => {
+            (Some(ns), predicted) => {
                 (ns - total_ns, predicted.map_err(|it| format!("refused: {it}")))
             }
-            (Err(_), Ok(_)) => (0, Err("predicted, but it deadlocks".to_owned())),
-            (Err(_), Err(_)) => return None,
+            (None, Ok(_)) => (0, Err("predicted, but it deadlocks".to_owned())),
+            (None, Err(_)) => return None,
         };
         let features = program.features.clone();
         Some(ChangeScore { seed, kind, flags, features, total_ns, true_ns, predicted })
@@ -249,7 +303,8 @@ pub fn summarise_changes(scores: &[ChangeScore]) -> (String, bool) {
             (!TOLD.contains(&score.kind), "All"),
             (!score.kind.starts_with("overlap"), "All, with told overlaps"),
         ];
-        let all = all.into_iter().filter(|it| it.0).map(|it| it.1);
+        let all =
+            all.into_iter().filter(|it| it.0 && !SCATTERED.contains(&score.kind)).map(|it| it.1);
         all.chain([score.kind]).for_each(|row| rows.entry(row).or_default().push(score));
     }
     let (mut text, mut meets_the_aim) = (String::new(), false);

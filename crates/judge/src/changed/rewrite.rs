@@ -145,7 +145,7 @@ pub(super) fn drop(program: &mut Program, region: &str, keep: Option<u32>) {
     }
 }
 
-fn sends(call: &mut Call) -> &mut [Message] {
+pub(super) fn sends(call: &mut Call) -> &mut [Message] {
     match call {
         Call::Send(_, to, _) | Call::Sendrecv(to, _) => std::slice::from_mut(to),
         Call::Start(all, ..) => all,

@@ -92,6 +92,20 @@ pub(crate) fn execute_changed(
     faults: &[Fault],
     changes_ns: &[Vec<i64>],
 ) -> Execution {
+    run(program, machine, faults, changes_ns).expect("the program deadlocks")
+}
+
+/// `None` if the program deadlocks.
+pub(crate) fn try_execute(program: &Program, machine: &Machine) -> Option<Execution> {
+    run(program, machine, &[], &[])
+}
+
+fn run(
+    program: &Program,
+    machine: &Machine,
+    faults: &[Fault],
+    changes_ns: &[Vec<i64>],
+) -> Option<Execution> {
     let mut network = Network::new(program, machine, faults);
     let mut processes: Vec<_> =
         (0..program.ranks()).map(|rank| Process::new(rank, program, machine, faults)).collect();
@@ -109,13 +123,13 @@ pub(crate) fn execute_changed(
             }
         }
     }
-    assert!(processes.iter().all(Process::has_ended), "the program deadlocks");
+    processes.iter().all(Process::has_ended).then_some(())?;
     let stalls = processes.iter().flat_map(|process| process.stalls.clone()).collect();
     let work_rows = processes.iter().map(|process| process.work_rows.clone()).collect();
     let rows =
         |(rank, process): (u32, Process)| RankRows { node: machine.node(rank), rows: process.rows };
     let table = Table { ranks: (0..).zip(processes).map(rows).collect(), ..Table::default() };
-    Execution { table, stalls, work_rows }
+    Some(Execution { table, stalls, work_rows })
 }
 
 #[cfg(test)]

@@ -4,6 +4,8 @@
 
 use std::collections::HashMap;
 
+use fastrand::Rng;
+
 use crate::machine::Link;
 use crate::program::{ANY_PEER, ANY_TAG, Collective, Message, Mode, Pattern, Program};
 use crate::{Fault, Machine};
@@ -34,6 +36,7 @@ struct Sent {
     from: Caller,
     message: Message,
     mode: Mode,
+    number: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,6 +50,8 @@ pub(super) enum Intent {
 struct Queues {
     unexpected: Vec<Sent>,
     posted: Vec<(Handle, Intent)>,
+    /// How many messages its own rank has sent.
+    sent: u64,
 }
 
 pub(super) struct Network<'a> {
@@ -87,8 +92,16 @@ impl<'a> Network<'a> {
         self.woken.push(self.sides[handle].caller.rank);
     }
 
-    fn link(&self, from: Caller, to: u32) -> Link {
-        self.machine.link([from.rank, to], from.step, self.faults)
+    /// A message's scatter is drawn by its `number` among its rank's, so that it is the same wherever the ranks lie.
+    fn link(&self, from: Caller, to: u32, number: u64) -> Link {
+        let mut link = self.machine.link([from.rank, to], from.step, self.faults);
+        let Machine { scatter_ns, seed, .. } = *self.machine;
+        if scatter_ns > 0 && self.machine.node(from.rank) != self.machine.node(to) {
+            let key = number << 32 ^ u64::from(from.rank) << 16 ^ u64::from(to);
+            let share = 1. - Rng::with_seed(seed ^ key.wrapping_mul(0x9e37_79b9_7f4a_7c15)).f64();
+            link.once_ns -= (scatter_ns as f64 * share.ln()) as i64;
+        }
+        link
     }
 
     fn is_eager(&self, message: Message) -> bool {
@@ -97,7 +110,9 @@ impl<'a> Network<'a> {
 
     /// A buffered send is done when its buffer is free again.
     pub fn send(&mut self, from: Caller, mode: Mode, message: Message) -> Handle {
-        let sent = Sent { handle: self.open(from, Some(message)), from, message, mode };
+        self.queues[from.rank as usize].sent += 1;
+        let number = self.queues[from.rank as usize].sent;
+        let sent = Sent { handle: self.open(from, Some(message)), from, message, mode, number };
         if mode != Mode::Synchronous && self.is_eager(message) {
             self.finish(sent.handle, from.time_ns);
         }
@@ -150,7 +165,7 @@ impl<'a> Network<'a> {
     /// send, a reply once the receive is posted, and then the data.
     fn meet(&mut self, handle: Handle, intent: Intent, sent: Sent) -> bool {
         let Sent { from, message, .. } = sent;
-        let (link, eager) = (self.link(from, message.peer), self.is_eager(message));
+        let (link, eager) = (self.link(from, message.peer, sent.number), self.is_eager(message));
         let (latency_ns, bytes_ns) = (link.latency_ns, link.bytes_ns(message.bytes));
         let arrival_ns =
             from.time_ns + self.machine.call_ns + latency_ns + if eager { bytes_ns } else { 0 };
@@ -181,7 +196,7 @@ impl<'a> Network<'a> {
         sides[place(members, caller.rank)] = Some(handle);
         for (member, side) in sides.iter().enumerate() {
             if let Some(side) = side.filter(|&side| self.sides[side].done_ns.is_none())
-                && let Some(time_ns) = self.leaves(collective, &sides, member)
+                && let Some(time_ns) = self.leaves((collective, key.1), &sides, member)
             {
                 self.finish(side, time_ns);
             }
@@ -196,7 +211,7 @@ impl<'a> Network<'a> {
     /// reductions go along a binomial tree, and gathers and scatters straight to the root.
     fn leaves(
         &self,
-        collective: Collective,
+        (collective, turn): (Collective, u32),
         sides: &[Option<Handle>],
         member: usize,
     ) -> Option<i64> {
@@ -205,16 +220,21 @@ impl<'a> Network<'a> {
         let entry = |member: usize| Some(self.sides[sides[member]?].caller);
         let own = entry(member)?;
         let hop = |from: usize, to: usize, bytes: u64| {
-            let link = self.link(Caller { rank: members[from], ..own }, members[to]);
+            let link =
+                self.link(Caller { rank: members[from], ..own }, members[to], !u64::from(turn));
             2 * self.machine.call_ns + link.latency_ns + link.bytes_ns(bytes)
         };
         let latest = |mut among: std::ops::Range<usize>| {
             among.try_fold(own.time_ns, |time_ns, other| Some(time_ns.max(entry(other)?.time_ns)))
         };
+        let distance_ns = |other: usize| {
+            let link = self.machine.link([members[0], members[other]], own.step, self.faults);
+            link.latency_ns + link.once_ns
+        };
         // The member furthest from the first, up to this one. Where ranks fill the nodes in order, that is this one.
         let far = |last: usize| match self.machine.placement.is_empty() {
             true => last,
-            false => (0..=last).max_by_key(|&other| hop(0, other, 0)).unwrap_or(last),
+            false => (0..=last).max_by_key(|&other| distance_ns(other)).unwrap_or(last),
         };
         let rounds = i64::from(count.next_power_of_two().ilog2());
         let root = members.iter().position(|&rank| rank == root).unwrap_or(0);

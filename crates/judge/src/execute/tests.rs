@@ -15,6 +15,7 @@ fn ends(code: Vec<Vec<Call>>) -> Vec<i64> {
         call_ns: 0,
         on_node: link,
         off_node: link,
+        scatter_ns: 0,
         slow_node: None,
         slow_node_bytes: 1.,
         eager_bytes: 100,

@@ -29,7 +29,7 @@ const RANGE_HOLDS: &str = "The range of a slower network held the truth in over 
     and had no contention.";
 /// `ripplecast-judge changes` measures this.
 const CHANGED_RANGE_HOLDS: &str = "Of predictions for another program or placement, about 96% were \
-    within 10% or in their range in fresh test programs, and of placements 93%. That was not measured \
+    within 10% or in their range in fresh test programs, and of placements 91%. That was not measured \
     together with another network.";
 
 pub(super) fn disagreement(window: u32) -> ApiError {

@@ -53,8 +53,10 @@ impl Progress {
             *self = Self::Outside;
         }
         let (op, before) = (action.op, *self);
-        if !is_call(op) {
-            let parts = op == Op::Compute && !calls.selection.names_region(action.region);
+        // A local call, such as `MPI_Pack`, counts as compute.
+        if !is_call(op) || op == Op::Other {
+            let parts = matches!(op, Op::Compute | Op::Other)
+                && !calls.selection.names_region(action.region);
             *self = if parts && before != Self::Posted { Self::Outside } else { before };
             return Standing::NoCall;
         }
@@ -73,7 +75,7 @@ impl Progress {
         *self = match op {
             _ if standing == Standing::OtherCall => Self::Outside,
             // A test may have failed.
-            Op::Test if before == Self::Posted && action.edges == 0 => before,
+            Op::Test if before == Self::Posted && action.edges | action.completes == 0 => before,
             Op::Wait | Op::Test | Op::Collective(_) => Self::Waited,
             Op::Isend | Op::Issend | Op::Ibsend | Op::Irecv | Op::Start | Op::Icollective(_) => {
                 Self::Posted

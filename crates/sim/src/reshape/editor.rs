@@ -80,6 +80,11 @@ impl Editor {
         })
     }
 
+    /// Whether all entries keep their places and their lengths.
+    pub fn only_relinks(&self) -> bool {
+        self.calls.is_empty() && !self.prices.moves_residuals()
+    }
+
     pub fn drops(&self) -> bool {
         self.calls.iter().any(|it| matches!(it.change, CallChange::Drop { .. }))
     }

@@ -218,6 +218,8 @@ pub(super) struct Entry {
     pub edit: Edit,
     /// For one of a merged exchange, the place of its clause.
     pub clause: u8,
+    /// Whether it is the first call of such an exchange.
+    pub begins: bool,
     /// Counted from the window's base.
     pub phase: i32,
     /// The recorded entry of whose lengths it has those shares.
@@ -258,11 +260,24 @@ impl Actions {
             off_node_bytes: 0,
             ties: 0,
             comm: 0,
+            opens: 0,
+            completes: 0,
             edit: Edit::Added,
         });
         let (source, gap, residual) = (Source::NONE, Share::NONE, Share::NONE);
         let (posts, edges) = (Posts::NONE, Edges::default());
-        Entry { action, edit: Edit::Added, clause: 0, phase, source, gap, residual, posts, edges }
+        Entry {
+            action,
+            edit: Edit::Added,
+            clause: 0,
+            begins: false,
+            phase,
+            source,
+            gap,
+            residual,
+            posts,
+            edges,
+        }
     }
 
     /// Whether the changed program makes a call there. Time off the processor and the tracer's is none.

@@ -17,6 +17,7 @@ pub(super) struct Way {
     pub edges: u32,
     pub edit: Edit,
     clause: u8,
+    begins: bool,
     /// As [`Posts::kinds`] gives them.
     posts: u8,
 }
@@ -82,10 +83,11 @@ impl Lines {
         let spans = spans.map(|same| (same[0].phase, same.len() as u32)).collect();
         let mut packed = Vec::with_capacity(entries.len());
         for entry in entries.iter() {
-            let Entry { action, edit, clause, mut source, gap, residual, .. } = *entry;
+            let Entry { action, edit, clause, begins, mut source, gap, residual, .. } = *entry;
             let (index, posts, edges) =
                 (source.take_index(), entry.posts.kinds(), entry.edges.len() as u32);
-            let way = Way { action, source, shares: [gap, residual], edges, edit, clause, posts };
+            let way =
+                Way { action, source, shares: [gap, residual], edges, edit, clause, begins, posts };
             packed.push([ways.number(&way), index]);
             if posts != 0 {
                 line.posts.extend(entry.posts.ids());
@@ -120,14 +122,14 @@ impl Lines {
         for &(phase, count) in &line.spans {
             entries.extend(packed.by_ref().take(count as usize).map(|&[way, index]| {
                 let way = &self.ways.items[way as usize];
-                let Way { action, edit, clause, shares: [gap, residual], .. } = *way;
+                let Way { action, edit, clause, begins, shares: [gap, residual], .. } = *way;
                 let edges = match way.edges {
                     0 => Edges::default(),
                     count => Vec::from_iter(edges.by_ref().take(count as usize).map(edge)).into(),
                 };
                 let (source, posts) =
                     (way.source.with_index(index), Posts::of(way.posts, &mut ids));
-                Entry { action, edit, clause, phase, source, gap, residual, posts, edges }
+                Entry { action, edit, clause, begins, phase, source, gap, residual, posts, edges }
             }));
         }
     }

@@ -4,15 +4,16 @@
 //! The receiver adds their bytes to its message from the same peer, or else waits for them as that exchange ends.
 
 use ripplecast_tile::remap::Cost;
-use ripplecast_tile::{Action, Edit, End, Link, LinkKind, RegionId};
-use ripplecast_trace::Op;
+use ripplecast_tile::{Action, Edit, End, Link, LinkKind, RegionId, Tile};
+use ripplecast_trace::{Op, RankId};
 
 use super::counts::{Counter, Progress, Standing};
 use super::editor::{Calls, Findings, Nodes, Place};
 use super::entry::{Actions, Edge, Entry, Node, Origin, Post, Vertex};
-use super::handshake::{Open, may_outgrow, shake};
+use super::handshake::{Grown, may_outgrow, shake, stand_in};
 use super::polls::FailedPoll;
 use super::prices::Priced;
+use super::requests::{Requests, start_of};
 use crate::scenario::reshaping::CallChange;
 
 /// What a rank has postponed under one clause.
@@ -24,8 +25,37 @@ pub(super) struct Postponed {
     pub edges: Vec<Edge>,
     /// That of the exchange that is being made.
     region: RegionId,
-    pub open: Open,
+    /// That exchange's start, and the node at which what it owed has set out.
+    pub began: Option<u32>,
+    pub set_out: Option<u32>,
+    /// The region of the wait that ends it, if that has been put off until its receives complete.
+    pub owes_wait: Option<RegionId>,
+    turns: Vec<Turn>,
     poll: FailedPoll,
+}
+
+/// The messages from one peer that come in the same turn in each exchange of a group.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Turn {
+    peer: RankId,
+    bytes: u64,
+    /// Whether the current exchange has had its own.
+    is_taken: bool,
+}
+
+impl Postponed {
+    /// Counts an edge of the current exchange, and gives the bytes of all messages so far in its turn.
+    fn take_turn(&mut self, &Edge { peer, link, .. }: &Edge) -> u64 {
+        if link.kind != LinkKind::Message {
+            return link.bytes;
+        }
+        let known = self.turns.iter().position(|it| it.peer == peer && !it.is_taken);
+        let at = known.unwrap_or(self.turns.len());
+        self.turns.extend(known.is_none().then_some(Turn { peer, bytes: 0, is_taken: false }));
+        let own = &mut self.turns[at];
+        (own.bytes, own.is_taken) = (own.bytes.saturating_add(link.bytes), true);
+        own.bytes
+    }
 }
 
 /// Marks the calls of one clause's exchanges, and follows each that is made with an empty wait.
@@ -58,7 +88,7 @@ pub(super) fn mark(
             waits.push((at, std::mem::take(&mut own.region), entry.phase));
         }
         if standing == Standing::Begins {
-            left -= 1;
+            (left, entry.begins) = (left - 1, true);
             counter.postponed = if left == 0 { 0 } else { (counter.postponed + 1) % every };
             entry.posts.set(Post::Postponed, own.sets_out.take_if(|_| counter.postponed == 0));
         }
@@ -84,12 +114,20 @@ pub(super) fn mark(
         }
     }
     waits.extend(place.last_phase.map(|phase| (entries.len(), own.region, phase)));
-    if !waits.is_empty() {
-        let room = Vec::with_capacity(entries.len() + waits.len());
+    let wait = |(at, region, phase)| {
+        (at, Entry { clause: clause as u8, ..actions.added(Op::Wait, region, phase) })
+    };
+    insert(entries, waits.into_iter().map(wait).collect());
+}
+
+/// Puts each of some entries before the one at its index. They are ascending.
+fn insert(entries: &mut Vec<Entry>, more: Vec<(usize, Entry)>) {
+    if !more.is_empty() {
+        let room = Vec::with_capacity(entries.len() + more.len());
         let (mut old, mut copied) = (std::mem::replace(entries, room).into_iter(), 0);
-        for (at, region, phase) in waits {
+        for (at, entry) in more {
             entries.extend(old.by_ref().take(at - std::mem::replace(&mut copied, at)));
-            entries.push(Entry { clause: clause as u8, ..actions.added(Op::Wait, region, phase) });
+            entries.push(entry);
         }
         entries.extend(old);
     }
@@ -104,13 +142,14 @@ fn is_same_way(edge: &Edge, other: &Edge) -> bool {
     (edge.peer, edge.link.kind, edge.is_sent) == (other.peer, other.link.kind, other.is_sent)
 }
 
-/// Moves the edges of postponed calls to the exchanges that are made. `all` is by clause.
+/// Moves the edges of postponed calls to the exchanges that are made. `all` is by clause, and `tile` is the recorded one.
 pub(super) fn edit(
     (place, priced): (&Place, &mut Priced),
-    all: &mut [Postponed],
-    (entries, actions): (&mut Vec<Entry>, &Actions),
+    (all, requests): (&mut [Postponed], &mut Requests),
+    (entries, actions, tile): (&mut Vec<Entry>, &mut Actions, &Tile),
     (nodes, findings): (&mut Nodes, &mut Findings),
 ) {
+    let (mut kept, mut waits, last_phase) = (0, Vec::new(), entries.last().map(|it| it.phase));
     entries.retain_mut(|entry| {
         if !entry.edges.is_empty() {
             entry.edges.list().retain_mut(|edge| {
@@ -120,68 +159,136 @@ pub(super) fn edit(
                 moves_data(edge) || edge.link.kind == LinkKind::Probe
             });
         }
-        let Postponed { edges: postponed, open, .. } = &mut all[usize::from(entry.clause)];
+        let own = &mut all[usize::from(entry.clause)];
+        if entry.begins {
+            let wait = own.owed_wait((entry.phase, actions), (place, priced), (nodes, findings));
+            waits.extend(wait.map(|wait| (kept, wait)));
+            own.turns.iter_mut().for_each(|turn| turn.is_taken = false);
+        }
+        let action = &actions[entry];
+        requests.begin((entry, action), place.rank, nodes);
+        let (posts, stand_ins) =
+            requests.end((entry, action), tile.completed_by(action), nodes.shard);
         match entry.edit {
-            Edit::Postponed => {
-                let mut edges = entry.edges.take();
-                for edge in edges.extract_if(.., |it| !it.link.is_collective()).filter(moves_data) {
-                    let sums_large = priced.prices.is_large(&edge.link);
-                    let earlier = postponed.extract_if(.., |other| {
-                        is_same_way(&edge, other) && other.sums_large == sums_large
-                    });
-                    let link =
-                        Link { bytes: bytes_with(&edge, earlier), queued_bytes: 0, ..edge.link };
-                    postponed.push(Edge { link, cost: Cost::ZERO, sums_large, ..edge });
-                }
-                // The calls' own time may be for their bytes, which must still be copied.
-                (entry.edges, entry.residual) = (edges.into(), entry.residual.only_at(End::High));
-            }
+            Edit::Postponed => own.postpone(entry, priced),
             Edit::Merged => {
-                let (action, mut edges) = (&actions[entry], Vec::new());
-                open.begin((entry, action), place.rank, nodes);
-                let mut pulls = Vec::new();
-                let recorded = entry.edges.take();
-                for (at, &(mut edge)) in recorded.iter().enumerate() {
-                    let is_same = |other: &Edge| moves_data(other) && is_same_way(&edge, other);
-                    // A sender has edges for its large messages alone, so their bytes join a large one at both ends.
-                    let is_large = priced.prices.is_large(&edge.link);
-                    let joined =
-                        postponed.extract_if(.., |it| is_same(it) && (is_large || !it.sums_large));
-                    let bytes = if !edge.is_sent {
-                        bytes_with(&edge, joined.chain(edges.extract_if(.., |it| is_same(it))))
-                    } else if recorded[..at].iter().any(is_same) {
-                        bytes_with(&edge, joined)
-                    } else {
-                        // The bytes move from the peer's first receive on, which may be long before its last.
-                        let later = recorded[at + 1..].iter().copied().filter(is_same);
-                        bytes_with(&edge, joined.chain(later))
-                    };
-                    edge.cost.add(priced.growth_ns(&edge.link, bytes));
-                    let old_bytes = std::mem::replace(&mut edge.link.bytes, bytes);
-                    let grown = (&edge, old_bytes, open.receive());
-                    pulls.extend(shake(grown, (place, priced), (nodes, findings)));
-                    edges.push(edge);
+                if entry.begins {
+                    own.began = Some(start_of((entry, action), place.rank, nodes));
+                    own.set_out = entry.posts.get(Post::Postponed);
                 }
-                edges.append(&mut pulls);
-                entry.edges = edges.into();
-                open.end((entry, action), nodes.shard);
+                own.join((entry, posts), (place, priced), (nodes, findings));
+            }
+            Edit::Added if requests.has_receive_of(entry.clause) => {
+                own.owes_wait.get_or_insert(action.region);
+                return false;
             }
             Edit::Added => {
-                let mut edges = std::mem::take(postponed);
-                for at in 0..edges.len() {
-                    edges[at].cost.more_ns = priced.cost_ns(&edges[at].link);
-                    let pull =
-                        shake((&edges[at], 0, open.began()), (place, priced), (nodes, findings));
-                    edges.extend(pull);
+                entry.edges = own.close((place, priced), (nodes, findings)).into();
+                if entry.edges.is_empty() {
+                    return false;
                 }
-                edges.extend(open.close(nodes.shard));
-                entry.edges = edges.into();
-                return !entry.edges.is_empty();
             }
             _ => {}
         }
+        if !stand_ins.is_empty() {
+            entry.edges.list().extend(stand_ins);
+        }
+        kept += 1;
         true
     });
+    for (own, phase) in all.iter_mut().filter_map(|own| Some(own).zip(place.last_phase)) {
+        let wait = own.owed_wait((phase, actions), (place, priced), (nodes, findings));
+        waits.extend(wait.map(|wait| (kept, wait)));
+    }
+    insert(entries, waits);
+    last_phase.inspect(|&phase| requests.settle(phase));
+}
+
+impl Postponed {
+    /// Takes the edges of a call that is not made.
+    fn postpone(&mut self, entry: &mut Entry, priced: &Priced) {
+        let mut edges = entry.edges.take();
+        for edge in edges.extract_if(.., |it| !it.link.is_collective()).filter(moves_data) {
+            self.take_turn(&edge);
+            let sums_large = priced.prices.is_large(&edge.link);
+            let earlier = (self.edges).extract_if(.., |other| {
+                is_same_way(&edge, other) && other.sums_large == sums_large
+            });
+            let link = Link { bytes: bytes_with(&edge, earlier), queued_bytes: 0, ..edge.link };
+            self.edges.push(Edge { link, cost: Cost::ZERO, sums_large, ..edge });
+        }
+        // The calls' own time may be for their bytes, which must still be copied.
+        (entry.edges, entry.residual) = (edges.into(), entry.residual.only_at(End::High));
+    }
+
+    /// Adds postponed bytes to the messages of a call that is made. `posts` are those of their receives.
+    fn join(
+        &mut self,
+        (entry, posts): (&mut Entry, Vec<Option<u32>>),
+        (place, priced): (&Place, &mut Priced),
+        (nodes, findings): (&mut Nodes, &mut Findings),
+    ) {
+        let (mut edges, mut pulls, mut posts) = (Vec::new(), Vec::new(), posts.into_iter());
+        let recorded = entry.edges.take();
+        for (at, &(mut edge)) in recorded.iter().enumerate() {
+            let apart_bytes = self.take_turn(&edge);
+            let is_same = |other: &Edge| moves_data(other) && is_same_way(&edge, other);
+            // A sender has edges for its large messages alone, so their bytes join a large one at both ends.
+            let is_large = priced.prices.is_large(&edge.link);
+            let joined =
+                self.edges.extract_if(.., |it| is_same(it) && (is_large || !it.sums_large));
+            let bytes = if !edge.is_sent {
+                bytes_with(&edge, joined.chain(edges.extract_if(.., |it| is_same(it))))
+            } else if recorded[..at].iter().any(is_same) {
+                bytes_with(&edge, joined)
+            } else {
+                // The bytes move from the peer's first receive on, which may be long before its last.
+                let later = recorded[at + 1..].iter().copied().filter(is_same);
+                bytes_with(&edge, joined.chain(later))
+            };
+            edge.cost.add(priced.growth_ns(&edge.link, bytes));
+            let recorded_bytes = std::mem::replace(&mut edge.link.bytes, bytes);
+            if edge.link.kind == LinkKind::Message {
+                let posted = posts.next().flatten();
+                let grown = Grown { edge: &edge, recorded_bytes, apart_bytes, posted };
+                pulls.extend(shake(grown, (place, priced), (nodes, findings)));
+            }
+            edges.push(edge);
+        }
+        edges.append(&mut pulls);
+        entry.edges = edges.into();
+    }
+
+    /// Ends a group, and gives the edges of its last wait. They are for messages that joined no others, which do not block.
+    fn close(
+        &mut self,
+        (place, priced): (&Place, &mut Priced),
+        (nodes, findings): (&mut Nodes, &mut Findings),
+    ) -> Vec<Edge> {
+        let (mut edges, posted) = (std::mem::take(&mut self.edges), self.began.take());
+        for at in 0..edges.len() {
+            edges[at].cost.more_ns = priced.cost_ns(&edges[at].link);
+            let (edge, apart_bytes) = (&edges[at], edges[at].link.bytes);
+            let grown = Grown { edge, recorded_bytes: 0, apart_bytes, posted };
+            let pull = shake(grown, (place, priced), (nodes, findings));
+            edges.extend(pull);
+        }
+        edges.extend(self.set_out.take().map(|id| stand_in(Node { shard: nodes.shard, id })));
+        (self.turns, self.owes_wait) = (Vec::new(), None);
+        edges
+    }
+
+    /// That wait, if it has been put off and has any edges.
+    fn owed_wait(
+        &mut self,
+        (phase, actions): (i32, &mut Actions),
+        pricing: (&Place, &mut Priced),
+        found: (&mut Nodes, &mut Findings),
+    ) -> Option<Entry> {
+        let (region, edges) = (self.owes_wait?, self.close(pricing, found));
+        (!edges.is_empty())
+            .then(|| Entry { edges: edges.into(), ..actions.added(Op::Wait, region, phase) })
+    }
 }
 
 fn bytes_with(edge: &Edge, others: impl Iterator<Item = Edge>) -> u64 {

@@ -21,6 +21,7 @@ mod placement;
 mod polls;
 mod prices;
 mod read;
+mod requests;
 mod search;
 mod state;
 mod steps;
@@ -226,7 +227,8 @@ impl Reshaper {
                 switches.iter().map(|own| self.switch(own, &placed)).collect::<Result<_, _>>()?;
             let (is_placed, rank_node, comms) =
                 (place.is_some(), placed.rank_node.clone(), known.comms.clone());
-            editor.prices.links = Some(Links { is_placed, rank_node, switches, comms });
+            editor.prices.links =
+                Some(Links { is_placed, traffic: known.traffic, rank_node, switches, comms });
         }
         Ok((placed, editor))
     }

@@ -5,7 +5,6 @@ use ripplecast_tile::{GraphPlan, Parameter};
 use ripplecast_trace::words::counted;
 
 use super::editor::{Editor, Findings};
-use super::prices::doubts_on_node_fit;
 use crate::scenario::reshaping::{CallChange, Edits, Order};
 
 pub(super) fn of(
@@ -58,10 +57,10 @@ pub(super) fn of(
             counted(moved as u64, "rank"),
             counted(placed.nodes.len() as u64, "node")
         ));
-        if doubts_on_node_fit(recorded) {
+        if editor.prices.moves_residuals() {
             notes.push(
-                "Bytes seem to move far slower on a node than between nodes, which may be an error of the fit. \
-                 The figure gives both the same bandwidth, and the range reaches to the fit."
+                "Times between nodes scatter widely here. A message that leaves its node takes their mean, and one that \
+                 no longer does loses all of its own. They may also follow the traffic, and the range reaches to that."
                     .to_owned(),
             );
         }
@@ -99,8 +98,8 @@ pub(super) fn of(
 /// Takes who would wait for whom.
 pub(super) fn possible_deadlock(circle: &str) -> String {
     format!(
-        "The job may deadlock instead: {circle}. The trace does not show whether the library makes those calls wait, \
-         as it does for a message over its eager limit. The figures are for a library that does not."
+        "The job may deadlock instead: {circle}. The trace does not show whether those calls would wait, as they do for a \
+         message over the library's eager limit. The figures are for a job in which they do not."
     )
 }
 

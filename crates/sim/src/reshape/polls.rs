@@ -24,7 +24,7 @@ impl FailedPoll {
             self.0 = None;
         } else if is_call(action.op) {
             let has_failed = matches!(action.op, Op::Test | Op::Probe)
-                && action.edges == 0
+                && action.edges | action.completes == 0
                 && action.has_residual();
             self.0 = has_failed.then_some(action.region);
         } else if action.op == Op::Compute && self.0 == Some(action.region) {

@@ -22,16 +22,8 @@ const UNKNOWN_LATENCY_NS: [[i64; 2]; 2] = [[100, 1_000], [800, 50_000]];
 const UNKNOWN_PER_BYTE_FS: [[i64; 2]; 2] = [[20_000, 400_000], [20_000, 1_000_000]];
 /// Each end moves out by one part in so many, for what even the true costs leave in residuals.
 const MARGIN: i64 = 8;
-/// A fit that misses by more counts as missing by this, since the cost that it allows grows without bound.
-const MOST_MISSED_PERCENT: u32 = 75;
-
-/// Whether bytes were fitted as slower on a node than between nodes, and than on any usual network.
-/// A call that waits for messages on both paths does not show which of them took its time.
-pub(super) fn doubts_on_node_fit(plan: &GraphPlan) -> bool {
-    let Network { on_node, off_node, .. } = plan.network;
-    let fits = plan.evidence.iter().filter(|it| it.fitted && it.parameter == Parameter::PerByte);
-    fits.count() == 2 && on_node.per_byte_fs > off_node.per_byte_fs.max(UNKNOWN_PER_BYTE_FS[1][1])
-}
+/// Flights are taken to grow with the traffic up to so many times, since a recording may have next to none.
+const MOST_TRAFFIC: f64 = 4.;
 
 #[derive(Debug)]
 pub(super) struct Prices {
@@ -40,8 +32,8 @@ pub(super) struct Prices {
     end: Option<End>,
     /// The networks that may have been recorded, with the fitted one.
     possible: Vec<Network>,
-    /// The likeliest network for an edge that changes its nodes, and those that are possible for it too.
-    moved: (Network, Vec<Network>),
+    /// For an edge that changes its nodes: the likeliest network, that with the mean flights between nodes, and that with the slow ones.
+    moved: [Network; 3],
     /// By path: whether the trace shows a send that waited for its receive.
     shows_handshake: [bool; 2],
     pub links: Option<Links>,
@@ -51,6 +43,8 @@ pub(super) struct Prices {
 #[derive(Debug)]
 pub(super) struct Links {
     pub is_placed: bool,
+    /// Where flights scatter: how many times the recording's traffic between nodes the placement has.
+    pub traffic: Option<f64>,
     pub rank_node: Vec<u32>,
     pub switches: Vec<Switch>,
     pub comms: BTreeMap<u32, Spread>,
@@ -141,24 +135,17 @@ impl Prices {
         let shows = |off_node| {
             evidence(off_node, Parameter::EagerLimit).is_some_and(|it| it.doubt.is_none())
         };
-        let mut likeliest = plan.network;
-        if doubts_on_node_fit(plan) {
-            likeliest.on_node.per_byte_fs = likeliest.off_node.per_byte_fs;
-        }
-        // The fit follows the quicker transfers, so a path's usual one may be as slow as those that it misses.
-        let slowest = |it, fitted: i64| {
-            let missed = evidence(true, it).and_then(|it| it.error_percent).unwrap_or(0);
-            fitted.saturating_mul(100) / i64::from(100 - missed.min(MOST_MISSED_PERCENT))
-        };
-        let off_node = LogGps {
-            latency_ns: slowest(Parameter::Latency, likeliest.off_node.latency_ns),
-            per_byte_fs: slowest(Parameter::PerByte, likeliest.off_node.per_byte_fs),
-            ..likeliest.off_node
-        };
+        let likeliest = plan.network;
+        let scatter = plan.transfers.scatter;
+        let (mean, slow) = (scatter.mean.unwrap_or(likeliest.off_node), scatter.slow);
         Self {
             costs: plan.link_costs(),
             end,
-            moved: (likeliest, vec![likeliest, Network { off_node, ..likeliest }]),
+            moved: [
+                likeliest,
+                Network { off_node: mean, ..likeliest },
+                Network { off_node: slow, ..likeliest },
+            ],
             possible,
             shows_handshake: [false, true].map(shows),
             links: None,
@@ -191,12 +178,10 @@ impl Prices {
         }
     }
 
-    /// Whether a message that has grown from so many bytes needs a handshake that the recorded graph lacks.
-    pub fn outgrows(&self, link: &Link, old_bytes: u64, findings: &mut Findings) -> bool {
-        let has_grown =
-            old_bytes < link.bytes && old_bytes <= self.costs.path(link.off_node).eager_bytes;
-        has_grown
-            && findings.choose(self.end, |end| link.bytes > self.eager_bytes(link.off_node, end))
+    /// Whether a message that has grown needs a handshake that the recorded graph lacks.
+    pub fn outgrows(&self, off_node: bool, [old_bytes, bytes]: [u64; 2], end: Option<End>) -> bool {
+        let was_eager = old_bytes <= self.costs.path(off_node).eager_bytes;
+        was_eager && bytes > old_bytes.max(self.eager_bytes(off_node, end))
     }
 
     /// Whether any message can, at an end of the range.
@@ -208,8 +193,26 @@ impl Prices {
         self.end
     }
 
-    /// What a new link costs more than an old one between the same ranks.
-    fn change_ns(&self, [old, new]: &[Link; 2], end: Option<End>) -> i64 {
+    /// Whether calls' residuals are mostly the time by which flights between nodes outlast the fit. A placement then changes them.
+    pub fn moves_residuals(&self) -> bool {
+        self.links.as_ref().is_some_and(|it| it.is_placed)
+            && self.costs.transfers.scatter.mean.is_some()
+    }
+
+    /// Takes what a link between nodes costs more at an end. Flights that scatter may have been queued behind each other, and then
+    /// follow the traffic, whether or not their own ranks move.
+    fn with_queues_ns(&self, change: &([Link; 2], bool), end: End, change_ns: i64) -> i64 {
+        let [old, new] = &change.0;
+        let traffic = self.links.as_ref().and_then(|it| it.traffic).filter(|_| new.off_node);
+        let Some(traffic) = traffic else { return change_ns };
+        let usual_ns = self.change_ns(change, None);
+        let flight_ns = self.costs.anchored_ns(old) + i64::from(old.own.open_ns) + usual_ns;
+        let queued_ns = usual_ns + (flight_ns as f64 * (traffic.min(MOST_TRAFFIC) - 1.)) as i64;
+        if end == End::Low { change_ns.min(queued_ns) } else { change_ns.max(queued_ns) }
+    }
+
+    /// What a new link costs more than an old one between the same ranks, `by_mean` flights or else by the fit.
+    fn change_ns(&self, ([old, new], by_mean): &([Link; 2], bool), end: Option<End>) -> i64 {
         let is_growing =
             new.bytes > old.bytes && old.bytes <= self.costs.path(old.off_node).eager_bytes;
         let limits =
@@ -224,7 +227,7 @@ impl Prices {
             grown.anchored_ns(new) - old_ns
         };
         let (likeliest, more) = match old.bytes == new.bytes {
-            true => (&self.moved.0, &self.moved.1[..]),
+            true => (&self.moved[usize::from(*by_mean)], &self.moved[..]),
             false => (&self.costs.network, &[][..]),
         };
         let all = itertools::iproduct!(self.possible.iter().chain(more), limits)
@@ -265,6 +268,9 @@ impl Prices {
                 [crossing, is_sure.into(), most].map(|count| whole_ns * count / rounds)
             }
             // A message pays once, whatever its handshake. A large one does so when its data move.
+            LinkKind::Synchronous if link.bytes <= recorded.off_node.eager_bytes => {
+                [0, 0, whole_ns]
+            }
             LinkKind::Probe if link.bytes > recorded.off_node.eager_bytes => [0, 0, whole_ns],
             LinkKind::Probe => [whole_ns; 3],
             _ => [changed.change_ns(&recorded, &Link { kind: LinkKind::Progress, ..plain }); 3],
@@ -281,7 +287,7 @@ impl Prices {
 /// Remembers the prices of one shard, whose edges have few links.
 pub(super) struct Priced<'a> {
     pub prices: &'a Prices,
-    changes_ns: FxHashMap<[Link; 2], Readings>,
+    changes_ns: FxHashMap<([Link; 2], bool), Readings>,
     /// By link, switch and share.
     switches_ns: FxHashMap<(Link, usize, u64, bool), Readings>,
 }
@@ -291,20 +297,25 @@ impl<'a> Priced<'a> {
         Self { prices, changes_ns: FxHashMap::default(), switches_ns: FxHashMap::default() }
     }
 
-    fn change_ns(&mut self, old: &Link, new: Link) -> Readings {
+    fn change_ns(&mut self, old: &Link, new: Link, by_mean: bool) -> Readings {
+        let (change, prices) = (([*old, new], by_mean), self.prices);
         let readings = || {
-            [Some(End::Low), Some(End::High), None]
-                .map(|end| self.prices.change_ns(&[*old, new], end))
+            let is_placement = old.bytes == new.bytes;
+            let [low_ns, high_ns] = End::ALL.map(|end| {
+                let ns = if *old == new { 0 } else { prices.change_ns(&change, Some(end)) };
+                if is_placement { prices.with_queues_ns(&change, end, ns) } else { ns }
+            });
+            [low_ns, high_ns, prices.change_ns(&change, None)]
         };
-        match *old == new {
-            true => Readings::default(),
-            false => *self.changes_ns.entry([*old, new]).or_insert_with(readings),
-        }
+        *self.changes_ns.entry(change).or_insert_with(readings)
     }
 
     /// What a link costs more with so many bytes.
     pub fn growth_ns(&mut self, link: &Link, bytes: u64) -> Readings {
-        self.change_ns(link, Link { bytes, ..*link })
+        match link.bytes == bytes {
+            true => Readings::default(),
+            false => self.change_ns(link, Link { bytes, ..*link }, false),
+        }
     }
 
     /// That of an edge which was not recorded.
@@ -314,16 +325,22 @@ impl<'a> Priced<'a> {
         self.growth_ns(&least, link.bytes).map(|ns| least_ns + ns)
     }
 
-    /// Gives the edges of a rank's call on a communicator the links of its new node.
+    /// Gives the edges of a rank's call on a communicator the links of its new node. Says whether the call is rid of its residual.
+    ///
+    /// That holds what its flights between nodes took beyond the fit. A call that had none gains the mean of that with its first.
     pub fn place(
         &mut self,
         (rank, comm): (RankId, u32),
         edges: &mut [Edge],
         nodes: &Nodes,
         findings: &mut Findings,
-    ) {
-        let Some(links) = self.prices.links.as_ref().filter(|it| it.is_placed) else { return };
-        for edge in edges {
+    ) -> bool {
+        let Some(links) = self.prices.links.as_ref().filter(|it| it.is_placed) else {
+            return false;
+        };
+        let leaves_node = |edges: &[Edge]| edges.iter().any(|it| it.link.off_node);
+        let left_node = leaves_node(edges);
+        for edge in &mut *edges {
             let mut link = edge.link;
             match links.path(rank, (comm, edge), nodes) {
                 Path::Unknown => continue,
@@ -347,12 +364,16 @@ impl<'a> Priced<'a> {
                     }
                 }
             }
-            if link != edge.link {
+            if link != edge.link || link.off_node && links.traffic.is_some() {
                 findings.has_ends = [true; 2];
-                edge.cost.add(self.change_ns(&edge.link, link));
+                // A collective has a flight in each round.
+                let by_mean =
+                    link.off_node && (!left_node || link.is_collective() && edge.link.off_node);
+                edge.cost.add(self.change_ns(&edge.link, link, by_mean));
                 edge.link = link;
             }
         }
+        left_node && self.prices.moves_residuals() && !leaves_node(edges)
     }
 
     /// Adds what the switches cost them more.

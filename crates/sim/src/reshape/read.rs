@@ -111,6 +111,7 @@ impl Recorded {
                         action,
                         edit: Edit::None,
                         clause: 0,
+                        begins: false,
                         phase,
                         source,
                         gap,

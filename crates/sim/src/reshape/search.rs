@@ -57,6 +57,13 @@ pub(super) fn traffic(
     Ok(summed(all.collect()))
 }
 
+/// The part that is between nodes, given each rank's node.
+pub(super) fn between_ns(traffic: &Traffic, order: &[u32]) -> i128 {
+    let apart =
+        traffic.iter().filter(|([one, other], _)| order[*one as usize] != order[*other as usize]);
+    apart.map(|own| i128::from(own.1)).sum()
+}
+
 /// For each rank, its node. Each node gets as many ranks as in `given`.
 pub(super) fn best_order(traffic: &Traffic, given: &[u32]) -> Vec<u32> {
     let mut peers = vec![Vec::new(); given.len()];
@@ -67,15 +74,9 @@ pub(super) fn best_order(traffic: &Traffic, given: &[u32]) -> Vec<u32> {
     let mut room = vec![0; given.iter().max().map_or(0, |&last| last as usize + 1)];
     given.iter().for_each(|&node| room[node as usize] += 1);
     let groups = grouped(traffic, given.len(), room.iter().copied().max().unwrap_or(1));
-    let between_ns = |order: &Vec<u32>| {
-        let apart = traffic
-            .iter()
-            .filter(|([one, other], _)| order[*one as usize] != order[*other as usize]);
-        apart.map(|own| i128::from(own.1)).sum::<i128>()
-    };
     let orders =
         [given.to_vec(), packed(groups, room, given.len())].map(|order| swapped(order, &peers));
-    orders.into_iter().min_by_key(between_ns).expect("there are two")
+    orders.into_iter().min_by_key(|it| between_ns(traffic, it)).expect("there are two")
 }
 
 /// Groups of up to `most` ranks. In each round, the groups with the most traffic between them pair up.

@@ -11,6 +11,7 @@ use super::entry::{Actions, ByNode, Dropped, Edge, Entry, Node, Origin, Vertex, 
 use super::handshake::Reply;
 use super::merge::Postponed;
 use super::overlap::Started;
+use super::requests::Requests;
 
 const NONE: u32 = u32::MAX;
 
@@ -19,6 +20,7 @@ pub(super) struct TrackState {
     /// Both by clause.
     pub counters: Vec<Counter>,
     pub postponed: Vec<Postponed>,
+    pub requests: Requests,
     pub is_dropping: bool,
     pub started: Started,
     /// Edited entries that wait for something in a later window.
@@ -74,9 +76,12 @@ impl Hasher for Strong {
 impl TrackState {
     /// The sends whose stand-ins are yet to be put among its entries.
     pub fn open_sends(&self) -> impl Iterator<Item = u32> {
-        let of_merges = self.postponed.iter().flat_map(|own| own.open.sends().chain(own.sets_out));
+        let of_merges =
+            self.postponed.iter().flat_map(|own| own.set_out.into_iter().chain(own.sets_out));
         let later = self.started.later.iter().flat_map(|entry| entry.edges.iter());
-        of_merges.chain(later.filter(|it| it.is_stand_in).map(|it| it.from.id))
+        of_merges
+            .chain(self.requests.sends())
+            .chain(later.filter(|it| it.is_stand_in).map(|it| it.from.id))
     }
 }
 
@@ -173,8 +178,11 @@ impl<'a> Keeper<'a> {
     /// Makes a shard's state that of the next window, whose base is later `by` so much.
     pub fn hand_on(&mut self, (shard, actions): (u32, &Actions), state: &mut ShardState, by: i32) {
         let mut kept = Table::default();
-        for TrackState { counters, postponed, started, held, phase, .. } in &mut state.tracks {
+        for TrackState { counters, postponed, requests, started, held, phase, .. } in
+            &mut state.tracks
+        {
             let is_open = !started.later.is_empty()
+                || postponed.iter().any(|it| it.owes_wait.is_some())
                 || counters.iter().any(|it| it.progress != Progress::Outside);
             *phase = if is_open { *phase - by } else { 0 };
             counters.iter_mut().for_each(|own| own.rebase(by));
@@ -185,8 +193,11 @@ impl<'a> Keeper<'a> {
                 entry.posts.ids_mut().for_each(|id| *id = self.keep(Node { shard, id: *id }).id);
                 self.keep_edges(&mut entry.edges);
             }
+            requests.rebase(by);
+            requests.ids().for_each(|id| *id = self.keep(Node { shard, id: *id }).id);
             for own in postponed {
-                let ids = own.sets_out.iter_mut().chain(own.open.ids());
+                let ids =
+                    [&mut own.sets_out, &mut own.set_out, &mut own.began].into_iter().flatten();
                 ids.for_each(|id| *id = self.keep(Node { shard, id: *id }).id);
                 self.keep_edges(&mut own.edges);
             }

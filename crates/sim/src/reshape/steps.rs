@@ -71,7 +71,7 @@ impl Stepper<'_> {
     ) -> Result<Arc<Step>, SimError> {
         let Self { reshaper, editor, survey, read } = *self;
         // Where only links change, the tiles are nearly all of the work.
-        let (start, wants_tiles) = ((window, before.hash), wants_tiles || editor.calls.is_empty());
+        let (start, wants_tiles) = ((window, before.hash), wants_tiles || editor.only_relinks());
         if let Some(step) = self.known(start, true).or_else(|| self.known(start, wants_tiles)) {
             return Ok(step);
         }

@@ -39,6 +39,8 @@ pub struct Survey {
     pub(super) shapes: Vec<u64>,
     /// For each rank, the node that the search gives it.
     pub(super) best: Option<Vec<u32>>,
+    /// As in its [`Links`](super::prices::Links).
+    pub(super) traffic: Option<f64>,
     pub(super) comms: BTreeMap<u32, Spread>,
     /// For each window that can be begun cold, its index into `counters`.
     pub(super) counters_of: Vec<Option<u32>>,
@@ -285,13 +287,34 @@ impl Leader<'_> {
 
     fn search(&mut self) -> Result<(), SimError> {
         let Reshaper { edits, recorded, likeliest, .. } = self.reshaper;
-        let Some(place) = edits.place.as_ref().filter(|it| it.order == Some(Order::Best)) else {
-            return Ok(());
-        };
         if let Some(likeliest) = likeliest {
-            self.survey.best.clone_from(&likeliest.best);
+            (self.survey.best, self.survey.traffic) = (likeliest.best.clone(), likeliest.traffic);
             return Ok(());
         }
+        let Some(place) = &edits.place else { return Ok(()) };
+        let searches = place.order == Some(Order::Best);
+        let scatters = recorded.transfers.scatter.mean.is_some();
+        if !searches && !scatters {
+            return Ok(());
+        }
+        let traffic = self.traffic()?;
+        if searches {
+            let given = placement::first_order(place, recorded)?;
+            self.survey.best = Some(search::best_order(&traffic, &given));
+        }
+        if scatters {
+            let placed = placement::placed(Some(place), recorded, self.survey.best.as_deref())?;
+            let [old_ns, new_ns] =
+                [&**recorded, &placed].map(|it| search::between_ns(&traffic, &it.rank_node));
+            self.survey.traffic =
+                (old_ns > 0 && old_ns != new_ns).then(|| new_ns as f64 / old_ns as f64);
+        }
+        Ok(())
+    }
+
+    /// Reads the most frequent kinds of window.
+    fn traffic(&self) -> Result<Traffic, SimError> {
+        let recorded = &self.reshaper.recorded;
         let mut kinds = FxHashMap::<u64, (u32, i64)>::default();
         (0..)
             .zip(&self.survey.shapes)
@@ -313,9 +336,7 @@ impl Leader<'_> {
             let Answer::Traffic(own) = answer else { return Err(MISFIT) };
             traffic.extend(own);
         }
-        let given = placement::first_order(place, recorded)?;
-        self.survey.best = Some(search::best_order(&search::summed(traffic), &given));
-        Ok(())
+        Ok(search::summed(traffic))
     }
 
     /// Reads one window of each kind, for the counters and the communicators.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rayon::prelude::*;
 use ripplecast_tile::remap::{Relink, Remap, Table};
-use ripplecast_tile::{Edit, GraphPlan, Phase, Seen, TileError};
+use ripplecast_tile::{Edit, End, GraphPlan, Phase, Seen, TileError};
 use serde::{Deserialize, Serialize};
 
 use super::counts::Runs;
@@ -178,19 +178,17 @@ impl Setting<'_> {
             if has_links || editor.merges() {
                 for entry in entries.iter_mut().filter(|it| !it.edges.is_empty()) {
                     find_peers(&mut entry.edges, known);
-                    priced.place(
-                        (place.rank, actions[entry].comm),
-                        &mut entry.edges,
-                        &nodes,
-                        findings,
-                    );
+                    let call = (place.rank, actions[entry].comm);
+                    if priced.place(call, &mut entry.edges, &nodes, findings) {
+                        entry.residual = entry.residual.only_at(End::High);
+                    }
                 }
             }
             if editor.merges() {
                 merge::edit(
                     (place, &mut priced),
-                    &mut state.postponed,
-                    (entries, actions),
+                    (&mut state.postponed, &mut state.requests),
+                    (entries, actions, &recorded.tile),
                     (&mut nodes, findings),
                 );
             }
@@ -381,7 +379,7 @@ impl Setting<'_> {
             Arc::new(State::new(shards.into_iter().map(|it| it.state).collect()))
         };
 
-        if editor.calls.is_empty() {
+        if editor.only_relinks() {
             let has_joins = !mark_joins(&mut vertices).is_empty();
             let each = shards
                 .par_iter_mut()

@@ -129,7 +129,7 @@ fn draft(
                 .get_or_insert_with(|| {
                     let (edit, edges) = (way.edit, way.edges);
                     let known = known.0.items[way.action as usize];
-                    let mut action = Action { posts, edges, edit, ..known };
+                    let mut action = Action { posts, edges, edit, opens: 0, completes: 0, ..known };
                     if matches!(edit, Edit::Dropped | Edit::Postponed) {
                         (action.sends, action.off_node_sends, action.off_node_bytes) = (0, 0, 0);
                         action.unlinked = false;

@@ -60,7 +60,8 @@ impl Topology {
         let (mut name, mut switch) = (None, Switch::default());
         for word in line.split_whitespace() {
             let (key, value) = word.split_once('=').unwrap_or((word, ""));
-            let value = value.strip_prefix('"').and_then(|it| it.strip_suffix('"')).unwrap_or(value);
+            let value =
+                value.strip_prefix('"').and_then(|it| it.strip_suffix('"')).unwrap_or(value);
             match key.to_ascii_lowercase().as_str() {
                 "switchname" => name = Some(value.to_owned()),
                 "nodes" => {
@@ -201,7 +202,10 @@ mod tests {
     #[test]
     fn a_value_may_be_quoted() {
         let plain = Topology::read("SwitchName=s0 Nodes=cn[08-09],x LinkSpeed=1").unwrap();
-        assert_eq!(Topology::read(r#"SwitchName="s0" Nodes="cn[08-09],x" LinkSpeed="1""#), Ok(plain));
+        assert_eq!(
+            Topology::read(r#"SwitchName="s0" Nodes="cn[08-09],x" LinkSpeed="1""#),
+            Ok(plain)
+        );
     }
 
     #[test]
