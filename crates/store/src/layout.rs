@@ -39,6 +39,15 @@ impl Standing {
     }
 }
 
+/// For how much of an open trace's life a server has held a group. It lacks the rest until that is repaired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Attendance {
+    Throughout,
+    Interrupted,
+    /// It took the place of one that is away, and has only what has come since.
+    StandIn,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Member {
     pub id: ServerId,
@@ -179,6 +188,20 @@ impl Layout {
         let mut holders = self.holders(group);
         holders.sort_unstable();
         holders
+    }
+
+    /// Gives a group's holders, each with its attendance.
+    pub fn attendances(&self) -> impl Fn(Group) -> Vec<(Attendance, ServerId)> {
+        let whole = self.with_return_of(&self.with(|standing| standing != Standing::Up));
+        move |group| {
+            let usual = whole.holders(group);
+            let attendance = |id| match (usual.contains(&id), self.has_changed(id, group.owner)) {
+                (true, false) => Attendance::Throughout,
+                (true, true) => Attendance::Interrupted,
+                (false, _) => Attendance::StandIn,
+            };
+            self.holders(group).into_iter().map(|id| (attendance(id), id)).collect()
+        }
     }
 
     /// The holders if just these candidates, which are in order, were up.
@@ -450,6 +473,24 @@ mod tests {
             old.iter().for_each(|id| load[id.0 as usize] += 1);
         }
         assert!(load.iter().all(|groups| (520..710).contains(groups)), "{load:?}");
+    }
+
+    #[test]
+    fn a_holder_that_stands_in_or_has_been_away_is_told_from_one_that_was_there_throughout() {
+        for owner in [1, 2].map(Owner::Trace) {
+            let (group, mut layout) = (Group { owner, number: 5 }, layout(0..60));
+            let [lost, back, steady] = layout.holders(group)[..] else { panic!() };
+            layout = layout.without(&[lost]);
+            layout.members.get_mut(&lost).unwrap().1 = Standing::Down;
+            layout.changes.insert(back, Moment { epoch: 2, last_trace: 2 });
+            let mut holders = layout.attendances()(group);
+            holders.sort_unstable();
+            assert_eq!(
+                holders[..2],
+                [(Attendance::Throughout, steady), (Attendance::Interrupted, back)]
+            );
+            assert_eq!(holders[2].0, Attendance::StandIn);
+        }
     }
 
     #[test]

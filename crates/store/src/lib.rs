@@ -95,7 +95,7 @@ pub use error::StoreError;
 pub use health::Health;
 pub use inventory::FoundChunk;
 pub use lapse::{Lapse, Note};
-pub use layout::{COPIES, Member, Membership, Moment, Relabelling, Standing};
+pub use layout::{Attendance, COPIES, Member, Membership, Moment, Relabelling, Standing};
 pub use names::{BlobRef, ChunkInfo, Owner, RankManifest, Seal};
 pub use prefix::Anchor;
 pub use record::GROUP_RANKS;

@@ -18,7 +18,7 @@ use crate::disk::{Disk, offload};
 use crate::failing::Failures;
 use crate::health::{Doubt, Findings};
 use crate::lapse::Lapses;
-use crate::layout::{Layout, Membership};
+use crate::layout::{Attendance, Layout, Membership};
 use crate::pack::Packs;
 use crate::record::{GROUP_RANKS, Group};
 use crate::seal::Progress;
@@ -314,6 +314,17 @@ impl Store {
     /// The servers that should hold a rank's chunks.
     pub fn holders(&self, owner: Owner, rank: RankId) -> Vec<ServerId> {
         self.layout().holders(Group { owner, number: rank.0 / GROUP_RANKS })
+    }
+
+    /// The same for each of an open trace's `ranks`, with how long each server has held it.
+    pub fn attendances(
+        &self,
+        owner: Owner,
+        ranks: impl Iterator<Item = RankId>,
+    ) -> Vec<Vec<(Attendance, ServerId)>> {
+        let layout = self.layout();
+        let groups = ranks.map(|rank| Group { owner, number: rank.0 / GROUP_RANKS });
+        groups.map(layout.attendances()).collect()
     }
 
     /// The servers that should hold any of a trace's chunks, in the order of its ranks.

@@ -41,6 +41,9 @@ pub(super) fn owners(server: &Server, job: &Trace) -> Vec<ServerId> {
 }
 
 /// The ranks that each server reads for this one. Groups with the same holders have the same reader, which is the `preferred` one if it can be.
+///
+/// A reader fetches the chunks that it lacks one by one, and until a repair has ended, a stand-in lacks all
+/// the earlier ones. So the holders that have been there longest go first.
 pub(super) fn readers(
     server: &Server,
     job: &Trace,
@@ -48,16 +51,31 @@ pub(super) fn readers(
 ) -> BTreeMap<ServerId, Vec<RankId>> {
     let (mut shares, ranks) = (BTreeMap::<_, Vec<_>>::new(), job.header.ranks);
     let (mut readers, leader) = (BTreeMap::new(), server.control.leader().map(|(id, _)| id));
-    for first in (0..ranks).step_by(GROUP_RANKS as usize) {
-        let holders = server.store.holders(Owner::Trace(job.chunks_of.0), RankId(first));
+    let firsts = (0..ranks).step_by(GROUP_RANKS as usize);
+    let all = server.store.attendances(Owner::Trace(job.chunks_of.0), firsts.clone().map(RankId));
+    for (first, holders) in firsts.zip(all) {
         let reader = readers.entry(holders).or_insert_with_key(|holders| {
-            let fit = holders.iter().copied().filter(|&id| is_fit(server, id));
-            let best =
-                fit.min_by_key(|&id| (Some(id) != preferred, Some(id) == leader, lot(job, id)));
-            best.unwrap_or(server.id)
+            let fit = holders.iter().copied().filter(|&(_, id)| is_fit(server, id));
+            let best = fit.min_by_key(|&(attendance, id)| {
+                (attendance, Some(id) != preferred, Some(id) == leader, lot(job, id))
+            });
+            best.map_or(server.id, |(_, id)| id)
         });
         let group = (first..ranks).take(GROUP_RANKS as usize).map(RankId);
         shares.entry(*reader).or_default().extend(group);
     }
     shares
+}
+
+/// Those who can read a rank if its `reader` fails, the best first.
+pub(super) fn other_readers(
+    server: &Server,
+    job: &Trace,
+    rank: RankId,
+    reader: ServerId,
+) -> Vec<ServerId> {
+    let mut all =
+        server.store.attendances(Owner::Trace(job.chunks_of.0), [rank].into_iter()).concat();
+    all.sort_by_key(|&(attendance, _)| attendance);
+    all.into_iter().map(|(_, id)| id).filter(|&id| id != reader).collect()
 }

@@ -230,11 +230,11 @@ pub(super) async fn gather<T: Task>(
     let ask = |(_, holder, ranks): (usize, _, Vec<RankId>)| async move {
         let (chunks_of, reading) = (job.chunks_of, reading.of(&ranks));
         let request = Share { chunks_of, ranks, reading, task: task.clone() };
-        let others = server.store.holders(Owner::Trace(chunks_of.0), request.ranks[0]);
+        let others = crew::other_readers(server, job, request.ranks[0], holder);
         // A holder that is only late keeps its share: when all are late, repeating it would make them later.
-        let holders =
-            [holder].into_iter().chain(others.into_iter().filter(move |&id| id != holder));
-        for holder in Vec::from_iter(holders.take_while(|&id| id != server.id)) {
+        for holder in
+            Vec::from_iter([holder].into_iter().chain(others).take_while(|&id| id != server.id))
+        {
             if let Some(reply) = crew::call(server, holder, &request).await {
                 return reply;
             }
