@@ -219,6 +219,11 @@ impl<T> Line<T> {
         self.flows.is_empty()
     }
 
+    /// That of the most urgent work that waits.
+    pub fn urgency(&self) -> Option<Urgency> {
+        self.flows.keys().map(|claim| claim.urgency()).max()
+    }
+
     /// How many pieces wait with this claim, and how many with its size.
     pub fn count(&self, claim: Claim) -> (usize, usize) {
         let alike = self.flows.iter().filter(|(other, _)| other.size == claim.size);

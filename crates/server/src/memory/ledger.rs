@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ripplecast_net::claim;
-use ripplecast_schedule::{Claim, Line, Place, Shares};
+use ripplecast_schedule::{Claim, Line, Place, Shares, Urgency};
 use tokio::sync::watch;
 
 use super::room_bytes;
@@ -68,6 +68,13 @@ struct Book {
 impl Book {
     fn total_bytes(&self) -> u64 {
         self.held_bytes.iter().sum()
+    }
+
+    /// Whether work waits in line that spare work of this claim must make way for. A look at a running job
+    /// makes none for a build that nobody has asked for. Other spare work may itself be waiting for that.
+    fn is_pressed(&self, claim: Claim) -> bool {
+        let may_wait = (claim.urgency() == Urgency::Watching).then_some(Urgency::Background);
+        self.line.urgency() > may_wait
     }
 
     fn line(&mut self, user: User) -> Option<(&mut Line<()>, &mut Shares)> {
@@ -196,8 +203,9 @@ impl Ledger {
     /// It does not count as waiting, and takes nothing that a build or a question waits for.
     async fn reserve_spare(&self, bytes: u64, room_bytes: u64) -> Reservation {
         let mut own = self.nothing(User::Sweep);
+        let claim = own.claim;
         let is_spare =
-            |book: &mut Book| book.total_bytes() + bytes <= room_bytes && book.line.is_empty();
+            |book: &mut Book| book.total_bytes() + bytes <= room_bytes && !book.is_pressed(claim);
         while bytes > SMALL_BYTES && !own.set_if(bytes, is_spare) {
             tokio::time::sleep(SPARE_LOOK).await;
         }
@@ -208,7 +216,7 @@ impl Ledger {
         loop {
             tokio::time::sleep(SHORTAGE_LOOK).await;
             let book = self.0.borrow();
-            if book.total_bytes() > room_bytes || !book.line.is_empty() {
+            if book.total_bytes() > room_bytes || book.is_pressed(claim::current()) {
                 return;
             }
         }
@@ -277,6 +285,12 @@ pub(crate) async fn shortage(server: &Server) {
     server.state::<Ledger>().shortage(room_bytes(server.config.memory_bytes)).await;
 }
 
+/// Whether [`reserve_spare`] would give so much at once.
+pub(crate) fn has_spare(server: &Server, bytes: u64) -> bool {
+    let is_pressed = server.state::<Ledger>().0.borrow().is_pressed(claim::current());
+    !is_pressed && bytes <= free_bytes(server)
+}
+
 /// Whether any work is waiting for memory.
 pub(crate) fn is_wanted(server: &Server) -> bool {
     server.state::<Ledger>().0.receiver_count() > 0
@@ -322,6 +336,27 @@ mod tests {
         assert!(is_short().await);
         drop(next);
         assert!(!is_short().await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_look_makes_way_for_what_was_asked_for_and_not_for_a_background_build() {
+        for (waiter, makes_way) in [(Claim::BACKGROUND, false), (Claim::of("ana"), true)] {
+            let (ledger, room_bytes, soon) = (Ledger::default(), 800 << 20, 2 * SHORTAGE_LOOK);
+            let look = |mib: u64| {
+                let look =
+                    claim::scope(Claim::WATCHING, ledger.reserve_spare(mib << 20, room_bytes));
+                tokio::time::timeout(soon, look)
+            };
+            let first = look(500).await.unwrap();
+            let build = ledger.reserve(User::Other, 400 << 20, room_bytes);
+            let mut build = Box::pin(claim::scope(waiter, build));
+            assert!((&mut build).now_or_never().is_none());
+            let shortage = claim::scope(Claim::WATCHING, ledger.shortage(room_bytes));
+            assert_eq!(tokio::time::timeout(soon, shortage).await.is_ok(), makes_way);
+            assert_eq!(look(100).await.is_err(), makes_way);
+            drop(first);
+            build.await;
+        }
     }
 
     #[tokio::test]

@@ -18,8 +18,8 @@ pub(crate) use self::elsewhere::{or_elsewhere, passing};
 pub(crate) use self::holdings::is_awaited_by_client;
 pub(crate) use self::holdings::{Holder, Holding, hold, tie};
 pub(crate) use self::ledger::{
-    Reservation, User, free_bytes, held_bytes, is_wanted, reserve, reserve_if_free, reserve_now,
-    reserve_spare, shortage,
+    Reservation, User, free_bytes, has_spare, held_bytes, is_wanted, reserve, reserve_if_free,
+    reserve_now, reserve_spare, shortage,
 };
 pub(crate) use self::resident::give_back_when_idle;
 use crate::Server;

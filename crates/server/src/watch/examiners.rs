@@ -86,9 +86,7 @@ fn cores(server: &Server) -> Arc<Semaphore> {
 }
 
 fn has_room(server: &Server, bytes: u64) -> bool {
-    cores(server).available_permits() > 0
-        && !memory::is_wanted(server)
-        && bytes <= memory::free_bytes(server)
+    cores(server).available_permits() > 0 && memory::has_spare(server, bytes)
 }
 
 /// About how many events its graph has.
