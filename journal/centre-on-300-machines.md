@@ -33,3 +33,49 @@ One job of 65,536 ranks had a look with no answer yet, and the busiest client wa
 ## Faults, twice the load, and the widest job's end
 
 **The question.** These held on 44 and 60 machines, which have no relays and a sixth of the load. Do they hold on 300?
+
+## With faults
+
+At `c611380e`, on 300 machines, 2,048 hosts were sealed in 2.1 s, and twice the load brought no election and lost no chunk. With the leader and five others killed and one paused, **only 153 of 200 slow ranks were named within 60 s.**
+The wide jobs' answers stood still for a minute and more. Many had stopped before the faults, from about when another server was marked down for some seconds, beside the last builds of an earlier try.
+Those servers' logs say nothing of looks, so both causes were found by reading.
+
+- **A stand-in read ranks whose chunks it lacked.** It is a holder from the moment of the verdict, and a lot made it the reader of a third of its groups. Repair waits 5 s for each machine that is down.
+  Meanwhile the reader fetched chunk after chunk, with a list and a fetch for each, and kept one of its server's two places from other jobs. A job of over 12,000 ranks lies on every copyset, so any fault hit it.
+  Readers are now the holders that have been there throughout, then those that came back, and stand-ins last.
+- **A background build ended looks.** A look takes only spare memory, and gave it up to any work that waited. It now keeps it from background work. A look still cannot take memory that a build holds, which may keep out the widest.
+
+| Option | Verdict |
+|---|---|
+| A stand-in fetches a group's chunks together | Not built. It needs a new kind of listing, and still moves chunks that two others have |
+| Repair at once for open traces | Not built. The wait is what keeps a short cut from copying everything |
+| Choose readers by how long they have held the group | Chosen. It follows from the members alone |
+
+26 local one-thread servers had three jobs with 6,000 ranks, and five were killed 2 s apart. Each figure is one of two seeds, on a machine with a load of over 100 on 32 cores.
+
+| | Before | Readers by attendance |
+|---|---|---|
+| Fetches a second; lists | 399 and 196; 803 and 473 | 6 and 6; 53 and 50 |
+| The oldest answer | 30 and 23 s | 28 and 24 s |
+| The latest slow rank | 18 and 23 s | 21 and 19 s |
+
+So the fetches are gone, but **the waits did not change there**: loopback is quick, the shares were small, and looks took 4 to 10 s of that machine. Only separate machines can say whether this was the cause.
+The change to memory has a test and no timing.
+
+## The leader
+
+At twice the load it answered 341 reads a second and made 569 calls, and an idle machine there is 10% busy. By the code, 250 of the calls are probes, and up to 200 confirm reads.
+Each watcher made up to two prompt reads a second, which kept the relays asking at up to 25 a second each, beside 10 for uploads. A watcher's call now makes one read, of the uploads' kind. That was not timed on real machines, and neither was the leader profiled.
+
+## Expiry
+
+`benches/expiry.py --traces 12` freed 47 MB a second on each of three local servers, or 11 times what a centre writes, for 1.2 CPU s a GB. That is one try, on a machine with a load of 100 on 32 cores.
+
+## Left
+
+**`why` after many jobs' ends** is unchanged. The 200 jobs have 16 billion events, which at about 450 ns are 24 s of all cores, and they end within 30 s. So 5 s for all needs building ahead, at a seventh of the cores.
+In the try with faults, a build took 5 to 30 s once it was admitted, in four stages of 0.4 to 12 s, and some were admitted 20 s and more after the last job's end. Stages that read started a quarter to a half more tasks than they had, as backups.
+The widest jobs wait for two slots. Untried: smallest first among background builds, later backups in a crowd, and more such slots. One machine cannot rank those, since they all turn on whole cores being shared.
+
+**Reviews.** Holding a slow leader's entries back for 0.1 s makes commits 4 to 15% slower where all voters' links are slow, with round trips of 120 to 300 ms, and starved none.
+A refusal that could not be passed on during an upgrade had got a version, but no cluster. A client of another cluster would have taken that version. It now has both.

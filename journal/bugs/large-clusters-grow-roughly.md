@@ -35,3 +35,14 @@ Whether that is all on a thousand real machines has not been measured.
 
 With voters at a forty-fifth of a core, 65 newcomers still bring an election in some schedules of `overload 2`, before its load begins. The leader's thread then goes mostly to their connections and greetings, which
 [its line](many-jobs-unseat-the-leader.md#the-elections-traced) does not hold back. No fix was tried. The line left `rush` as it was: 7.6 to 7.7 s in three seeds, for 7.8 to 7.9.
+
+Later, the growth of `overload` from 5 to 70 servers was counted by itself. Each cell is one schedule's elections, and the seed sets the voters' share of a core.
+
+| Voters | As it is | [One greeting at a time](../paths/one-greeting-at-a-time.patch) | That, and [patience](../paths/patience-for-a-pausing-leader.patch) |
+|---|---|---|---|
+| A forty-fifth | None in four schedules | None | |
+| A seventy-fifth | None | 1 | |
+| A ninetieth | 12 | 3 | None |
+| A hundred and twentieth | 17 and 20 | 12 and 16 | 4 and none, but only 40 were ready when the tries were ended |
+
+Greetings were most of the slow calls, but with fewer of them the leader's time went to asking for the time, joins and probes. Neither patch was kept: both only move the share of a core at which it begins, and patience delays every failover after a pause.

@@ -110,8 +110,18 @@ The last was not kept. It does not close the bug, and the death of a busy leader
 The remaining oustings had two causes. A write's time was taken on the busy thread, so the leader seemed to have a slow disk. And commits can fill that thread while no call waits in its line.
 The time is now taken where the write ends, and a leader whose timers run late also says that it is busy. Seeds 7 and 15 then had no ousting, and three and four elections, for seven and seven.
 
-**Open.** Those three seeds still elect, after over 1 s without a heartbeat. [Waiting longer for a leader that has lately paused](../paths/patience-for-a-pausing-leader.patch) is written, but was never run on them.
+Those three seeds still elected, after over 1 s without a heartbeat. Two did so at 222 and 225 s, which pointed at something periodic: Raft's snapshot.
+One under 1 MiB was encoded on the control thread, and took such a leader 0.9 to 1.1 s. Every snapshot is now encoded where the log is written.
+
+| `overload SEED --servers 20` | Seeds with an election |
+|---|---|
+| [Waiting longer for a leader that has lately paused](../paths/patience-for-a-pausing-leader.patch), alone. Not kept | Two of 7, 15 and 23 |
+| Snapshots off the thread, alone | None of 7, 23 and 31. Nor of 7, 15 and 23 with [other greetings](large-clusters-grow-roughly.md#the-elections) |
+
+In two of those six tries a job was refused as too busy. The simulation charges nothing for the thread that encodes now; on a real core that thread still competes, but can be preempted.
+
+**Open.** With 40 servers such voters elect again and again, from the joins on. And `why` [comes late](../centre-on-300-machines.md#left) when many jobs end together.
 On 44 real one-core machines, [twice a centre's load](../order-on-a-core.md) brought no election. With a forty-fifth of a core, 40 servers had no election.
 The elections of real processes above have another cause, since 70 servers oust nobody for slowness. What filled the leader of 300 real machines is in [reads through relays](../reads-through-relays.md).
 
-**Expected failure.** `tests/known_issues/cluster/many-jobs-unseat-the-leader.py`.
+**Expected failure.** `tests/known_issues/cluster/many-jobs-unseat-the-leader.py`, with 40 servers. Its earlier case of 20 is now a test in `crates/seeded`.

@@ -151,6 +151,15 @@ fn heartbeats_pass_the_calls_that_wait_for_a_very_slow_leader() {
     run(&["overload", "2"]);
 }
 
+/// Such voters may refuse a job as too busy, which is reported only if there was no election.
+#[test]
+fn heartbeats_do_not_wait_for_the_snapshots_of_a_leader_with_a_hundredth_of_a_core() {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_ripplecast-seeded"));
+    let ended = command.args(["overload", "7", "--servers", "20"]).output().unwrap();
+    let said = String::from_utf8([ended.stdout, ended.stderr].concat()).unwrap();
+    assert!(ended.status.success() || said.contains("leader is too busy"), "{said}");
+}
+
 #[test]
 fn a_centres_jobs_cost_the_leader_little_and_upload_through_its_death() {
     run(&["centre", "0..3"]);
