@@ -88,6 +88,13 @@ def rebind(ripplecast: str, jobs: list[str], rounds: int) -> None:
     print(f"shared, s: {spread(shared_s)}; spread, s: {spread(free_s)}")
     print(f"gain said, s: {spread(said_s)}; of the spread job: {spread(wrongly_s)}")
     print(f"error, %: {spread(errors, 1)}")
+    held = sum(
+        it["gain_range_ns"][0] <= (own - min(free_s)) * 1e9 <= it["gain_range_ns"][1]
+        for run, own in zip(runs, shared_s)
+        for it in run[0]["findings"]
+        if it["kind"] == "binding"
+    )
+    print(f"ranges that hold the real gain: {held} of {rounds}")
 
 
 def main() -> None:

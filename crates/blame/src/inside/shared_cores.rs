@@ -26,6 +26,9 @@ const LEAST_PARTS: i64 = 20;
 const SHARE_STEP: f64 = 0.04;
 /// Where ranks take turns, nearly all of a call is waiting for a partner's turn.
 const OF_CALLS_BETWEEN_RANKS: f64 = 0.95;
+/// Side by side, threads share memory, and perhaps a physical core. A trace in which they took turns cannot
+/// show what that costs, so the least gain lets their work take so many times as long.
+const SIDE_BY_SIDE: f64 = 1.5;
 const MOST_LISTED: usize = 64;
 
 type Ranked<'a> = (RankId, &'a ThreadTotals);
@@ -215,9 +218,9 @@ impl Run {
                 (kinds, steps),
             )
         };
-        let of_compute = mends(|own| own[0], &COMPUTE)?;
-        let likely = [of_compute.clone(), mends(|own| own[1], &CALLS)?].concat();
-        let cuts = [&of_compute, &likely].map(|mends| self.cuts(mends));
+        let least = mends(|own| (1. - SIDE_BY_SIDE * (1. - own[0])).max(0.), &COMPUTE)?;
+        let likely = [mends(|own| own[0], &COMPUTE)?, mends(|own| own[1], &CALLS)?].concat();
+        let cuts = [&least, &likely].map(|mends| self.cuts(mends));
         let gains_ns = self.gains_of_cuts(cuts.into_iter().try_collect()?)?;
         let node_of = |rank| (plan.node_of(rank).id, plan.node_of(rank).host.clone());
         let finding =
@@ -232,7 +235,7 @@ impl Run {
         });
         // The replay shortens all blocks alike, though turns fell on only some. At best, no rank would wait.
         let most_ns = (gains_ns[1] / 100 * 115).max(total_ns.0 - longest_ns as i64);
-        let range_ns = [gains_ns[0] / 100 * 85, most_ns.min(total_ns.0)];
+        let range_ns = [gains_ns[0], most_ns.min(total_ns.0)];
         Ok(Finding {
             text: text(crowds, &finding.ranks),
             cause: Some(OffCpuCause::SharedCore),
