@@ -52,6 +52,7 @@ The last two are of one recording each, and the last is from `run` with like fla
 **The first of them misses the aim of 15%.** A turn of a few milliseconds falls on some blocks and not on others, and the flags shorten all alike, so the replay keeps that scatter. `--balance` does not remove it, since a step has twenty such blocks.
 Each block's own time off the processor is in the chunks. A mend that takes it off needs it in the graph. Until then, the range reaches to the run in which no rank would wait: 3.07 s here, for a real gain of 3.09 s.
 The 95% that ranks' calls lose comes from these two jobs on one host, and is too much for a job that mostly waits for its network.
+On an idle machine, [the gain for threads was too high](bugs/shared-core-gain-too-high.md).
 
 ## Cost
 
@@ -62,7 +63,16 @@ Medians of three alternating runs on two ranks, against the recorder without any
 | LAMMPS, Open MPI | 0.98% to 1.61% | 164 to 172 | 8.10 to 8.06 |
 | MITgcm with `-g`, MPICH | 1.74% to 2.73% | 1,627 to 1,637 | 7.51 to 7.59 |
 
-The agents' time comes out of the job only if no core is idle. A loop that reads the clock lost 0.3 to 0.5 points more to short interruptions. Together that could pass 1%, so sampling now halves after 3 s. That has not been measured in a release build.
+The agents' time comes out of the job only if no core is idle. A loop that reads the clock lost 0.3 to 0.5 points more to short interruptions. Together that could pass 1%, so sampling now halves after 3 s.
+
+With that, on an idle machine, `2ea293d4` and `c611380e` took turns six times each. The table has the middle one of three pairs' means, and the range of all six.
+
+| Job | Agents, share of the ranks' time | Spool, kB | The job, s |
+|---|---|---|---|
+| LAMMPS, 8 ranks, Open MPI | 1.01% (0.95 to 1.05) to 1.38% (1.30 to 1.45) | 6,225 to 6,266 | 18.2 (16.0 to 19.4) to 18.6 (18.0 to 19.2) |
+| ScaLAPACK's LU, 4 ranks, MPICH | 1.44% (1.31 to 1.56) to 1.75% (1.68 to 1.86) | 2,821 to 2,845 | 9.0 (8.3 to 10.6) to 8.9 (8.2 to 11.0) |
+
+So the agents take 0.3 to 0.4 points more, and the trace grows by about 1%. The jobs' own scatter is too wide to show a change of 1%.
 A job with few events pays more in bytes, since it keeps six samples a second in any case.
 
 ## Limits

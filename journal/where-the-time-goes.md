@@ -154,3 +154,8 @@ The build's shares are of its matching, at `7fb0b72d`, which sent 138 GB of slic
 
 **The question.** Which server holds `coupled` up, and with which calls? In which stage do a drop, an overlap, a merge and a placement spend their time?
 What does a machine that dies or pauses in mid-run add, and does any server pass its memory? One machine shows none of these at this size.
+
+## On 950 machines
+
+**The question.** Do three times the machines halve the main job, for a trace that was stored before they joined? Do they watch 2,000 jobs? Fan-outs, relays and connections at that size show nowhere else.
+Of 1,000 machines, 950 are servers and the rest are clients.
