@@ -27,4 +27,4 @@ So `delete` has five times as long, and then still fails. `a_write_gets_no_more_
 [held up other jobs](oversize-build-stops-queue.md).
 
 **Outcome.** Both are refusals with their cure, and [stay open](full-disk-refuses-delete.md). `tiles_that_fit_neither_disk_nor_memory_…` in `crates/server` and
-`a_home_with_no_free_byte_…` in `crates/control` show the refusal, and that all is as before once there is room.
+`a_home_that_never_had_room_…` in `crates/control` show the refusal, and that all is as before once there is room.

@@ -162,7 +162,12 @@ impl Keeper {
         let address = Address { url, token, machine: machine(), pid: std::process::id() };
         let found_no_room =
             |error: &anyhow::Error| error.chain().any(|it| it.downcast_ref().is_some_and(is_full));
-        folder.reserve.lend(found_no_room, || files::write_json(&self.address_file(), &address))?;
+        let write = || files::write_json(&self.address_file(), &address);
+        match folder.reserve.lend(found_no_room, write) {
+            // Other commands then wait for the lock, and take turns.
+            Err(error) if found_no_room(&error) => {}
+            written => written?,
+        }
         folder.reserve.fill(0);
         Ok(address)
     }

@@ -21,7 +21,7 @@ use crate::founding::{self, Orders, Sequel};
 use crate::identity::{Contact, FolderOrigin, Identity};
 use crate::node::Node;
 use crate::startup::Obstacle;
-use crate::{Catalogue, Command, Ended, Entrant, follow, leader, raft, scrub};
+use crate::{Catalogue, Command, Ended, Entrant, LaterRelease, follow, leader, raft, scrub};
 
 const DISK_REPORT_PERIOD: Duration = Duration::from_secs(10);
 /// How long a server that joins waits for the Raft log to be on as many machines as it can be.
@@ -29,7 +29,8 @@ const VOTER_WAIT: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_secs(1);
 
 pub(crate) fn start(node: &Arc<Node>) {
-    node.net.spawn_vital(Lane::Control, node.log.clone().write_to(node.disk.clone()));
+    let write = node.log.clone().write_to(node.disk.clone(), node.settings.is_alone);
+    node.net.spawn_vital(Lane::Control, write);
     node.net.spawn_vital(Lane::Control, node.clone().ask_around());
     node.net.spawn_vital(Lane::Control, scrub::run(node.clone()));
     let (living, orders) = (node.clone(), founding::register(node));
@@ -39,6 +40,7 @@ pub(crate) fn start(node: &Arc<Node>) {
             ended = live(&living, orders) => ended.unwrap_or_else(Ended::Failed),
             // Any other server leaves the work to its peers until its disk is better.
             error = living.log.unwritable(), if living.settings.is_alone => Ended::Failed(error),
+            error = LaterRelease::has_entered(&living), if living.settings.is_alone => Ended::Failed(error),
         };
         living.ended.send_replace(Some(ended));
     });
@@ -184,6 +186,13 @@ impl Node {
         self.save(identity).await
     }
 
+    /// A server with peers has them to write the log.
+    async fn keep_room_for_log(&self) {
+        if self.settings.is_alone {
+            self.log.keep_room(&self.disk).await;
+        }
+    }
+
     async fn free_disk_bytes(&self) -> u64 {
         let disk = self.disk.clone();
         offload(&self.disk, move || disk.space().map_or(0, |space| space.free_bytes)).await
@@ -219,6 +228,8 @@ async fn take_part(node: &Arc<Node>) {
     let (renewed, ()) = tokio::join!(biased; renew, join(node));
     node.replica.mark_current();
     let stay = async {
+        // Only now, since an earlier release would not look there, and could use the folder until this join.
+        node.keep_room_for_log().await;
         if node.settings.is_alone && node.own_card().folder_origin == FolderOrigin::Copied {
             // The original may have gone on, and given out the next numbers.
             skip_runs(node).await;
@@ -316,6 +327,8 @@ async fn remember_voters(node: &Node, mut is_saved: bool) {
         is_saved = saved.is_ok();
         match saved {
             Ok(()) => node.known.lock().callers.clear(),
+            // It finds its only voter without that, and whatever does need room says so.
+            Err(error) if node.settings.is_alone && is_full(&error) => sleep(RETRY).await,
             Err(error) => {
                 tracing::error!(%error, "cannot save the voters' addresses");
                 sleep(RETRY).await;
@@ -328,6 +341,7 @@ async fn report_disk(node: &Arc<Node>) {
     let server = node.contact.id;
     loop {
         sleep(DISK_REPORT_PERIOD).await;
+        node.keep_room_for_log().await;
         let free_disk_bytes = node.free_disk_bytes().await;
         let listed = node.replica.get().members.get(&server).map(|member| member.free_disk_bytes);
         if listed.is_some_and(|listed| listed.abs_diff(free_disk_bytes) > listed / 4) {

@@ -10,9 +10,11 @@ use ripplecast_store::disk::{Disk, DiskFile};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::LaterRelease;
+
 /// Earlier versions have the same layout. The releases that wrote them refuse a file of this one.
 const FORMAT_VERSION: u32 = 3;
-const HEADER_BYTES: usize = 20;
+pub(crate) const HEADER_BYTES: usize = 20;
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("control values have known lengths")
@@ -53,10 +55,7 @@ impl RecordFile {
 
     /// An empty file under a name that nothing reads.
     pub fn create(disk: &dyn Disk, draft: &str) -> io::Result<Self> {
-        if disk.list()?.iter().any(|name| name == draft) {
-            disk.remove(draft)?;
-        }
-        Ok(Self { file: disk.create(draft)?, next: 0 })
+        Ok(Self { file: create_anew(disk, draft)?, next: 0 })
     }
 
     pub fn rename(self, disk: &dyn Disk, draft: &str, name: &str) -> io::Result<Self> {
@@ -71,16 +70,50 @@ impl RecordFile {
     }
 
     pub fn append_joined(&mut self, start: &[u8], rest: &[u8]) -> io::Result<()> {
-        let mut header = Vec::with_capacity(HEADER_BYTES);
-        header.put_u32_le(FORMAT_VERSION);
-        header.put_u32_le(self.next);
-        header.put_u32_le(u32::try_from(start.len() + rest.len()).map_err(io::Error::other)?);
-        header.put_u32_le(crc32c::crc32c_append(crc32c::crc32c(start), rest));
-        header.put_u32_le(crc32c::crc32c(&header));
+        let header = header_of(self.next, start, rest)?;
         self.file.append(&[&header, start, rest, &header, start, rest])?;
         self.next += 1;
         self.file.sync()
     }
+}
+
+pub(crate) fn create_anew(disk: &dyn Disk, name: &str) -> io::Result<Box<dyn DiskFile>> {
+    if disk.list()?.iter().any(|it| it == name) {
+        disk.remove(name)?;
+    }
+    disk.create(name)
+}
+
+/// For a record in two parts.
+pub(crate) fn header_of(number: u32, start: &[u8], rest: &[u8]) -> io::Result<Vec<u8>> {
+    let mut header = Vec::with_capacity(HEADER_BYTES);
+    header.put_u32_le(FORMAT_VERSION);
+    header.put_u32_le(number);
+    header.put_u32_le(u32::try_from(start.len() + rest.len()).map_err(io::Error::other)?);
+    header.put_u32_le(crc32c::crc32c_append(crc32c::crc32c(start), rest));
+    header.put_u32_le(crc32c::crc32c(&header));
+    Ok(header)
+}
+
+/// The record that begins this stretch of a file, with its number, if it is intact.
+pub(crate) fn read_one(
+    file: &dyn DiskFile,
+    offset: u64,
+    room_bytes: u64,
+) -> io::Result<Option<(u32, Vec<u8>)>> {
+    let Some(room_bytes) = room_bytes.checked_sub(HEADER_BYTES as u64) else { return Ok(None) };
+    let fields = header(&file.read_at(offset, HEADER_BYTES)?);
+    let Some([version, number, size, checksum]) = fields.filter(|it| room_bytes >= it[2].into())
+    else {
+        return Ok(None);
+    };
+    check_format(version)?;
+    let record = file.read_at(offset + HEADER_BYTES as u64, size as usize)?;
+    Ok((crc32c::crc32c(&record) == checksum).then_some((number, record)))
+}
+
+fn check_format(version: u32) -> io::Result<()> {
+    if version > FORMAT_VERSION { Err(LaterRelease.into()) } else { Ok(()) }
 }
 
 /// The records of a file up to the first that is lost.
@@ -137,10 +170,7 @@ fn parse(mut bytes: &[u8]) -> io::Result<Contents> {
             bytes = &bytes[1..];
             continue;
         };
-        if version > FORMAT_VERSION {
-            let cause = format!("it has format {version}, and this build reads {FORMAT_VERSION}");
-            return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
-        }
+        check_format(version)?;
         if number > records.len() {
             return Ok(Contents { records, damaged: true });
         }

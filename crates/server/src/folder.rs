@@ -2,7 +2,6 @@
 //!
 //! A folder that holds data never starts an empty catalogue, since that would hide the data.
 
-use std::fmt::Display;
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
@@ -11,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ripplecast_api::{ApiError, ErrorKind};
-use ripplecast_control::{Catalogue, Identity, Settings};
+use ripplecast_control::{Catalogue, Identity, LaterRelease, Settings};
 use ripplecast_store::disk::{Claim, Disk, RealDisk, Reserve, is_full};
 use ripplecast_store::{Owner, Tenant};
 
@@ -90,7 +89,10 @@ impl Folder {
                 }
                 Err(TryLockError::Error(error)) => return Err(error),
             }
-            let claim = reserve.lend(is_full, || Claim::take(path, &host_name()))?;
+            let claim = match reserve.lend(is_full, || Claim::take(path, &host_name())) {
+                Err(error) if is_full(&error) => Claim::take_without_lobby(path, &host_name()),
+                taken => taken,
+            }?;
             let disk = |name| RealDisk::open(path.join(name)).map(|it| it.under(claim.clone()));
             let (mut packs, mut cache) = (disk(PACKS)?, reserve.lend(is_full, || disk(CACHE))?);
             let (mut roll, mut spare) = (reserve.lend(is_full, || disk(ROLL))?, disk(STORE)?);
@@ -132,6 +134,7 @@ impl Folder {
     /// Reads the identity, and fits the settings to it and to what else the folder holds.
     pub(crate) fn identify(&self, settings: &mut Settings) -> io::Result<Identity> {
         let (control, name) = (&*self.control, &settings.profile.home);
+        LaterRelease::check(control)?;
         let home = (!settings.is_alone).then(|| default_name(&self.path));
         let mut identity = Identity::load(control, name, home.as_deref(), crate::access::random())?;
         let packs = self.packs.list()?;
@@ -205,9 +208,14 @@ impl Folder {
         moved.map(|()| Some(aside)).map_err(|error| unusable(&self.path, &error))
     }
 
-    pub(crate) fn unreadable(&self, error: impl Display) -> ApiError {
-        ApiError::invalid(format!("cannot read {}: {error}", self.path.display()))
-            .cure("restore it, or empty it and join the cluster again")
+    pub(crate) fn unreadable(&self, error: io::Error) -> ApiError {
+        let cause = format!("cannot read {}: {error}", self.path.display());
+        match error.downcast::<LaterRelease>() {
+            Ok(_) => ApiError::conflict(cause).cure(LaterRelease::CURE),
+            Err(_) => {
+                ApiError::invalid(cause).cure("restore it, or empty it and join the cluster again")
+            }
+        }
     }
 
     /// Resolves once the folder is no longer this server's.
@@ -230,6 +238,32 @@ impl Folder {
         if let Some(claim) = &self.claim {
             claim.release();
             self.reserve.fill(0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ripplecast_net::Release;
+
+    use super::*;
+    use crate::{Config, Ended, Server};
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_home_that_a_later_release_has_only_opened_names_that_release_and_stays_its_own() {
+        let folder = tempfile::tempdir().unwrap();
+        let (this, later) = (Release::this(), Release::this().later(1));
+        for (release, opens) in [(this, true), (later, true), (this, false), (later, true)] {
+            let config = Config { release, ..Config::embedded(folder.path().join("data")) };
+            let server = Server::start(config).await.unwrap();
+            tokio::select! {
+                () = server.ready() => assert!(opens),
+                Ended::Failed(error) = server.ended() => {
+                    assert!(!opens && error.cause.contains(&later.to_string()), "{error}");
+                    assert_eq!(error.cure.as_deref(), Some(LaterRelease::CURE));
+                }
+            }
+            server.stop().await;
         }
     }
 }

@@ -1,7 +1,7 @@
-"""`delete` fails on a home whose disk another program keeps filling.
+"""`delete` fails on a home whose disk copies on write, and which another program keeps filling.
 
-A preloaded library stands for that program: no file of the home can grow, whatever is freed.
-The control leaves it out.
+A preloaded library stands for both: no file of the home can grow or be overwritten, whatever is
+freed. The control leaves it out.
 """
 
 import os
@@ -22,6 +22,11 @@ ssize_t writev(int file, const struct iovec *parts, int count) {
     struct stat found;
     if (fstat(file, &found) || !S_ISREG(found.st_mode) || !(fcntl(file, F_GETFL) & O_APPEND))
         return real(file, parts, count);
+    errno = ENOSPC;
+    return -1;
+}
+
+ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
     errno = ENOSPC;
     return -1;
 }

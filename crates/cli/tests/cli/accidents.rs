@@ -150,7 +150,7 @@ fn a_home_on_a_full_disk_answers_refuses_and_deletes() {
         fill; refused disk generate ring --name v --ranks 4 --steps 3
         fill; ripplecast why t --step 8
         fill; ripplecast delete u
-        rm home/data/reserve; fill; refused space traces
+        rm home/data/reserve home/data/control/raft.in-place; fill; refused space traces
         rm home/fill; ripplecast run t --jitter share=2%
 
         # The disk fills while one command serves the others.
@@ -159,6 +159,23 @@ fn a_home_on_a_full_disk_answers_refuses_and_deletes() {
         ripplecast why t --step 8; ripplecast delete t"
     );
     in_namespace(&Site::embedded(), &script);
+}
+
+#[test]
+fn a_home_answers_and_deletes_after_another_program_has_taken_its_reserve() {
+    let script = format!(
+        "mkdir home; mount -t tmpfs -o size=64m tmpfs home
+        fill() {{ rm -f home/data/reserve; cat /dev/zero >>home/fill || true; }}
+        ripplecast {GENERATE}
+        for name in u v w; do ripplecast generate ring --name $name --ranks 4 --steps 3; done
+        for name in u v; do fill; ripplecast delete $name; fill; refused $name steps $name; done
+        fill; ripplecast why t --step 8 & ripplecast steps w; wait $!
+        fill; refused disk generate ring --name x --ranks 4 --steps 3
+        rm home/fill; ripplecast delete w; ripplecast traces --json"
+    );
+    let Some(said) = in_namespace(&Site::embedded(), &script) else { return };
+    let names = ["t", "u", "v", "w"].map(|it| said.contains(&format!("\"trace\":\"{it}\"")));
+    assert_eq!(names, [true, false, false, false], "{said}");
 }
 
 #[test]

@@ -40,6 +40,11 @@ impl Change {
         let (change, version, tag): (_, u8, _) = records::decode(encoded).ok()?;
         (version >= FIRST_TAGGED).then_some((change, tag))
     }
+
+    /// Whether an undamaged change has a command or rules that this release does not know.
+    pub(crate) fn is_from_later_release(encoded: &[u8]) -> bool {
+        !matches!(postcard::take_from_bytes::<Self>(encoded), Ok((_, [] | [..=VERSION, ..])))
+    }
 }
 
 impl Catalogue {
@@ -93,6 +98,10 @@ impl Catalogue {
         };
         Err(ApiError::conflict(format!("a server of {release} cannot read this backup"))
             .cure("upgrade all servers, and run this command again"))
+    }
+
+    pub(crate) fn is_from_later_release(snapshot: &[u8]) -> bool {
+        matches!(snapshot, [SNAPSHOT_MARK, version, ..] if *version > VERSION)
     }
 
     /// The part of a snapshot that is read without the catalogue. Releases before 0.4.0 wrote none.

@@ -6,15 +6,18 @@ use std::time::Duration;
 use openraft::StorageError;
 use openraft::storage::{RaftSnapshotBuilder, RaftStateMachine};
 use openraft::testing::log::{StoreBuilder, Suite};
+use ripplecast_net::PROTOCOL;
 use ripplecast_net::memory::MemoryNetwork;
 use ripplecast_store::disk::SimDisk;
 use ripplecast_trace::ServerId;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::log::Edit;
 use super::machine::Machine;
-use super::{Entry, Log, Types};
+use super::{Entry, Log, Proposal, Types};
 use crate::replica::Replica;
+use crate::{Change, Command, LaterRelease, records};
 
 fn replica() -> Arc<Replica> {
     Arc::new(Replica::new(MemoryNetwork::new(0).attach(ServerId(1), "1")))
@@ -22,7 +25,7 @@ fn replica() -> Arc<Replica> {
 
 async fn open(disk: &SimDisk, replica: Arc<Replica>) -> (AbortOnDropHandle<()>, Log, Machine) {
     let log = Log::open(disk).unwrap();
-    let writer = tokio::spawn(log.clone().write_to(Arc::new(disk.clone())));
+    let writer = tokio::spawn(log.clone().write_to(Arc::new(disk.clone()), false));
     (AbortOnDropHandle::new(writer), log.clone(), Machine::new(log, Some(replica)).await.unwrap())
 }
 
@@ -58,4 +61,32 @@ async fn an_installed_snapshot_is_published_only_once_it_is_durable() {
     install.await.unwrap();
     assert_eq!(replica.version(), 1);
     assert!(Log::open(&disk.power_loss()).unwrap().snapshot().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_with_a_later_releases_rules_commands_or_snapshot_is_refused() {
+    let known = records::encode(&Change { unix_ms: 0, command: Command::SetVoters([].into()) });
+    let entry = |change: &[&[u8]]| {
+        let proposal = Proposal { id: 0, change: change.concat().into() };
+        let log_id = openraft::testing::log_id::<Types>(1, ServerId(1), 0);
+        Edit::Append(Entry { log_id, payload: openraft::EntryPayload::Normal(proposal) })
+    };
+    let snapshot = |version| Edit::Snapshot(Default::default(), vec![0, version].into());
+    for (edit, is_later) in [
+        (entry(&[&known]), false),
+        (entry(&[&known, &[PROTOCOL, 0, 0]]), false),
+        (entry(&[&known, &[PROTOCOL + 1, 0, 0]]), true),
+        (entry(&[&[0], &records::encode(&1000)]), true),
+        (snapshot(PROTOCOL), false),
+        (snapshot(PROTOCOL + 1), true),
+    ] {
+        let disk = SimDisk::new(0);
+        let (_writer, log, _) = open(&disk, replica()).await;
+        log.commit(edit).await.unwrap();
+        let refusal = LaterRelease::check(&disk).err();
+        assert_eq!(
+            refusal.map(|it| it.downcast::<LaterRelease>().is_ok()),
+            is_later.then_some(true)
+        );
+    }
 }

@@ -22,12 +22,13 @@ use tokio::sync::{Notify, OwnedMutexGuard, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::in_place::InPlace;
 use super::lineage::{Lineage, Stretch};
 use super::{Entry, History, LogId, Membership, SnapshotMeta, Types, Vote};
-use crate::Catalogue;
 use crate::identity::Contact;
-use crate::records::{self, RecordFile};
+use crate::records::{self, Contents, RecordFile};
 use crate::transfer::LARGE_BYTES;
+use crate::{Catalogue, Change, LaterRelease};
 
 pub(crate) const FILE: &str = "raft";
 /// The next file, while a large snapshot is written into it.
@@ -196,6 +197,7 @@ pub(crate) struct Log {
     state: Arc<Mutex<State>>,
     /// Held from the making of the next file until it is renamed or given up.
     next_file: Arc<tokio::sync::Mutex<()>>,
+    in_place: Arc<Mutex<InPlace>>,
     edited: Arc<Notify>,
     commit_noted: Arc<Notify>,
     durable_edits: watch::Sender<u64>,
@@ -208,23 +210,32 @@ pub(crate) struct Log {
 
 impl Log {
     pub fn open(disk: &dyn Disk) -> io::Result<Self> {
-        Self::open_file(disk, FILE)
+        let (in_place, record) = InPlace::open(disk)?;
+        let log = match record {
+            Some(record) => Self::of(&Contents { records: vec![record], damaged: false }),
+            None => Self::open_file(disk, FILE),
+        };
+        Ok(Self { in_place: Arc::new(Mutex::new(in_place)), ..log? })
     }
 
     /// One that was set aside, to look at.
     pub fn open_file(disk: &dyn Disk, name: &str) -> io::Result<Self> {
-        let contents = records::read(disk, name)?.unwrap_or_default();
+        Self::of(&records::read(disk, name)?.unwrap_or_default())
+    }
+
+    fn of(contents: &Contents) -> io::Result<Self> {
         let mut state = State::default();
         for record in &contents.records {
-            records::decode::<Vec<Edit>>(record)?
-                .into_iter()
-                .for_each(|edit| state.image.apply(edit));
+            // Its checksum is right, so it is as it was written.
+            let edits: Vec<Edit> = records::decode(record).map_err(|_| LaterRelease)?;
+            edits.into_iter().for_each(|edit| state.image.apply(edit));
         }
         state.written = state.image.standing();
         let (edited, commit_noted, durable_edits, trouble, closed) = Default::default();
         let log = Self {
             state: Arc::new(Mutex::new(state)),
             next_file: Arc::default(),
+            in_place: Arc::default(),
             edited,
             commit_noted,
             durable_edits,
@@ -238,6 +249,24 @@ impl Log {
             log.edit(Edit::Vote(vote));
         }
         Ok(log)
+    }
+
+    /// Whether it has a snapshot or a change in a form that only a later release knows.
+    pub fn is_from_later_release(&self) -> bool {
+        let image = &self.state.lock().image;
+        let is_later = |entry: &Entry| match &entry.payload {
+            EntryPayload::Normal(proposal) => Change::is_from_later_release(&proposal.change),
+            _ => false,
+        };
+        image.snapshot.as_ref().is_some_and(|(_, it)| Catalogue::is_from_later_release(it))
+            || image.entries.values().any(is_later)
+    }
+
+    /// Takes room to be written [in place](super::in_place). If that fails, a full disk has only the reserve.
+    pub async fn keep_room(&self, disk: &Arc<dyn Disk>) {
+        let (in_place, target) = (self.in_place.clone(), disk.clone());
+        let file_bytes = self.room().file_bytes;
+        offload(disk, move || in_place.lock().grow(&*target, file_bytes)).await.ok();
     }
 
     pub(super) fn edit(&self, edit: Edit) {
@@ -445,7 +474,9 @@ impl Log {
     }
 
     /// Writes edits out for ever, one sync for all that have gathered.
-    pub async fn write_to(self, disk: Arc<dyn Disk>) {
+    ///
+    /// Only a log that `is_alone` is written in place, since one with peers may have to be set aside.
+    pub async fn write_to(self, disk: Arc<dyn Disk>, is_alone: bool) {
         self.state.lock().disk = Some(disk.clone());
         let mut file: Option<RecordFile> = None;
         let mut callbacks = Vec::new();
@@ -472,10 +503,10 @@ impl Log {
                 )
             };
             let (open, target, measured) = (file.take(), disk.clone(), disk.clone());
-            let next_file = self.next_file.clone();
+            let (next_file, in_place) = (self.next_file.clone(), self.in_place.clone());
             let write = move || match open {
-                Some(file) if record.is_empty() => Ok(file),
-                Some(mut file) => file.append(&records::encode(&record)).map(|()| file),
+                Some(file) if record.is_empty() => Ok(Some(file)),
+                Some(mut file) => file.append(&records::encode(&record)).map(|()| Some(file)),
                 None => {
                     if let Some((snapshot, mut file, _turn)) = ahead {
                         let is_there = |it: &mut Edit| matches!(it, Edit::Snapshot(_, own) if own.as_ptr() == snapshot.as_ptr());
@@ -483,7 +514,8 @@ impl Log {
                             file.append(&records::encode(&record))?;
                             // Its loss would otherwise pass for a write that was never confirmed.
                             file.append(&records::encode(&Vec::<Edit>::new()))?;
-                            return file.rename(&*target, NEXT_FILE, FILE);
+                            let file = file.rename(&*target, NEXT_FILE, FILE)?;
+                            return in_place.lock().vacate(&*target).map(|()| Some(file));
                         }
                     }
                     if let Ok(_turn) = next_file.try_lock()
@@ -491,7 +523,14 @@ impl Log {
                     {
                         target.remove(NEXT_FILE)?;
                     }
-                    RecordFile::replace(&*target, FILE, &records::encode(&record))
+                    let record = records::encode(&record);
+                    match RecordFile::replace(&*target, FILE, &record) {
+                        Ok(file) => in_place.lock().vacate(&*target).map(|()| Some(file)),
+                        Err(error) if is_alone && is_full(&error) => {
+                            in_place.lock().write(&*target, &record)?.then_some(None).ok_or(error)
+                        }
+                        Err(error) => Err(error),
+                    }
                 }
             };
             let state = self.state.clone();
@@ -506,7 +545,7 @@ impl Log {
             };
             match offload(&disk, write_and_note).await {
                 Ok(written) => {
-                    file = Some(written);
+                    file = written;
                     self.durable_edits.send_replace(edits);
                     callbacks.drain(..).for_each(|callback| callback.io_completed(Ok(())));
                 }

@@ -7,6 +7,7 @@
 mod conformance;
 mod elections;
 mod fence;
+mod in_place;
 mod lineage;
 mod log;
 mod machine;

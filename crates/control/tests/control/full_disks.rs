@@ -101,7 +101,36 @@ fn an_entry_whose_sync_failed_is_written_again_after_a_restart() {
 }
 
 #[test]
-fn a_home_with_no_free_byte_says_how_to_go_on_and_loses_nothing() {
+fn a_home_with_no_free_byte_deletes_through_restarts_snapshots_and_power_losses() {
+    for seed in 0..4 {
+        on_virtual_clock(seed, async {
+            let world = World::new(seed, &[0]).await;
+            world.alone.store(true, std::sync::atomic::Ordering::Relaxed);
+            let restart = async || {
+                world.kill(0, SimDisk::power_loss);
+                world.start_all();
+                world.settle().await;
+                world.get(0).unwrap()
+            };
+            let (mut control, mut traces) = (restart().await, Vec::new());
+            for number in 0..300 {
+                traces.push(control.propose(create(&format!("t{number}"))).await.unwrap().trace());
+            }
+            while let Some(trace) = traces.pop() {
+                // Now and then there is room again, and the usual file takes over.
+                world.disk(0).set_capacity(if traces.len() % 100 < 7 { 1 << 30 } else { 0 });
+                control.propose(Command::DeleteTrace { by: Caller::admin(), trace }).await.unwrap();
+                if traces.len() % 3 == 0 {
+                    control = restart().await;
+                    assert_eq!(control.read().await.unwrap().traces.len(), traces.len());
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn a_home_that_never_had_room_to_keep_says_how_to_go_on_and_loses_nothing() {
     on_virtual_clock(0, async {
         let world = World::new(0, &[0]).await;
         world.alone.store(true, std::sync::atomic::Ordering::Relaxed);
@@ -111,6 +140,7 @@ fn a_home_with_no_free_byte_says_how_to_go_on_and_loses_nothing() {
             world.settle().await;
             world.get(0).unwrap()
         };
+        world.disk(0).set_capacity(1 << 20);
         let control = restart().await;
         let trace = control.propose(create("t")).await.unwrap().trace();
         let delete = Command::DeleteTrace { by: Caller::admin(), trace };

@@ -74,6 +74,9 @@ impl Disk for Slow {
     fn sync_names(&self) -> io::Result<()> {
         self.0.sync_names()
     }
+    fn overwrite(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.overwrite(name, offset, bytes)
+    }
     fn space(&self) -> io::Result<Space> {
         self.0.space()
     }

@@ -31,6 +31,7 @@ const QUIET_FOR: Duration = Duration::from_secs(10);
 pub struct Claim {
     path: PathBuf,
     lobby: PathBuf,
+    has_lobby: bool,
     visits: AtomicU64,
 }
 
@@ -52,20 +53,29 @@ fn put_back(folder: &Path, lobby: &Path) -> io::Result<()> {
 }
 
 impl Claim {
-    fn new(folder: &Path, name: &str) -> Self {
+    fn new(folder: &Path, name: &str, has_lobby: bool) -> Self {
         let [path, lobby] =
             [PREFIX, LOBBY_PREFIX].map(|prefix| folder.join(format!("{prefix}{name}")));
-        Self { path, lobby, visits: AtomicU64::new(0) }
+        Self { path, lobby, has_lobby, visits: AtomicU64::new(0) }
     }
 
     /// Waits until no other host uses `folder`, and fails with `ResourceBusy` if one goes on.
     ///
     /// The caller holds a lock that keeps out the other processes of `host`.
     pub fn take(folder: &Path, host: &str) -> io::Result<Arc<Self>> {
+        Self::take_with(folder, host, true)
+    }
+
+    /// The same for a disk that has no block for a new folder.
+    pub fn take_without_lobby(folder: &Path, host: &str) -> io::Result<Arc<Self>> {
+        Self::take_with(folder, host, false)
+    }
+
+    fn take_with(folder: &Path, host: &str, has_lobby: bool) -> io::Result<Arc<Self>> {
         let folder = &std::path::absolute(folder)?;
         let (host, mut watched) = (host.replace('/', "_"), Vec::new());
         loop {
-            let own = Self::new(folder, &format!("{:016x}-{host}", fastrand::u64(..)));
+            let own = Self::new(folder, &format!("{:016x}-{host}", fastrand::u64(..)), has_lobby);
             // By the file server's clock, like the others' times.
             let now = File::create_new(&own.path)?.metadata()?.modified()?;
             let rivals = own.rivals(folder, &host, now)?;
@@ -134,8 +144,11 @@ impl Claim {
                 }
             }
         }
-        // Traces pass through it.
-        fs::DirBuilder::new().mode(0o700).create(&self.lobby)
+        if self.has_lobby {
+            // Traces pass through it.
+            fs::DirBuilder::new().mode(0o700).create(&self.lobby)?;
+        }
+        Ok(())
     }
 
     /// Moves a file into the lobby, and has `change` remove or rename it there. If that is cut short,
@@ -147,6 +160,9 @@ impl Claim {
         change: impl FnOnce(&Path) -> io::Result<()>,
     ) -> io::Result<()> {
         self.check()?;
+        if !self.has_lobby {
+            return change(file);
+        }
         let mut name = self.visits.fetch_add(1, Relaxed).to_string();
         let origin = self.lobby.parent().and_then(|folder| file.strip_prefix(folder).ok());
         for part in origin.filter(|_| is_kept).into_iter().flatten() {
@@ -244,7 +260,7 @@ mod tests {
         file.sync().unwrap();
 
         // What a host leaves that has been suspended for a minute.
-        let quiet = Claim::new(folder.path(), "0-c");
+        let quiet = Claim::new(folder.path(), "0-c", true);
         let then = SystemTime::now() - Duration::from_secs(60);
         File::create(&quiet.path).unwrap().set_modified(then).unwrap();
         let _next = Claim::take(folder.path(), "a").unwrap();
