@@ -2,6 +2,7 @@
 //!
 //! Consecutive seeds go through every call, fault and aim. With other servers to turn to, a call
 //! must succeed within 2 s. A client that knows only a server that is cut off gets its error by then.
+//! After one such round comes another, in which the server's whole zone fails, and with it the next in the client's list.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -21,6 +22,7 @@ use crate::fault::{Aim, Fault, Fault::*};
 use crate::{client, network};
 
 const FAULTS: [Fault; 5] = [Isolate, Pause, Destroy, Deafen, Mute];
+const MOST_LOST_WITH_ZONE: Duration = Duration::from_secs(5);
 const CALLS: [&str; 4] = ["question", "pin", "delete", "upload"];
 
 /// Says what it measured.
@@ -32,6 +34,8 @@ pub fn run(
 ) -> anyhow::Result<String> {
     let (name, rest) = (CALLS[seed as usize % CALLS.len()], seed as usize / CALLS.len());
     let (fault, aim) = (FAULTS[rest % FAULTS.len()], Aim::ALL[rest / FAULTS.len() % 2]);
+    let hits_zone = rest / FAULTS.len() / 2 % 2 == 1;
+    let settings = if hits_zone { Settings { servers: 6, zones: 3, ..settings } } else { settings };
     let mut cluster = Cluster::start(settings);
     ensure!(cluster.expect_whole(history), "the cluster did not start");
     let mut user = User::new(&cluster.client, history.clone(), rng.fork(), Arc::default());
@@ -51,13 +55,19 @@ pub fn run(
     };
 
     let hit = aim.choose(&cluster, &mut rng);
+    let mut order = Vec::from_iter((0..settings.servers).map(|it| (hit + it) % settings.servers));
+    if hits_zone {
+        order.swap(1, settings.zones);
+    }
     let [lone, usual] = [1, settings.servers].map(|count| {
-        let order = (0..count).map(|step| (hit + step) % settings.servers);
+        let order = order[..count].iter().copied();
         let client = Client::new(&client::config(order.clone()))?.at(order.map(network::address))?;
         client.traces().map(|_| client)
     });
     let (lone, usual) = (lone?.with_patience(Duration::ZERO), usual?);
-    fault.inject(&mut cluster, hit, &mut rng);
+    order[..=usize::from(hits_zone)]
+        .iter()
+        .for_each(|&it| fault.inject(&mut cluster, it, &mut rng));
     let begun = Instant::now();
     let (refused, (outcome, took)) = std::thread::scope(|scope| {
         let can_answer = !matches!(fault, Pause | Destroy);
@@ -66,7 +76,8 @@ pub fn run(
         (alone.map(|thread| thread.join().expect("a client has a bug")), with_others)
     });
     let mut said = format!("{name} {fault:?} {aim:?} took {took:.2?}");
-    ensure!(outcome.is_ok() && took <= MOST_LOST, "{said}: {outcome:?}");
+    let limit = if hits_zone { MOST_LOST_WITH_ZONE } else { MOST_LOST };
+    ensure!(outcome.is_ok() && took <= limit, "{said}: {outcome:?}");
     if let Some((outcome, took)) = refused {
         said += &format!(", and alone {took:.2?}");
         let is_refused = outcome.as_ref().is_err_and(|it| it.kind == ErrorKind::Unavailable);

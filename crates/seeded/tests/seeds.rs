@@ -97,6 +97,11 @@ fn a_fault_at_the_server_that_is_asked_costs_at_most_two_seconds() {
 }
 
 #[test]
+fn the_loss_of_its_whole_zone_costs_at_most_five() {
+    run(&["calls", "40..80"]);
+}
+
+#[test]
 fn a_run_that_lacks_a_majority_or_its_tiles_says_so_and_ends_after_the_cut() {
     run(&["stoppage", "0..2"]);
 }

@@ -32,6 +32,8 @@ const SLOWEST_PROBE: Duration = Duration::from_secs(20);
 /// A long poll has ended by then.
 const QUIET_BEFORE_BACKUP: Duration = Duration::from_millis(550);
 const FITNESS_TIMEOUT: Duration = Duration::from_millis(400);
+/// How many servers are asked in turn whether they are fit to be the second. A lost zone takes several.
+pub(super) const BACKUP_CANDIDATES: usize = 4;
 const BACKUP_BURST: u32 = 8;
 /// Where probes are rationed, so many in a row ask whether a server is fit, and then one for ten calls.
 const FITNESS_BURST: u32 = 2;
@@ -72,11 +74,19 @@ impl From<Differs> for Failure {
 
 /// A second server that may be asked while the first is still at work.
 pub(super) struct Backup<'a> {
-    pub server: &'a str,
+    /// It is the first of these that is fit, or else the first. There is at least one.
+    pub candidates: Vec<&'a str>,
+    pub chosen: usize,
     /// Whether it is asked only if it is fit. Otherwise the client's own link may be jammed, and would get worse.
     pub must_be_fit: bool,
     /// Set if the outcome is that server's.
     pub has_won: bool,
+}
+
+impl Backup<'_> {
+    fn server(&self) -> &str {
+        self.candidates[self.chosen]
+    }
 }
 
 enum Piece {
@@ -87,7 +97,8 @@ enum Piece {
 /// What the threads of one try tell it.
 enum News {
     Reply(Entrant, Piece),
-    Fit(bool),
+    /// The candidate that should be asked as well, if any.
+    Backup(Option<usize>),
     Alive(Entrant, bool),
 }
 
@@ -172,7 +183,9 @@ impl Transport {
         match self.send(server, backup.as_deref_mut(), call, taken, take) {
             // The refusal has brought this client up to date.
             Err(Failure::Error(error)) if error == ApiError::overtaken() => match backup {
-                Some(second) if second.has_won => self.send(second.server, None, call, taken, take),
+                Some(second) if second.has_won => {
+                    self.send(second.server(), None, call, taken, take)
+                }
                 backup => self.send(server, backup, call, taken, take),
             },
             outcome => outcome,
@@ -200,7 +213,8 @@ impl Transport {
         loop {
             let leader = race.leader().unwrap_or(FIRST);
             backup.iter_mut().for_each(|backup| backup.has_won = leader != FIRST);
-            let server = backup.as_ref().filter(|it| it.has_won).map_or(server, |it| it.server);
+            let won = backup.as_ref().filter(|it| it.has_won);
+            let server = won.map_or(server, |it| it.candidates[it.chosen]);
             if ask_alive.take_if(|due| *due <= Instant::now()).is_some() {
                 is_probed = true;
                 let mut timeout = PROBE_TIMEOUT;
@@ -219,7 +233,7 @@ impl Transport {
             {
                 let second = backup.as_mut().expect("fitness is asked only with a backup");
                 second.must_be_fit |= race.leader().is_some();
-                self.probe_fitness(server, second, &sender)?;
+                self.probe_fitness(server, second, call, &sender)?;
             }
             let due = ask_alive.into_iter().chain(ask_fit).min();
             let wait = due.map_or(SOCKET_TIMEOUT, |due| due - Instant::now().min(due));
@@ -251,12 +265,13 @@ impl Transport {
                         return outcome;
                     }
                 }
-                Ok(News::Fit(true)) => ask_fit = after(QUIET_BEFORE_BACKUP),
-                Ok(News::Fit(false))
+                Ok(News::Backup(None)) => ask_fit = after(QUIET_BEFORE_BACKUP),
+                Ok(News::Backup(Some(chosen)))
                     if may_back_up && ask_fit.is_none() && self.backups.lock().poll_backup() =>
                 {
-                    let second = backup.as_ref().expect("fitness is asked only with a backup");
-                    self.start(second.server, call, (version, &mut race), &sender)?;
+                    let second = backup.as_mut().expect("fitness is asked only with a backup");
+                    second.chosen = chosen;
+                    self.start(second.server(), call, (version, &mut race), &sender)?;
                 }
                 Ok(News::Alive(of, is_alive)) if is_probed => {
                     if !is_alive && of == leader && !race.replace_leader() {
@@ -388,13 +403,24 @@ impl Transport {
         &self,
         server: &str,
         second: &Backup,
+        call: &Call,
         news: &SyncSender<News>,
     ) -> Result<(), Failure> {
-        let (must_be_fit, [first, second]) =
-            (second.must_be_fit, [server, second.server].map(|it| format!("{it}/fitz")));
+        let (url, unfit) = (|it: &str| format!("{it}/fitz"), (!second.must_be_fit).then_some(0));
+        let asked = if call.rations_probes { 1 } else { BACKUP_CANDIDATES };
+        let mut others = Vec::from_iter(second.candidates.iter().take(asked).map(|it| url(it)));
+        // An only candidate is then taken whatever it says.
+        if others.len() == 1 && unfit.is_some() {
+            others.clear();
+        }
+        let first = url(server);
         self.probe(news, move |get| {
-            let is_fit = |url| get(url, FITNESS_TIMEOUT).is_some_and(|it| it == b"true");
-            News::Fit(is_fit(&first) || must_be_fit && !is_fit(&second))
+            let is_fit = |url: &String| get(url, FITNESS_TIMEOUT).is_some_and(|it| it == b"true");
+            News::Backup(if is_fit(&first) {
+                None
+            } else {
+                others.iter().position(is_fit).or(unfit)
+            })
         })
     }
 

@@ -25,7 +25,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ureq::http::{Method, Uri};
 
-use self::attempt::{Backup, Call, Failure, Transport};
+use self::attempt::{BACKUP_CANDIDATES, Backup, Call, Failure, Transport};
 use self::race::Prefix;
 use crate::ApiError;
 
@@ -271,14 +271,16 @@ impl Client {
             let mut order: Vec<usize> = (first..servers.len()).chain(0..first).collect();
             order.sort_by_cached_key(|&index| self.is_shunned(&servers[index]));
             for (at, &first) in order.iter().enumerate() {
-                let second = order[(at + 1) % order.len()];
+                let later = |steps: usize| order[(at + 1 + steps) % order.len()];
+                let count = BACKUP_CANDIDATES.min(order.len() - 1);
+                let candidates = Vec::from_iter((0..count).map(|steps| &*servers[later(steps)]));
                 let mut backup =
-                    Backup { server: &servers[second], must_be_fit: false, has_won: false };
-                let outcome = attempt(&servers[first], (first != second).then_some(&mut backup));
+                    Backup { candidates, chosen: 0, must_be_fit: false, has_won: false };
+                let outcome = attempt(&servers[first], (count > 0).then_some(&mut backup));
                 if backup.has_won {
                     self.silent.lock().insert(servers[first].clone(), Instant::now());
                 }
-                let index = if backup.has_won { second } else { first };
+                let index = if backup.has_won { later(backup.chosen) } else { first };
                 let server = &servers[index];
                 all_are_empty &= matches!(&outcome, Err(Failure::Error(error)) if *error == ApiError::unfounded());
                 match outcome {

@@ -103,6 +103,25 @@ fn asks_a_second_server_beside_one_that_says_it_is_unfit_and_takes_the_first_ans
 }
 
 #[test]
+fn a_change_goes_past_several_unfit_servers_without_being_sent_to_them() {
+    let sent = Arc::new(AtomicUsize::new(0));
+    let unfit = [(); 3].map(|()| {
+        let sent = sent.clone();
+        server(move |head, _| match head {
+            _ if head.contains("/fitz") || head.contains("/healthz") => reply(200, "false"),
+            _ => {
+                sent.fetch_add(1, Ordering::SeqCst);
+                std::thread::sleep(Duration::from_secs(20));
+                failure(&ApiError::unavailable("no leader"))
+            }
+        })
+    });
+    let good = server(|_, _| reply(200, "true"));
+    assert_eq!(client(&[&unfit[0], &unfit[1], &unfit[2], &good]).delete::<bool>("/x"), Ok(true));
+    assert_eq!(sent.load(Ordering::SeqCst), 1);
+}
+
+#[test]
 fn retries_a_refusal_only_if_it_says_when() {
     let full = |retry_after_ms| {
         let resource = "queued runs".into();
