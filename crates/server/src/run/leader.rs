@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use ripplecast_api::{ApiError, Progress};
+use ripplecast_api::{ApiError, Progress, RunId};
 use ripplecast_control::{Attempt, Job, JobId, Member};
 use ripplecast_schedule::Workers;
 use ripplecast_sim::Model;
@@ -75,6 +75,18 @@ impl Shared {
 
 fn no_server() -> ApiError {
     ApiError::unavailable("no server with enough memory is up and not draining")
+}
+
+/// If a run takes only the first `count` servers, gives them an order of its own, which a lost one leaves as it is.
+fn drawn_for(run: RunId, count: usize, servers: &[ServerId]) -> Vec<ServerId> {
+    let mut servers = servers.to_vec();
+    if count < servers.len() {
+        let lot = |id: &ServerId| {
+            *blake3::hash([run.0, id.0].map(u64::to_le_bytes).as_flattened()).as_bytes()
+        };
+        servers.sort_by_cached_key(lot);
+    }
+    servers
 }
 
 impl Leader<'_> {
@@ -182,7 +194,10 @@ impl Leader<'_> {
         let members = |ids: &[ServerId]| -> Vec<&Member> {
             ids.iter().filter_map(|id| catalogue.members.get(id)).map(|it| &**it).collect()
         };
-        let (together, apart) = (members(&workers.together), members(&workers.alone));
+        // Partitions that the user has asked for go to the first workers.
+        let wanted = self.spec.partitions.map_or(usize::MAX, |count| count as usize);
+        let together = drawn_for(self.terms.run, wanted, &workers.together);
+        let (together, apart) = (members(&together), members(&workers.alone));
         if together.is_empty() {
             return Err(no_server());
         }
@@ -199,4 +214,18 @@ impl Leader<'_> {
             passes: self.passes_at_once as u64,
         }))
     }
+}
+
+#[test]
+fn runs_in_a_few_partitions_spread_over_all_servers() {
+    let servers = Vec::from_iter((0..20).map(ServerId));
+    let mut uses = [0; 20];
+    for run in (0..400).map(RunId) {
+        let drawn = drawn_for(run, 3, &servers);
+        drawn[..3].iter().for_each(|id| uses[id.0 as usize] += 1);
+        let left = Vec::from_iter(servers.iter().copied().filter(|id| *id != drawn[0]));
+        assert_eq!(drawn_for(run, 3, &left), drawn[1..]);
+    }
+    assert!(uses.iter().all(|count| (30..=90).contains(count)), "{uses:?}");
+    assert_eq!(drawn_for(RunId(1), 20, &servers), servers);
 }
