@@ -361,6 +361,11 @@ impl LossTable {
             }
         }
         let ratio = |paces: &[Pace], rank: &RankId| paces[rank.index()].ratio().unwrap_or(1.);
+        let highest = |rank: &RankId| {
+            let delays = self.delays_of(*rank).iter().filter(is_load);
+            let each = delays.map(|it| it.spent.ns as f64 / it.reference.ns as f64);
+            each.fold(ratio(&paces, rank), f64::max) - 1.
+        };
         let beside = Vec::from_iter(self.peers.iter().map(|peers| {
             let others = peers.ranks.iter().filter(|rank| slow.binary_search(rank).is_err());
             let delayed = others
@@ -371,17 +376,22 @@ impl LossTable {
                 let most_ns = delays.clone().map(Delay::step_ns).max()?;
                 delays.find(|it| 2 * it.step_ns() >= most_ns).map(|it| *it.phases.start())
             };
-            let all = delayed.map(|rank| (ratio(&paces, rank), onset(rank))).collect_vec();
+            let all =
+                delayed.map(|rank| (ratio(&paces, rank), onset(rank), highest(rank))).collect_vec();
             let begun = all.iter().map(|it| it.1).counts();
-            let all = all.iter().map(|&(pace, onset)| (pace, onset, begun[&onset]));
+            let all =
+                all.iter().map(|&(pace, onset, highest)| (pace, onset, begun[&onset], highest));
             all.sorted_by(|left, right| left.0.total_cmp(&right.0)).collect_vec()
         }));
         slow.retain(|rank| {
             let (own, beside) = (ratio(&paces, rank), &beside[self.peers_index(*rank) as usize]);
             let [first, end] = [own - LEAST_SHARE, own + LEAST_SHARE]
                 .map(|it| beside.partition_point(|other| other.0 < it));
-            end - first < 2
-                || beside[first].2 > 2 && beside[first..end].iter().map(|it| it.1).all_equal()
+            // No rank beside a crest lies far above it.
+            let most = SPIKE * highest(rank);
+            let mut alike = beside[first..end].iter().filter(|other| other.3 <= most);
+            let Some(&(_, onset, begun, _)) = alike.next() else { return true };
+            alike.clone().next().is_none() || begun > 2 && alike.all(|other| other.1 == onset)
         });
         slow
     }
