@@ -3,8 +3,9 @@
 use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 
-use ripplecast_sim::loss::thresholds::LEAST_SHARE;
-use ripplecast_sim::loss::{Level, LossTable, PeerGroup, TimeKind};
+use itertools::Itertools;
+use ripplecast_sim::loss::thresholds::{FEWEST, LEAST_SHARE};
+use ripplecast_sim::loss::{Level, LossTable, PeerGroup, Slowdown, TimeKind};
 use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::{Nanos, RankId, Step};
 
@@ -59,6 +60,37 @@ impl Summary {
         }
         all.sort_by_key(|cause| Reverse(cause.excess_ns));
         all
+    }
+
+    /// The ranks that turned slow with one that has a level, but that have no sound peer to lie above. A slowdown is
+    /// of the lower median, so only that of one or two ranks is surely of each.
+    pub(crate) fn slowed_with(&self, table: &LossTable, slow: &Cause, step: usize) -> Vec<Cause> {
+        let phase_of = |step: Step| self.group().phases_of(step, step).map(|it| *it.start());
+        let Some([Some(first), Some(last)]) = slow.slow_steps.map(|it| it.map(phase_of)) else {
+            return Vec::new();
+        };
+        let is_alike = |it: &&Slowdown| {
+            it.column.kind == TimeKind::Compute && 2 * it.excess_ns >= slow.excess_ns.0
+        };
+        let is_of_few = |it: &&Slowdown| {
+            let ranks = table.peers[it.peers as usize].ranks.len();
+            ranks < FEWEST && it.ranks as usize == ranks && it.peers != table.peers_index(slow.rank)
+        };
+        let lasts = |own: &&Slowdown| {
+            let has = |phase: u32| {
+                table.slowdowns_in(Phase(phase)).filter(is_alike).any(|it| it.peers == own.peers)
+            };
+            [first.0, last.0].into_iter().all(has) && !has(first.0 - 1)
+        };
+        let all = table.slowdowns_in(self.group().phase_at(step)).filter(is_alike);
+        let causes = all.filter(is_of_few).filter(lasts).unique_by(|it| it.peers).flat_map(|it| {
+            table.peers[it.peers as usize].ranks.iter().map(move |&rank| Cause {
+                slow_steps: slow.slow_steps,
+                evidence: evidence::of_slowdowns((&self.plan, table), [it]),
+                ..self.cause(slow.kind, (rank, it.column.region), [it.median.ns, it.excess_ns])
+            })
+        });
+        causes.collect()
     }
 
     /// What a rank's levels add to one step. If that is given, only those count that hold in it.

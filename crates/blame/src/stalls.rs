@@ -257,6 +257,7 @@ impl Run {
             found.notes.extend(self.other_groups_note(&table)?);
         }
         found.notes.extend(heavier);
+        found.notes.extend(listing.high_draws_note());
         found.notes.extend(listing.slight_note(steps));
         found.notes.extend(listing.outside_notes().filter(|_| query.steps.is_none()));
         Ok(found)
@@ -627,17 +628,33 @@ impl<'a> Listing<'a> {
 
     /// Beside a far larger loss, what may be a rank's scatter goes into the note on slight steps.
     fn drop_high_draws(&mut self) {
-        let (table, group) = (self.table, self.run.summary.group());
-        let most_ns = self.items.iter().map(|item| item.excess_ns).fold(0, i64::max);
-        self.items.retain(|item| match item.what {
-            What::Step(step, _) if OTHER_KIND * item.excess_ns as f64 <= most_ns as f64 => {
-                let largest = table.delays_in(group.phase_at(step)).max_by_key(|it| it.step_ns());
-                !largest.is_some_and(|it| {
-                    2 * it.step_ns() >= item.excess_ns && may_be_high_draws(table, it)
-                })
-            }
-            _ => true,
+        let mut items = std::mem::take(&mut self.items);
+        let most_ns = items.iter().map(|item| item.excess_ns).fold(0, i64::max);
+        items.retain(|item| {
+            OTHER_KIND * item.excess_ns as f64 > most_ns as f64 || self.drew_high(item).is_none()
         });
+        self.items = items;
+    }
+
+    /// The rank of an entry that may be only its scatter.
+    fn drew_high(&self, item: &Item) -> Option<RankId> {
+        let What::Step(step, _) = item.what else { return None };
+        let delays = self.table.delays_in(self.run.summary.group().phase_at(step));
+        let largest = delays.max_by_key(|it| it.step_ns())?;
+        (2 * largest.step_ns() >= item.excess_ns && may_be_high_draws(self.table, largest))
+            .then_some(largest.rank)
+    }
+
+    /// A slight fault and a few high draws in a row give the same rows.
+    fn high_draws_note(&self) -> Option<String> {
+        let ranks = BTreeSet::from_iter(self.items.iter().filter_map(|it| self.drew_high(it)));
+        (!ranks.is_empty()).then(|| {
+            format!(
+                "The excess of {} only just passes the ranks' scatter: it is a slight fault, or a few high draws \
+                 in a row.",
+                ripplecast_trace::words::ranks(ranks.iter().map(|rank| rank.0))
+            )
+        })
     }
 
     /// Adds the incidents that lie in no step of the group, unless a listed step began with them.

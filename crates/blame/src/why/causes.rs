@@ -461,6 +461,9 @@ impl<'a> Search<'a> {
             !read.contains(&it.rank) || 4 * nodes_ns[&it.node][0] >= nodes_ns[&it.node][1]
         });
         slow.sort_by_cached_key(|it| !self.has_turned_slow(it));
+        slow.extend(
+            slow.first().map_or(Vec::new(), |it| summary.slowed_with(table, it, self.target.step)),
+        );
         let ranks = slow.len() as u32;
         slow.iter_mut().for_each(|cause| cause.ranks = ranks);
         Ok(slow)
