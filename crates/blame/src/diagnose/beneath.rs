@@ -3,26 +3,52 @@
 //! A finding is priced against the median peer, or the usual step. But without its cause, the ranks would have kept
 //! one of the paces that they have at other times. Light ranks keep a quicker one, and a job's own pace may wander.
 
+use std::ops::RangeInclusive;
+
 use itertools::Itertools;
 use ripplecast_sim::loss::thresholds::USUAL_PARTS;
 use ripplecast_sim::loss::{Stage, TimeKind, quiet_scatter};
 use ripplecast_tile::RegionId;
 
 use super::case::Case;
+use super::lines::Line;
 use super::paces::Paces;
 use super::suspects::{Entries, Suspect};
 use super::thresholds::SPELL_STEPS;
+use crate::ranges::runs;
 
 /// A spell's level is known to within so many times its steps' scatter, over the root of their number.
 const LEVEL_ERRORS: f64 = 2.5;
 
 /// How far the cause of a loss may differ from its measured excess.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Beneath {
     /// So much of the excess may be the job's own.
     pub less_ns: i64,
     /// So much more may have been lost.
     pub more_ns: i64,
+    /// The phases in which that may be, if they are more than the loss's own.
+    pub phases: Option<Vec<RangeInclusive<u32>>>,
+}
+
+/// The last of some phases up to which their figures have the highest sum, and that sum, if it is positive.
+fn reach(steps: impl Iterator<Item = (u32, f64)>) -> Option<(u32, f64)> {
+    let sums = steps.scan(0., |sum, (phase, ns)| {
+        *sum += ns;
+        Some((phase, *sum))
+    });
+    sums.max_by(|one, other| one.1.total_cmp(&other.1)).filter(|best| best.1 > 0.)
+}
+
+/// All phases at the period of a loss that has most of them, and lacks some.
+fn at_period(line: &Line) -> Option<Vec<u32>> {
+    let phases = line.spans.iter().flat_map(|span| span.phases.clone()).collect_vec();
+    let period = phases.windows(2).map(|pair| pair[1] - pair[0]).min()?;
+    let all = line.extent().step_by(period as usize).collect_vec();
+    (phases.len() >= SPELL_STEPS as usize
+        && phases.iter().all(|phase| (phase - phases[0]) % period == 0)
+        && (phases.len() + 1..=phases.len() * 3 / 2).contains(&all.len()))
+    .then_some(all)
 }
 
 impl Case<'_> {
@@ -69,9 +95,21 @@ impl Case<'_> {
         // The steps among its own that do not stand out may have had its cause too.
         let among = others.iter().filter(|(phase, _)| line.extent().contains(phase));
         let among_ns = among.map(|(_, [ns, usual_ns])| ns - usual_ns * (1. + error)).sum::<f64>();
+        // So may those next to it, as long as they lie above the quickest pace.
+        let over = |&(phase, [ns, usual_ns]): &(u32, [f64; 2])| {
+            (phase, ns - usual_ns * (quickest + error))
+        };
+        let (first, last) = line.extent().into_inner();
+        let judged = others.iter().filter(|(phase, _)| self.judges(*phase));
+        let before = reach(judged.clone().rev().filter(|it| it.0 < first).map(over));
+        let after = reach(judged.filter(|it| it.0 > last).map(over));
+        let [(first, before_ns), (last, after_ns)] =
+            [before.unwrap_or((first, 0.)), after.unwrap_or((last, 0.))];
+        let beside_ns = among_ns.max(0.) + before_ns + after_ns;
         Beneath {
+            phases: Some(vec![first..=last]),
             less_ns: (usual_ns * (slowest - error - 1.).max(0.)) as i64,
-            more_ns: (usual_ns * (1. - quickest - error).max(0.) + among_ns.max(0.)) as i64,
+            more_ns: (usual_ns * (1. - quickest - error).max(0.) + beside_ns) as i64,
         }
     }
 
@@ -83,7 +121,16 @@ impl Case<'_> {
             Entries::Delays(Some(Stage::Steps)) => {
                 let each_ns =
                     suspect.ranks.iter().map(|&it| paces.below_peers_ns(it, &suspect.line));
-                Beneath { less_ns: 0, more_ns: each_ns.fold(0, i64::max) }
+                let (below_ns, line) = (each_ns.fold(0, i64::max), &suspect.line);
+                // A loss that only just stands out does not in some of its steps.
+                let bar_ns =
+                    self.table.bound.share * self.table.peers_of(suspect.ranks[0]).step_ns as f64;
+                let all = at_period(line).filter(|_| (line.step_ns() as f64) < 2. * bar_ns);
+                let lacking =
+                    all.as_ref().map_or(0, |all| all.len() as i64 - i64::from(line.steps));
+                let more_ns =
+                    below_ns + (line.lost_ns + below_ns) * lacking / i64::from(line.steps);
+                Beneath { less_ns: 0, more_ns, phases: all.map(runs) }
             }
             _ => Beneath::default(),
         }

@@ -375,10 +375,20 @@ impl Case<'_> {
         finding: &mut Finding,
         saving: Option<farm::Saving>,
     ) -> Result<[i64; 2]> {
-        let Some(farm::Saving { workers, share, errors_ns }) = saving else { return Ok([0; 2]) };
+        let Some(farm::Saving { workers, share, mut errors_ns, stalls }) = saving else {
+            return Ok([0; 2]);
+        };
         let cuts =
             self.run.cuts(&[self.in_judged_steps(Mend::by(share).ranks(self.plan, workers))])?;
-        finding.farm_gain_ns = Some(Nanos(self.run.gains_of_cuts(vec![cuts])?[0]));
+        let gain_ns = self.run.gains_of_cuts(vec![cuts])?[0];
+        finding.farm_gain_ns = Some(Nanos(gain_ns));
+        // No worker makes up for a stall that outlasts all other tasks. It would end no later than it did.
+        for (rank, later_ns) in stalls {
+            let longest = self.table.delays_of(rank).iter().max_by_key(|delay| delay.longest_ns);
+            let end_ns = longest.map(|delay| self.run.end_of(self.table, delay)).transpose()?;
+            let after_ns = end_ns.flatten().map_or(0, |ns| self.run.summary.outline.total().0 - ns);
+            errors_ns[0] = errors_ns[0].max(later_ns.min(gain_ns - after_ns));
+        }
         Ok(errors_ns)
     }
 
@@ -473,7 +483,7 @@ impl Case<'_> {
             farm_errors_ns,
             wake_ns: suspect.wake_ns,
             hidden_ns: suspect.hidden_ns,
-            beneath: suspect.beneath,
+            beneath: suspect.beneath.clone(),
             // A pause between polls hides when a flight ended.
             is_unproven: suspect.entries == Entries::Calls
                 && self.table.polled.is_empty()

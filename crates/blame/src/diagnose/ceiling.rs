@@ -19,7 +19,7 @@ use crate::stats::median_ns;
 
 /// The stretch around the highest value that lies furthest above all others, if it does so wholly, and clearly in the
 /// mean. The highest of the others comes with it.
-pub(super) fn highest_stretch(values: &[i64]) -> Option<(Range<usize>, i64)> {
+fn highest_stretch(values: &[i64]) -> Option<(Range<usize>, i64)> {
     let highest = |values: &mut dyn Iterator<Item = &i64>| {
         let each = values.scan(0, |most, &value| Some(std::mem::replace(most, value.max(*most))));
         each.collect_vec()
@@ -46,7 +46,7 @@ pub(super) fn highest_stretch(values: &[i64]) -> Option<(Range<usize>, i64)> {
 }
 
 /// Each value as the middle one of three in a row, since a single stall is no load.
-pub(super) fn without_spikes(values: &[i64]) -> Vec<i64> {
+fn without_spikes(values: &[i64]) -> Vec<i64> {
     let middle = |at: usize| {
         let first = at.saturating_sub(1).min(values.len().checked_sub(FEWEST)?);
         values[first..first + FEWEST].iter().copied().sorted_unstable().nth(1)

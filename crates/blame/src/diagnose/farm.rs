@@ -3,6 +3,7 @@
 //! A replay keeps who did which task, so it cannot show what one worker's loss cost. Here the tasks are
 //! dealt anew, as if each worker's were all equally long.
 
+use itertools::Itertools;
 use ripplecast_sim::loss::{LossTable, Selected, TimeKind};
 use ripplecast_trace::RankId;
 
@@ -10,6 +11,8 @@ use ripplecast_trace::RankId;
 const UNEVEN_SHARE: f64 = 0.005;
 /// The end moves by this share of a task besides, since the workers do not begin together.
 const LAST_TASK_SHARE: f64 = 0.35;
+/// So many other stalls are looked at.
+const MOST_STALLS: usize = 4;
 
 #[derive(Clone, Copy)]
 struct Worker {
@@ -61,6 +64,8 @@ pub(super) struct Saving<'a> {
     pub share: f64,
     /// How much later and how much earlier the farm may end.
     pub errors_ns: [i64; 2],
+    /// The workers that still stall, each with how much later the farm ends if that is in its last task.
+    pub stalls: Vec<(RankId, i64)>,
 }
 
 /// Without some entries, if those are of a farm's workers.
@@ -110,8 +115,16 @@ pub(super) fn saving_without(
     let has_stall = workers.iter().any(|worker| worker.stalled_ns > 0.);
     let luck_ns = if has_stall { (end_ns - dealt_ns(&was, end_ns)).max(0.) } else { 0. };
     let errors_ns = [late_ns - likeliest_ns + luck_ns, likeliest_ns - early_ns];
+    let stalled = (0..workers.len()).filter(|&at| workers[at].stalled_ns > 0.);
+    let stalled = stalled.k_largest_by_key(MOST_STALLS, |&at| workers[at].stalled_ns as i64);
+    let stalls = stalled.map(|at| {
+        let mut workers = workers.clone();
+        let stalled_ns = std::mem::take(&mut workers[at].stalled_ns);
+        (farm.ranks[at], (dealt_ns(&workers, end_ns) + stalled_ns - likeliest_ns) as i64)
+    });
     Some(Saving {
         workers: &farm.ranks,
+        stalls: stalls.collect(),
         share: (1. - likeliest_ns / end_ns).max(0.),
         errors_ns: errors_ns.map(|ns| (ns + LAST_TASK_SHARE * last_ns) as i64),
     })

@@ -14,10 +14,10 @@ use ripplecast_trace::Nanos;
 use super::MOST_PRICED;
 use super::candidate::Candidate;
 use super::case::Case;
-use super::price::{Priced, together};
+use super::price::{Priced, Pricer, together};
 use super::suspects::{Entries, Suspect, Suspects};
 use super::thresholds::{LEAST_PARTS, SLIGHT_PARTS};
-use crate::answer::{FindingKind, TimeSpent};
+use crate::answer::{Finding, FindingKind, TimeSpent};
 use crate::flights::Flights;
 use crate::{Mend, Result};
 
@@ -26,6 +26,8 @@ pub(super) struct StepsLoss {
     pub mend: Scenario,
     /// For each step group that has those steps.
     each_ns: Vec<i64>,
+    /// The whole run's slower networks, if the mend has them.
+    networks: Vec<Candidate>,
 }
 
 impl StepsLoss {
@@ -58,7 +60,8 @@ impl Case<'_> {
     fn taken_by(&self, mend: Scenario) -> Result<StepsLoss> {
         let cuts = self.table.cuts(self.plan, &mend).map_err(SimError::from)?;
         let asked = self.run.summary.phases_in_all_groups(self.steps)?;
-        Ok(StepsLoss { each_ns: self.run.gains_to_phases(Arc::new(cuts), &asked)?, mend })
+        let each_ns = self.run.gains_to_phases(Arc::new(cuts), &asked)?;
+        Ok(StepsLoss { each_ns, mend, networks: Vec::new() })
     }
 
     /// Whether it is a step group's own ordinary work, which shortens mostly that group's steps. Nobody
@@ -79,12 +82,34 @@ impl Case<'_> {
         Ok(each_ns.iter().all(|ns| 2 * ns < own_ns))
     }
 
+    /// A slower network in the judged steps also holds up the other groups' calls, for which those steps may wait.
+    fn whole_networks(&self, ideal: &Scenario, own: &[Candidate]) -> Result<Vec<Candidate>> {
+        let is_slower = own.iter().any(|it| it.finding.kind == FindingKind::Communication);
+        if !is_slower || self.plan.groups.len() == 1 {
+            return Ok(Vec::new());
+        }
+        let flights = self.run.all_flights()?;
+        let whole = Case { flights, ..Case::of_compute(self.run, self.table, None)? };
+        let mut found = whole.slower_flights(&mut Pricer::new(&whole), [ideal; 2])?;
+        whole.join_networks(&mut found);
+        Ok(found)
+    }
+
     /// Takes the mend of their own entries, which it keeps if the others add nothing.
     pub fn loss_of_steps(&self, own: &Scenario, bottlenecks: &[Candidate]) -> Result<StepsLoss> {
         let ideal = Mend::scenario(&Case::new(self.run, self.table, None)?.ideal());
-        let all = self.taken_by(together(
-            [&ideal].into_iter().chain(bottlenecks.iter().map(|it| &it.mend)),
-        ))?;
+        let with = |others: &[Candidate]| {
+            let mends = bottlenecks.iter().chain(others).map(|it| &it.mend);
+            self.taken_by(together([&ideal].into_iter().chain(mends)))
+        };
+        let (mut all, networks) = (with(&[])?, self.whole_networks(&ideal, bottlenecks)?);
+        if !networks.is_empty() {
+            let more = with(&networks)?;
+            // The judged steps' own flights would be mended twice, so only a large difference counts.
+            if more.beyond_ns(&all) > all.ns().max(self.judged_ns / LEAST_PARTS) / 2 {
+                all = StepsLoss { networks, ..more };
+            }
+        }
         let own = self.taken_by(own.clone())?;
         let counts = |loss: &StepsLoss| loss.ns() * LEAST_PARTS >= self.judged_ns;
         let is_more =
@@ -141,8 +166,21 @@ impl Case<'_> {
         let left_by =
             |mends: &[Scenario]| self.taken_by(together(mends)).map(|it| loss.beyond_ns(&it));
         let mut left_ns = left_by(&mends)?;
+        let mut networks = Vec::new();
+        for network in &loss.networks {
+            mends.push(network.mend.clone());
+            let cost_ns = left_ns - left_by(&mends)?;
+            if cost_ns < least_ns {
+                mends.pop();
+                continue;
+            }
+            left_ns -= cost_ns;
+            let finding =
+                Finding { judged_cost_ns: Some(Nanos(cost_ns)), ..network.finding.clone() };
+            networks.push(Candidate { finding, ..network.clone() });
+        }
         if left_ns < least_ns {
-            return Ok((Vec::new(), left_ns));
+            return Ok((networks, left_ns));
         }
         let whole =
             Case { judged_ns: self.judged_ns, flights, ..Case::new(self.run, self.table, None)? };
@@ -154,7 +192,7 @@ impl Case<'_> {
         mends.extend(known.iter().chain(&others).map(|it| whole.mend_of(it)));
         left_ns = left_by(&mends)?;
         // Waves that have merged hide each other, so each is priced with the others mended.
-        let (mut found, first) = (Vec::new(), mends.len() - others.len());
+        let (mut found, first) = (networks, mends.len() - others.len());
         for (at, suspect) in others.iter().enumerate().rev() {
             let mend = mends.remove(first + at);
             let cost_ns = left_by(&mends)? - left_ns;

@@ -94,10 +94,10 @@ impl Case<'_> {
     pub(super) fn listed(
         &self,
         pricer: &mut Pricer,
+        Suspects { apart, folded_ns, load_ns, noise, turned }: Suspects,
         bottlenecks: Vec<Candidate>,
         lost_ns: i64,
     ) -> Result<Vec<Priced>> {
-        let Suspects { apart, folded_ns, load_ns, noise } = self.suspects();
         let (mut priced, mut left) = self.worth_pricing(pricer, apart, lost_ns)?;
         let in_steps = |it: &Suspect| it.entries == Entries::Delays(Some(Stage::Steps));
         let rest =
@@ -125,7 +125,7 @@ impl Case<'_> {
         left.extend(dropped.into_iter().map(|it| it.0));
         let sizes_ns = left.iter().filter(|it| in_steps(it)).map(|it| *it.sizes_ns.end());
         let under_ns = round(sizes_ns.fold(folded_ns, i64::max), true);
-        let kept = kept.iter().map(|it| &it.0).collect_vec();
+        let kept = kept.iter().map(|it| &it.0).chain(&turned).collect_vec();
         // In a run without such noise, any small delay of compute may be its load.
         let load_ns = if noise.is_empty() { under_ns } else { round(load_ns, true) };
         let sums =

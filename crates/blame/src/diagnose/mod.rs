@@ -12,6 +12,7 @@ mod candidate;
 mod case;
 mod cause;
 mod ceiling;
+mod change_points;
 mod exclude;
 mod farm;
 mod imbalance;
@@ -23,6 +24,7 @@ mod network;
 mod noise;
 mod overheads;
 mod paces;
+mod polls;
 mod price;
 mod range;
 mod roles;
@@ -32,7 +34,7 @@ mod stages;
 mod stretches;
 mod suspects;
 mod thresholds;
-mod unbooked_ranks;
+mod turned_slow;
 mod wake;
 mod words;
 
@@ -48,6 +50,7 @@ use ripplecast_trace::words::time;
 use self::candidate::Candidate;
 use self::case::Case;
 use self::price::{Priced, Pricer, together};
+use self::suspects::Suspects;
 pub(crate) use self::thresholds::LEAST_PARTS;
 use self::thresholds::MORE_WORK_PARTS;
 use crate::answer::{Bound, Diagnosis, Finding, Interval, MoreWork};
@@ -113,7 +116,11 @@ impl Case<'_> {
     }
 
     /// The mends of all that is lost, and what is no entry among that, such as bottlenecks.
-    fn lost(&self, pricer: &mut Pricer) -> Result<(Scenario, Vec<Candidate>)> {
+    fn lost(
+        &self,
+        pricer: &mut Pricer,
+        suspects: &mut Suspects,
+    ) -> Result<(Scenario, Vec<Candidate>)> {
         let ideal = self.ideal();
         let awaitable = self.awaitable();
         let accounted = self.phases.iter().flatten().next().filter(|_| self.steps.is_some());
@@ -124,22 +131,28 @@ impl Case<'_> {
             bottlenecks
                 .extend((self.steps.is_none() || !self.is_own_work(&found)?).then_some(found));
         }
-        bottlenecks.extend(self.unbooked_ranks(&replay)?);
+        bottlenecks.extend(self.turned_slow(suspects)?);
         let ideal = Mend::scenario(&ideal);
         pricer.remember(ideal.clone(), replay.gain_ns);
         let with =
             |all: &[Candidate]| together([&ideal].into_iter().chain(all.iter().map(|it| &it.mend)));
         bottlenecks.extend(self.slower_flights(pricer, [&ideal, &with(&bottlenecks)])?);
+        let (polls, before) = (self.further_polls(), with(&bottlenecks));
+        if self.gain_more(pricer, &polls, &[[&before; 2]])? {
+            bottlenecks.extend(polls);
+        }
         bottlenecks.extend(self.serial_work(pricer, &with(&bottlenecks))?);
         Ok((with(&bottlenecks), bottlenecks))
     }
 
     fn diagnose(&self) -> Result<Diagnosis> {
         let (mut pricer, mut notes) = (Pricer::new(self), Vec::new());
-        let (lost, bottlenecks) = self.lost(&mut pricer)?;
+        let mut suspects = self.suspects();
+        let (lost, bottlenecks) = self.lost(&mut pricer, &mut suspects)?;
         let lost_ns = pricer.gains_ns(std::slice::from_ref(&lost))?[0];
         let of_steps = self.steps.map(|_| self.loss_of_steps(&lost, &bottlenecks)).transpose()?;
-        let (mut listed, mut left_ns) = (self.listed(&mut pricer, bottlenecks, lost_ns)?, None);
+        let (mut listed, mut left_ns) =
+            (self.listed(&mut pricer, suspects, bottlenecks, lost_ns)?, None);
         if let Some(loss) = &of_steps {
             let (further, unexplained_ns) = self.further_causes(loss, &listed)?;
             (listed, left_ns) = (pricer.add_listed(listed, further)?, Some(unexplained_ns));

@@ -192,7 +192,7 @@ impl Case<'_> {
     }
 
     /// Whether some findings, mended after the first of any pair, gain enough more than its second does.
-    fn gain_more(
+    pub fn gain_more(
         &self,
         pricer: &mut Pricer,
         found: &[Candidate],

@@ -127,27 +127,24 @@ impl<'a> Pricer<'a> {
         Ok(each.iter().map(known).collect())
     }
 
-    /// Each one's cost with all the others mended by `mend_of`.
+    /// Each one's cost with all the others mended by `mend_of`, which also gets the one that is priced.
     fn price_alone(
         &mut self,
         all: &mut [Priced],
         is_wanted: impl Fn(&Priced) -> bool,
-        mend_of: fn(&Candidate) -> &Scenario,
+        mend_of: for<'c> fn(&'c Candidate, &Candidate) -> &'c Scenario,
     ) -> Result<()> {
-        let without = |left_out: usize| {
-            let others = all.iter().enumerate().filter(|(at, _)| *at != left_out);
-            together(others.map(|(_, other)| mend_of(&other.candidate)))
-        };
         let wanted = Vec::from_iter(
             (0..all.len()).filter(|&at| all[at].is_mendable() && is_wanted(&all[at])),
         );
-        if wanted.is_empty() {
-            return Ok(());
-        }
-        let gains_ns =
-            self.gains_ns(&Vec::from_iter(wanted.iter().copied().chain([all.len()]).map(without)))?;
-        for (&at, others_ns) in wanted.iter().zip(&gains_ns) {
-            all[at].candidate.finding.alone_ns = Nanos(gains_ns[wanted.len()] - others_ns);
+        let pair = |&own: &usize| {
+            let mends = all.iter().map(|other| mend_of(&other.candidate, &all[own].candidate));
+            let others = mends.clone().enumerate().filter(|(at, _)| *at != own);
+            [together(mends), together(others.map(|(_, mend)| mend))]
+        };
+        let gains_ns = self.gains_ns(&Vec::from_iter(wanted.iter().flat_map(pair)))?;
+        for (&at, pair_ns) in wanted.iter().zip(gains_ns.chunks(2)) {
+            all[at].candidate.finding.alone_ns = Nanos(pair_ns[0] - pair_ns[1]);
         }
         Ok(())
     }
@@ -188,9 +185,14 @@ impl<'a> Pricer<'a> {
         }));
         // Ranks that took over a bottleneck's work would have no slack left to hide a loss of their own.
         let is_hidden = |it: &Priced| !it.is_listed() && it.candidate.all_work.is_none();
-        self.price_alone(&mut all, is_hidden, |it| it.all_work.as_ref().unwrap_or(&it.mend))?;
+        self.price_alone(&mut all, is_hidden, |other, own| {
+            // But a loss of the bottleneck's own ranks would go with all their work.
+            let is_theirs = |rank| other.finding.ranks.binary_search(rank).is_ok();
+            let is_other = own.finding.ranks.is_empty() || !own.finding.ranks.iter().all(is_theirs);
+            other.all_work.as_ref().filter(|_| is_other).unwrap_or(&other.mend)
+        })?;
         let is_slight = |it: &Priced| !it.is_listed() && it.candidate.all_work.is_some();
-        self.price_alone(&mut all, is_slight, |it| &it.mend)?;
+        self.price_alone(&mut all, is_slight, |other, _| &other.mend)?;
         // The likeliest replay holds a slow rank back for its listener's messages, and an end does not.
         if !self.case.plan.listened.is_empty() {
             self.ends_ns = self.case.gains_at_ends(&all)?;
@@ -228,7 +230,7 @@ impl<'a> Pricer<'a> {
     /// one mended.
     pub fn finish(&mut self, all: &mut [Priced], lost_ns: i64) -> Result<()> {
         let were_listed = Vec::from_iter(all.iter().map(Priced::is_listed));
-        self.price_alone(all, |_| true, |it| &it.mend)?;
+        self.price_alone(all, |_| true, |other, _| &other.mend)?;
         let has_bottleneck = all.iter().any(|it| it.candidate.all_work.is_some());
         for (priced, was_listed) in all.iter_mut().zip(were_listed) {
             if has_bottleneck && was_listed && !priced.is_listed() {

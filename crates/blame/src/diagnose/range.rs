@@ -207,17 +207,19 @@ impl Pricer<'_> {
         if SURE_PARTS * candidate.hidden_ns > gain_ns.max(0) {
             ends_ns.push((gain_ns - candidate.hidden_ns).max(0));
         }
-        let Beneath { less_ns, more_ns } = candidate.beneath;
+        let Beneath { less_ns, more_ns, phases: ref wider } = candidate.beneath;
         if let Some(line) = line.filter(|line| ERROR_PARTS * less_ns > line.lost_ns) {
             let share = (1. - less_ns as f64 / line.lost_ns as f64).max(0.);
             ends_ns.push((share * gain_ns as f64) as i64);
         }
         if let Some(line) = line.filter(|_| ERROR_PARTS * more_ns > gain_ns.max(0)) {
-            let is_of_most = finding.kind == FindingKind::Slowdown;
-            let phases = if is_of_most { &[line.extent()][..] } else { &phases };
+            let phases = wider.as_ref().unwrap_or(&phases);
             // Other ranks may set the pace by then.
             let idle = case.during(Mend::by(1.).ranks(case.plan, &finding.ranks), phases);
-            let most_ns = self.gain_with(all, at, &idle)?.min(gain_ns + more_ns);
+            // The measured time may cost more than itself, as where heavy ranks lose more than the median one.
+            let cost = (gain_ns as f64 / line.lost_ns as f64).max(1.);
+            let cap_ns = (cost * (line.lost_ns + more_ns) as f64) as i64;
+            let most_ns = self.gain_with(all, at, &idle)?.min(cap_ns);
             ends_ns.extend((ERROR_PARTS * (most_ns - gain_ns) > gain_ns.max(0)).then_some(most_ns));
         }
         // Lost time in calls may be waits that no edge shows. Those go with the fault that they waited for,

@@ -91,7 +91,7 @@ pub(super) struct Suspect {
 }
 
 impl Suspect {
-    fn new(entries: Entries, ranks: Vec<RankId>, line: Line) -> Self {
+    pub fn new(entries: Entries, ranks: Vec<RankId>, line: Line) -> Self {
         Self {
             entries,
             ranks,
@@ -182,6 +182,8 @@ pub(super) struct Suspects {
     pub load_ns: i64,
     /// Stalls like many others in the run, costliest first.
     pub noise: Vec<Suspect>,
+    /// Ranks that [turned slow](super::turned_slow), which are priced without their entries.
+    pub turned: Vec<Suspect>,
 }
 
 impl Case<'_> {
@@ -261,7 +263,7 @@ impl Case<'_> {
                 // A stall changes what calls lose in its step, and so divides a stretch.
                 let (early, late) = (known.line.extent(), new.line.extent());
                 let goes_on = known.ranks == new.ranks
-                    && known.line.steps as usize >= FEWEST
+                    && (known.line.steps + new.line.steps) as usize >= FEWEST
                     && *early.start().max(late.start()) <= early.end().min(late.end()) + 2
                     && are_alike(known.line.step_ns(), new.line.step_ns(), OTHER_KIND);
                 goes_on
@@ -641,6 +643,6 @@ impl Case<'_> {
         for suspect in apart.iter_mut().take(2 * MOST_PRICED) {
             suspect.beneath = self.beneath(suspect, &paces);
         }
-        Suspects { apart, folded_ns, load_ns, noise }
+        Suspects { apart, folded_ns, load_ns, noise, turned: Vec::new() }
     }
 }

@@ -234,6 +234,27 @@ pub(super) fn loss(case: &Case, finding: &Finding, is_unmodelled: bool) -> Strin
     }
 }
 
+pub(super) fn polled_longer(case: &Case, finding: &Finding) -> String {
+    format!(
+        "most ranks polled more often than in the usual step{}{}: messages came later, as on a slower network, or \
+         only just missed a poll",
+        place(finding),
+        during(case, finding)
+    )
+}
+
+pub(super) fn turned_slow(case: &Case, finding: &Finding) -> String {
+    let ((who, several), evidence) = (who(case, finding), &finding.evidence[..]);
+    let step_ns = sum(evidence, |it| it.excess_ns.0) / steps_of(evidence).max(1) as i64;
+    let [up_to, their] = if several { ["up to ", "their"] } else { ["", "its"] };
+    format!(
+        "{who} computed {up_to}{} a step longer than at {their} own pace in other steps{}{}",
+        time(Nanos(step_ns)),
+        place(finding),
+        during(case, finding)
+    )
+}
+
 /// `is_seldom` says that it has too few pieces to know their usual length.
 pub(super) fn bottleneck(
     case: &Case,

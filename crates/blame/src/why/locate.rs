@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use ripplecast_sim::loss::{Column, LossTable, TimeKind};
+use ripplecast_sim::loss::{Column, Delay, LossTable, TimeKind};
 use ripplecast_tile::{Phase, RegionId, WorkKind};
 use ripplecast_trace::{Nanos, Op, RankId};
 
@@ -177,6 +177,12 @@ impl Run {
         entry: Entry,
     ) -> Result<Option<Op>> {
         Ok(self.locate(table, place, entry)?.map(|it| it.block.op))
+    }
+
+    /// When the longest piece of a delay ended.
+    pub(crate) fn end_of(&self, table: &LossTable, delay: &Delay) -> Result<Option<i64>> {
+        let located = self.locate(table, (delay.rank, delay.phase), Entry::Delay(delay))?;
+        located.map(|located| Ok(located.piece(self)?.end_ns)).transpose()
     }
 
     /// `None` if the rank has no such event.

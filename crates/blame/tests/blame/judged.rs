@@ -5,13 +5,15 @@
 
 use std::collections::BTreeMap;
 
-use ripplecast_blame::answer::{CauseKind, Stall};
+use ripplecast_blame::answer::{CauseKind, Stall, Stalls};
 use ripplecast_judge::{Answers, Case, Checker, Counts, FalseClaim, Mark, Marked, Mixed, Outcome};
 use ripplecast_judge::{Disguise, Price, Report, Size, examine, trial};
 use serde_json::{Value, json};
 
+use crate::books::scatter_ns;
 use crate::in_memory::InMemory;
-use crate::support::{Built, assert_near};
+use crate::sizes::job;
+use crate::support::{Built, MS, US, assert_near};
 
 /// The single seeds up to 196 are task farms. The others were once missed or mispriced: they poll, deal
 /// out tasks, have a slower network, have faults that overlap or begin early, have slow servers, or have
@@ -404,9 +406,70 @@ fn assert_diagnosed(seeds: &str) {
 
 /// One of the misses in fresh-programs-are-misread.
 #[test]
-#[should_panic(expected = "Missed")]
+#[should_panic(expected = "OutOfRange")]
+fn a_stall_before_a_slower_network_in_a_pipeline_is_in_range() {
+    assert_diagnosed("132002403");
+}
+
+#[test]
 fn a_slower_network_among_polls_is_found() {
     assert_diagnosed("140003066");
+}
+
+#[test]
+fn other_ranks_long_stalls_make_no_crest_of_a_slow_rank() {
+    assert_diagnosed("145000063");
+}
+
+#[test]
+fn a_farms_range_allows_for_another_stall_in_its_last_tasks() {
+    assert_diagnosed("145000257,132004226");
+}
+
+#[test]
+fn faults_that_meet_on_one_worker_are_priced_by_each_findings_ranks() {
+    assert_diagnosed("132000657,132001219,132001745");
+}
+
+#[test]
+fn steps_that_are_judged_alone_lose_what_a_slower_network_costs_their_server() {
+    assert_diagnosed("145000498");
+}
+
+#[test]
+fn a_network_that_is_slower_for_three_steps_is_one_finding() {
+    assert_diagnosed("132003609");
+}
+
+/// Without regions, three of a model's five ranks are the other model's peers.
+#[test]
+fn a_model_that_turned_slow_is_named_whole_though_its_ranks_have_different_peers() {
+    assert_outcomes("145000830", |all| all[0].1 == Outcome::Right);
+    let (seed, case) = (145000830, Case::simulated(145000830));
+    let (table, _) = trial::disguised(seed, &case, &reports(seed, &case)[0]);
+    let found = Built::new(&table.import().unwrap()).run.diagnose().unwrap();
+    assert!(100 * found.unexplained_ns.0 < found.total_ns.0, "{found:?}");
+}
+
+/// In one twin rank 0 draws high eight times in a row. In the other it is 2% slower in those steps.
+#[test]
+fn twins_of_high_draws_and_a_slight_fault_get_both_readings() {
+    let twin = |seed: u32, drawn_ns: i64, slower_ns: i64| {
+        let work = |rank, step| match (rank, step) {
+            (0, 12..20) => ("work", 5 * MS + drawn_ns + slower_ns),
+            _ => ("work", 5 * MS + scatter_ns([seed, rank, step], 120 * US)),
+        };
+        Built::new(&job([4, 4, 24], work, |_, _| 5 * US)).stalls()
+    };
+    let has_both = |found: &Stalls| found.notes.iter().any(|note| note.contains("high draws"));
+    let drawn = Built::new(&Case::simulated(132000958).undisturbed.table.import().unwrap());
+    assert!(has_both(&drawn.stalls()));
+    for seed in 0..20 {
+        let [drawn, slower] = [twin(seed, 120 * US, 0), twin(seed, 0, 120 * US)];
+        assert_eq!(drawn, slower);
+        assert_eq!(has_both(&drawn), drawn.found > 0, "{drawn:?}");
+        assert!(!has_both(&twin(seed, 0, MS)));
+    }
 }
 
 /// It is a delay on some ranks, and the usual time of the others.

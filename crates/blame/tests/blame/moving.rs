@@ -1,9 +1,9 @@
 //! Loads that drift, travel or are dealt out anew, and faults that only look like that.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::f64::consts::TAU;
 
-use ripplecast_blame::answer::{CauseKind, FindingKind};
+use ripplecast_blame::answer::{CauseKind, Finding, FindingKind};
 use ripplecast_trace::Step;
 
 use crate::books::scatter_ns;
@@ -429,4 +429,156 @@ fn twins_of_a_lone_ranks_periodic_work_and_periodic_stall_get_a_kind_that_is_tru
     let origin = once.why(12).origin.unwrap();
     assert_eq!(origin.rank.0, 4);
     assert_near(origin.gain_ns.0, 3 * MS, 50 * US);
+}
+
+/// Kinds of load, of which the heaviest is about 1.
+fn moving_load(kind: u32, seed: u32, ranks: u32) -> impl Fn(u32, u32) -> f64 {
+    move |rank, step| {
+        let draw = |key| drawn([seed, rank, key]);
+        let wave = |period: f64| {
+            let place = f64::from(rank) / f64::from(ranks) + f64::from(step) / period;
+            0.7 + 0.3 * (TAU * place + f64::from(seed)).sin()
+        };
+        match kind {
+            0 => wave(31.),
+            1 => wave(80.),
+            2 => wave(400.),
+            3 => 0.7 + 0.3 * draw(step),
+            4 => 0.7 + 0.08 * (0..3).map(|nth| draw(1_000 * nth + step)).sum::<f64>(),
+            5 => 0.3 + 0.7 * f64::from(draw(step) > 0.),
+            6 => 0.8 + 0.2 * draw(step / 13),
+            _ => (0.8 + 0.2 * draw(9_999)) * (0.93 + 0.07 * draw(step)),
+        }
+    }
+}
+
+/// Each seed gives a kind of load, and a job with it that is sound, has a few ranks that turn slow, or has all turn
+/// slow. It prints every miss.
+fn assert_turns_are_told(seeds: &str) {
+    let counts = parking_lot::Mutex::new(BTreeMap::<_, u32>::new());
+    for_each_seed(seeds, |seed| {
+        let (mut rng, seed) = (fastrand::Rng::with_seed(seed), seed as u32);
+        let (ranks, count) = [(64, 16), (64, 4), (32, 6), (8, 1)][rng.usize(..4)];
+        let (first, steps) =
+            (rng.u32(..ranks - count), [60..120, 40..80, 90..120][rng.usize(..3)].clone());
+        let (load, scatter_ns) =
+            (moving_load(seed % 8, seed, ranks), [20, 150][rng.usize(..2)] * US);
+        let (slow, pace) = (first..first + count, [1.2, 1.3][rng.usize(..2)]);
+        let [sound, slowed, all] = [0..0, slow.clone(), 0..ranks].map(|slow| {
+            loaded([ranks, 120], scatter_ns, |rank, step| {
+                let is_slow = slow.contains(&rank) && steps.contains(&step);
+                load(rank, step) * if is_slow { pace } else { 1. }
+            })
+        });
+        let has_turned = |text: &str| text.contains("own pace");
+        let controls = [&sound, &all].map(|built| built.run.diagnose().unwrap().findings);
+        let (found, lost_ns) =
+            (slowed.run.diagnose().unwrap(), slowed.total_ns() - sound.total_ns());
+        let is_theirs = |it: &&Finding| it.ranks.iter().any(|rank| slow.contains(&rank.0));
+        let of_ranks = found
+            .findings
+            .iter()
+            .filter(|it| it.kind.is_fault() && it.kind != FindingKind::Slowdown);
+        let named = of_ranks.clone().filter(is_theirs).max_by_key(|it| it.gain_ns);
+        let is_near =
+            |step: Option<Step>, true_step: u32| step.unwrap().0.abs_diff(true_step) <= 10;
+        let is_held = |it: &Finding| {
+            10 * (it.gain_ns.0 - lost_ns).abs() <= lost_ns
+                || it
+                    .gain_range_ns
+                    .is_some_and(|[least, most]| (least.0..=most.0).contains(&lost_ns))
+        };
+        let mark = match named {
+            _ if controls.iter().flatten().any(|it| has_turned(&it.text)) => "invented",
+            _ if of_ranks
+                .filter(|it| has_turned(&it.text))
+                .flat_map(|it| &it.ranks)
+                .any(|rank| !slow.contains(&rank.0)) =>
+            {
+                "wrong rank"
+            }
+            _ if 50 * lost_ns < slowed.total_ns() => "cheap",
+            None => "missed",
+            Some(it)
+                if !is_near(it.first_step, steps.start)
+                    || !is_near(it.last_step, steps.end - 1) =>
+            {
+                "misdated"
+            }
+            Some(it) if !is_held(it) => "mispriced",
+            Some(_) => "right",
+        };
+        if !["right", "cheap"].contains(&mark) {
+            println!(
+                "seed {seed} {mark}: load {}, ranks {slow:?} of {ranks} by {pace} in {steps:?} lose {lost_ns} ns",
+                seed % 8
+            );
+            let faults = found
+                .findings
+                .iter()
+                .chain(controls.iter().flatten().filter(|it| has_turned(&it.text)));
+            faults
+                .filter(|it| it.kind.is_fault())
+                .for_each(|it| println!("  {} {}", it.gain_ns.0, it.text));
+        }
+        *counts.lock().entry(mark).or_default() += 1;
+    });
+    let counts = counts.into_inner();
+    println!("{counts:?}");
+    assert!(counts.keys().all(|mark| ["right", "cheap"].contains(mark)), "{counts:?}");
+    assert!(counts["right"] > counts.get("cheap").copied().unwrap_or(0));
+}
+
+/// `RIPPLECAST_TURNED=0..999` scores those seeds instead.
+#[test]
+fn ranks_that_turn_slow_under_any_moving_load_are_named_dated_and_priced() {
+    assert_turns_are_told(&std::env::var("RIPPLECAST_TURNED").unwrap_or("0..21".into()));
+}
+
+/// What is left of new-fault-hides-in-uneven-load.
+#[test]
+#[should_panic(expected = "\"mis")]
+fn ranks_that_turn_slow_just_before_a_deal_are_dated_and_priced() {
+    assert_turns_are_told("22,1054");
+}
+
+/// Under the wave they pass its crest in turn, and under the drawn load they set the length of only some steps.
+#[test]
+fn ranks_that_set_the_length_of_only_some_steps_are_one_finding_with_its_first_step() {
+    for (kind, pace) in [(0, 1.3), (0, 1.2), (3, 1.2)] {
+        let load = moving_load(kind, 1, 64);
+        let [sound, slowed] = [1., pace].map(|pace| {
+            loaded([64, 120], 1, |rank, step| {
+                load(rank, step) * if (8..24).contains(&rank) && step >= 60 { pace } else { 1. }
+            })
+        });
+        let (found, lost_ns) =
+            (slowed.run.diagnose().unwrap(), slowed.total_ns() - sound.total_ns());
+        let mut slow = faults(&found);
+        slow.retain(|fault| fault.0 != FindingKind::Slowdown);
+        assert_eq!(slow, [(FindingKind::Slow, Vec::from_iter(8..24), [60, 119])], "{kind} {pace}");
+        let named = found.findings.iter().find(|it| it.kind == FindingKind::Slow).unwrap();
+        assert_near(named.gain_ns.0, lost_ns, lost_ns / 10);
+    }
+}
+
+/// The job's own pace is 25% quicker in steps 200..279. In one twin all ranks turn slow as that spell begins, and in
+/// the other only as it ends.
+#[test]
+fn twins_of_a_slowdown_that_begins_in_quick_steps_and_one_that_follows_are_both_in_range() {
+    let job = |own: f64, fault: f64, first: u32| {
+        loaded([4, 400], 20 * US, |_, step| {
+            let pace = if (200..280).contains(&step) { own } else { 1. };
+            let pace = if step / 16 % 6 == 2 && step < 200 { 0.75 } else { pace };
+            pace * (1. + 0.03 * drawn([7, 0, step])) * if step >= first { fault } else { 1. }
+        })
+    };
+    for (own, first) in [(0.75, 200), (1.05, 280)] {
+        let [sound, slowed] = [1., 1.4].map(|fault| job(own, fault, first));
+        let (found, lost_ns) =
+            (slowed.run.diagnose().unwrap(), slowed.total_ns() - sound.total_ns());
+        let late = found.findings.iter().filter(|it| it.last_step == Some(Step(399)));
+        let [least, most] = late.max_by_key(|it| it.gain_ns).unwrap().gain_range_ns.unwrap();
+        assert!((least.0..=most.0).contains(&lost_ns), "{lost_ns} for {own}: {found:?}");
+    }
 }
