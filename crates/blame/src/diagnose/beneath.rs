@@ -31,13 +31,15 @@ pub(super) struct Beneath {
     pub phases: Option<Vec<RangeInclusive<u32>>>,
 }
 
-/// The last of some phases up to which their figures have the highest sum, and that sum, if it is positive.
-fn reach(steps: impl Iterator<Item = (u32, f64)>) -> Option<(u32, f64)> {
+/// The last of some phases up to which their figures have the highest sum, if that is positive.
+fn reach(steps: impl Iterator<Item = (u32, f64)>) -> Option<u32> {
     let sums = steps.scan(0., |sum, (phase, ns)| {
         *sum += ns;
         Some((phase, *sum))
     });
-    sums.max_by(|one, other| one.1.total_cmp(&other.1)).filter(|best| best.1 > 0.)
+    sums.max_by(|one, other| one.1.total_cmp(&other.1))
+        .filter(|best| best.1 > 0.)
+        .map(|best| best.0)
 }
 
 /// All phases at the period of a loss that has most of them, and lacks some.
@@ -96,16 +98,17 @@ impl Case<'_> {
         let among = others.iter().filter(|(phase, _)| line.extent().contains(phase));
         let among_ns = among.map(|(_, [ns, usual_ns])| ns - usual_ns * (1. + error)).sum::<f64>();
         // So may those next to it, as long as they lie above the quickest pace.
-        let over = |&(phase, [ns, usual_ns]): &(u32, [f64; 2])| {
-            (phase, ns - usual_ns * (quickest + error))
+        let over = |level: f64| {
+            move |&(phase, [ns, usual_ns]): &(u32, [f64; 2])| (phase, ns - usual_ns * level)
         };
-        let (first, last) = line.extent().into_inner();
+        let (own, clearly) = (line.extent(), over(quickest + error));
         let judged = others.iter().filter(|(phase, _)| self.judges(*phase));
-        let before = reach(judged.clone().rev().filter(|it| it.0 < first).map(over));
-        let after = reach(judged.filter(|it| it.0 > last).map(over));
-        let [(first, before_ns), (last, after_ns)] =
-            [before.unwrap_or((first, 0.)), after.unwrap_or((last, 0.))];
-        let beside_ns = among_ns.max(0.) + before_ns + after_ns;
+        let before = judged.clone().rev().filter(|it| it.0 < *own.start());
+        let first = reach(before.map(clearly)).unwrap_or(*own.start());
+        let after = judged.clone().filter(|it| it.0 > *own.end());
+        let last = reach(after.map(clearly)).unwrap_or(*own.end());
+        let beside = judged.filter(|it| (first..=last).contains(&it.0) && !own.contains(&it.0));
+        let beside_ns = among_ns.max(0.) + beside.map(over(quickest)).map(|it| it.1).sum::<f64>();
         Beneath {
             phases: Some(vec![first..=last]),
             less_ns: (usual_ns * (slowest - error - 1.).max(0.)) as i64,
