@@ -47,6 +47,8 @@ pub(super) struct Candidate {
     pub is_unproven: bool,
     /// If it is work of which `mend` takes only the part that others can do, the clauses for all of it.
     pub all_work: Option<Scenario>,
+    /// If `mend` takes its ranks back to their own pace, the clause for their entries in its steps.
+    pub entries: Option<Scenario>,
     /// The phases and the clauses of each of its spells.
     pub spells: Vec<(RangeInclusive<u32>, Scenario)>,
 }
@@ -489,6 +491,7 @@ impl Case<'_> {
                 && self.table.polled.is_empty()
                 && self.is_unproven(&suspect.line),
             all_work: None,
+            entries: None,
         };
         if is_work { self.shared_with_peers(found, &own) } else { Ok(found) }
     }

@@ -52,12 +52,13 @@ impl Case<'_> {
     /// In rows of neighbours that may be one part of the program's domain.
     fn sick_ranks(
         &self,
-        Candidate { finding, mend, line, .. }: &Candidate,
+        Candidate { finding, mend, entries, line, .. }: &Candidate,
         counts_spells: bool,
     ) -> Result<Vec<Vec<RankId>>> {
         if is_held_up(finding) {
             return Ok(finding.ranks.iter().map(|&rank| vec![rank]).collect());
         }
+        let mend = entries.as_ref().unwrap_or(mend);
         let selected = self.table.selected(self.plan, mend).map_err(SimError::from)?;
         let levels =
             selected.levels.iter().map(|(it, _)| (it.rank, it.column, it.excess_ns, it.spent.ns));

@@ -28,6 +28,7 @@ impl Case<'_> {
             beneath: Beneath::default(),
             is_unproven: false,
             all_work: None,
+            entries: None,
             spells: Vec::new(),
         }
     }

@@ -209,7 +209,9 @@ impl Case<'_> {
             return Ok(None);
         }
         let phases = group.phase_at(steps.start)..=group.phase_at(steps.end - 1);
-        let mend = Mend::by(share).ranks(self.plan, &ranks).steps(self.plan, [phases.clone()]);
+        let [mend, entries] = [Mend::by(share), Mend::delays()].map(|mend| {
+            Mend::scenario(&[mend.ranks(self.plan, &ranks).steps(self.plan, [phases.clone()])])
+        });
         let mut finding = self.blank(FindingKind::Slow, ranks);
         self.add_evidence(&mut finding, each);
         finding.least = None;
@@ -220,7 +222,8 @@ impl Case<'_> {
             line: Some(turned.line.clone()),
             least_ns: self.least_ns(&turned),
             beneath: Beneath { less_ns: error_ns, more_ns: error_ns, phases: None },
-            ..self.overhead(finding, Mend::scenario(&[mend]))
+            entries: Some(entries),
+            ..self.overhead(finding, mend)
         };
         suspects.give_way_to(turned, &heavy);
         Ok(Some(found))

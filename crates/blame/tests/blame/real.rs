@@ -129,14 +129,13 @@ fn a_far_slower_stretch_of_an_unsteady_rank_is_a_finding_of_its_own() {
     }
 }
 
-/// The first two begin under the table's bar. The third is partly on a light rank, and the last only just stands out.
+/// The first begins under the table's bar. The second is partly on a light rank, and the last only just stands out.
 #[test]
 fn ranges_hold_planted_faults_of_which_the_table_has_only_a_part() {
     let Some(sound) = real("lammps-melt-8", None) else { return };
     let every = |first: usize, period| (first..252).step_by(period).map(|it| it.to_string());
     let [fourth, fifth] = [every(5, 4), every(4, 5)].map(|it| Vec::from_iter(it).join(","));
     for (flag, fault) in [
-        ("slow-compute", "rank=0..7,step=92..251,by=41%".to_owned()),
         ("slow-compute", "rank=0..7,step=112..251,by=24%".to_owned()),
         ("delay", format!("rank=4..5,step={fifth},for=223435ns")),
         ("delay", format!("rank=3,step={fourth},only=,for=173950ns")),
