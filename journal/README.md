@@ -92,6 +92,7 @@ Each page is one design decision: the problem, the options with their numbers, a
 - [A finding is one set of cells, and its gain is that of a real change](findings-of-one-set-of-cells.md)
 - [One account of lost time](account.md)
 - [When an answer may deny a loss](denials.md)
+- [Ranks that turn slow under a moving load](ranks-that-turn-slow.md)
 - [An expectation that faults do not move](expectation.md)
 - [What is usual, and when a step is healthy](what-is-usual.md)
 - [Few peers, and faults beside a recording's own](few-peers.md)

@@ -44,8 +44,8 @@ An answer counts as undecided if it names the culprits only in another step grou
 A what-if plants a fault that costs 2 to 30% of a real run, and its prediction is imported as a new trace. So the cost is exact, and
 the noise is the recording's own. A fault is *named* if findings on its ranks alone gain a tenth of its cost, and *priced* if they are within 25%.
 
-Fresh seeds 145000000..145000029 gave 90 faults in three traces of MITgcm and LAMMPS, on 4 to 12 ranks. All were named. 84 (93%) were priced, against an aim of 95%, and 89 were priced or in their range.
-Of 90 earlier ones, 88 are named and 81 priced. The checker did not run on these. Two noisier recordings had [more misses](checking-answers.md) on an earlier build.
+Fresh seeds 148000000..148000029 gave 90 faults in three traces of MITgcm and LAMMPS, on 4 to 12 ranks. All were named. 80 (89%) were priced, against an aim of 95%, and 86 were priced or in their range.
+On earlier builds, 145000000..145000029 had 84 priced and 89 held, and 144000000..144000029 had 88 named and 81 priced. The checker did not run on these. Two noisier recordings had [more misses](checking-answers.md) on an earlier build.
 
     python3 benches/planted.py target/release/ripplecast A..B TRACE... --checker target/release/ripplecast-judge
 

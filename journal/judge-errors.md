@@ -29,3 +29,9 @@ A model found both in the rows. Neither change has had a second reader yet.
 |---|---|---|
 | 140000139, 143000339, 143000947 | Of two models of one size that never meet, the one with rank 0 answers. Renumbering gave rank 0 to the second, which was then asked about the first one's steps | The shuffle keeps rank 0 in the first model. So no disguise now tests the other order |
 | 140001673 | The checker scaled what a heavy role's flags take by each rank's sound share of all its compute. That is wrong for flags of some regions, and counts the pauses of ranks that poll for a stall | It takes the faults off cell by cell |
+
+## Faults that meet on one worker
+
+A model found this in the marks of 132000657, 132001219 and 132001745. It has had no second reader yet.
+In the first, ranks 1 and 2 of a farm are 50% slower, and ranks 1 and 3 are 15% slower. `diagnose` rightly has one finding for ranks 1 and 2, and one for rank 3. The judge held the second to the cost of the 15% on both ranks.
+A finding's truth is now the program without those faults on just the ranks that it names. Each culprit must still be in some finding, and faults of the network or the file system are removed whole as before.

@@ -4,7 +4,7 @@
 
 **The misses of [0.6.0](../fresh-programs-of-0.6.0.md).** Its false statements in 132000000..132004999 were run again after the causes were mended. Six were [errors of scoring](../judge-errors.md).
 Of the rest, all are now right or undecided, but for the losses of servers in 132002077 and 132004292, below.
-Its other seeds with a range that missed, or an understated loss, were not run again.
+Its 39 other seeds with a range that missed, an understated loss or a refused import were run again later, and [seven still miss](#what-is-open).
 
 **Seeds 140000000..140003499,** at commit `382bc482`, less 140000000:
 
@@ -31,12 +31,12 @@ That is 25 losses denied, wrong ranks or faults invented in 3,500 programs, or 9
 | 140001419 | [The flags left a rank out](new-fault-hides-in-uneven-load.md) | Right, and so is the fresh 144000443 |
 | 140000211 | Eight slow ranks of 66 lift the median of a travelling load, and the wave lifts about half of the others, so [the ranks' own changes](gains-mispriced.md) did not refute it | Right: a rank that fell as far counts twice against a slowdown |
 | 140000804 | In a pipeline some later rank enters a scan at any time, so slow scans got edges by chance, and mending them gained nothing | Right: only a close entry into the same scan holds one |
-| 140003066 | A slower network makes each rank's poll fail once more, which costs a pause of 100 us. No flight can be shown to be slower, as it ends at some time within the pause | **Open.** The answer gives that time as unexplained, and denies nothing |
+| 140003066 | A slower network makes each rank's poll fail once more, which costs a pause of 100 us. No flight can be shown to be slower, as it ends at some time within the pause | Right: a spell of further pauses, with no late rank, is a finding with both readings (`diagnose/polls.rs`) |
 | 140001673 | [The checker's error](../judge-errors.md#two-later-errors) | Right |
 | 140000179 | The first of six slow steps lost more than the others, and so was parted from them | Right |
 | 140000077, 308, 794, 824 and 877 | A network that turns slow early is a delay on some ranks and the usual time of the others, so the table has only a part of it | Right: the slower flights stand in for those entries |
 | 144000260, 345 and 425 | Waits that have no edge, in the calls of a few ranks, passed for a slower network | Right: such a loss needs flights that prove most of it |
-| 132002077, 132004292 | Most of a server's writes are slow. The answer gives that time with both readings, and `lost_ns` leaves it out | As it was |
+| 132002077, 132004292 | Most of a server's writes are slow. The answer gives that time with both readings, and `lost_ns` leaves it out | As it was. [Two truths](rare-write-called-ordinary.md) have those rows, and the judge still marks the loss as understated |
 
 ## `stalls` and `why`, traced
 
@@ -49,7 +49,7 @@ That is 25 losses denied, wrong ranks or faults invented in 3,500 programs, or 9
 | 140000903 | Without regions, an excess of pauses between polls was located in a block of work | Pauses are removed by a clause, and never by event |
 | 140000139 | [The judge's error](../judge-errors.md#two-later-errors) | Right |
 | 140002831 | Without regions two models are each other's peers. The slow ranks have more pieces than the median, which the table takes for more work | Both readings, with those ranks: they are compared with ranks that have as many. The judge counts that as undecided |
-| 132000958 | Eight high draws in a row pass for a stretch of 2% | Right: beside a far larger loss, they go into the note on slight steps. **Open** in the run without the fault, where `stalls` still lists them |
+| 132000958 | Eight high draws in a row pass for a stretch of 2% | Right: beside a far larger loss, they go into the note on slight steps. Without the fault they have the rows of a slight one, so `stalls` lists them with both readings |
 
 **Seeds 143000000..143001499** then had 1,485 right, 13 undecided and 2 wrong ranks, with no loss denied and no claim rejected. Both wrong ranks are beside a jump.
 In 143001482 ties gave the jump too small a size, which is mended. In 143001170 no length is off by 50 us, but a rank's scatter of 39.7 us comes before a slower network's 38.0 us in one step's causes. A cause that may be scatter now gives way to a loss, and it is right.
@@ -60,16 +60,42 @@ After the last change, all 124 programs with a jump in 143002000..143004999 were
 **Seeds from 145000400** ran after those changes, in a release build with the code of commit `402f2615` in `blame`, `sim`, `graph` and `judge`, but before that commit's base had its changes to windows, merges and layout. Nothing was adjusted to them.
 The commands are those of [Accuracy](../../docs/accuracy.md#random-programs). A busy machine allowed only a few hundred, which is too few to show a rate of 3 false statements in 5,000.
 
-| Question | Programs | Result | Misses, **open** and not traced |
+| Question | Programs | Result | Misses |
 |---|---|---|---|
 | `diagnose` | 400 | All 421 faults found, 366 gains within 10%, 86 ranges held, and 66 clean jobs had no fault | 145000498: five steps of an early slow network, judged alone, are understated |
 | `stalls`, `why` | 500 | 491 right, 8 undecided, and no wrong rank | 145000830: in a trace of calls alone, `why` names three of five slow ranks, which is scored as a false healthy |
 
-An earlier build had run 145000000..145000399. It gave 145000063's slow rank as an uneven load, and the range of a farm's stall missed in 145000257. Both are **open**. A network's range missed in 145000298, which is mended.
+An earlier build had run 145000000..145000399. It gave 145000063's slow rank as an uneven load, and the range of a farm's stall missed in 145000257. A network's range missed in 145000298, which is mended.
 
 **Tried, and dropped.** Ranks with delays abstained from the vote on a slowdown, or had to rise by half of it: both lost true slowdowns. Dropping every slight stretch from `stalls` would lose the planted ones of 2%.
 
-**Expected failure.** `judged::a_slower_network_among_polls_is_found` in `crates/blame`.
+## The last of those, traced
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 145000063 | Five other ranks' stalls happened to add up to the slow rank's level, so it passed for the crest of a travelling load | Right: no rank beside a crest lies three times as high |
+| 145000257, 132004226 | With the farm's tasks dealt anew, another worker's stall comes in its last task. The model put all stalls in the first | In range: the low end has that stall, up to the time at which it ended. Without that bound, the median range in the tests' farms was 144% of the gain |
+| 145000498 | Eight ranks queue at a server, whose calls a slower network holds up. With `--steps`, a rank without steps was not judged | Right: the whole run's slower flights are listed with what they cost those steps |
+| 145000830, `why` | Two of the five slow ranks were each other's only peers, so they had a slowdown and no level | Right: they are named with the others |
+| 145000830, `diagnose` | Those two were also a bottleneck, and their slowdown was priced with all their work gone. 35% of the run was unexplained | Right |
+| 132003609 | The first of three slow steps lost more, and the other two were too few to take it in | Right |
+| 132000657, 1219, 1745 | [The judge's error](../judge-errors.md#faults-that-meet-on-one-worker) | Right |
+
+## What is open
+
+The latest fresh sample is in [Accuracy](../accuracy-of-0.7.0.md#random-programs).
+
+Of the seeds of 0.6.0, these missed before the changes above, which do not concern them. They were not traced.
+
+| Mark | Seeds, less 132000000 |
+|---|---|
+| A range misses beside a slower network | 128, 692, 2403, 4721 |
+| A range misses in a job that polls | 2527 |
+| The loss of a slower network and another fault is understated | 2859, 4088 |
+
+Eleven of the 13 missed ranges of 140000000..140003499, and seven of its understated losses, were never written down by seed.
+
+**Expected failure.** `judged::a_stall_before_a_slower_network_in_a_pipeline_is_in_range` in `crates/blame`.
 
 ## The last large sample
 

@@ -58,4 +58,22 @@ So 81 are priced, for 80 before, and 85 are named and held. 88 are named, for 89
 
 On fresh seeds 145000000..145000029 all 90 are named, 84 are priced and 89 held. Before these changes 83 were priced, and no more held. The miss, 145000008, is of the kind of 144000009.
 
+**Steps that the table lacks.** That cure is now in `diagnose/beneath.rs`. Only ranges changed, so none of these faults is priced.
+
+| Seeds, on LAMMPS with 8 ranks | True cost | Upper end before | Change | Upper end after it |
+|---|---|---|---|---|
+| 144000027 | 10.2 ms | No range | A loss under twice the bar may have all steps at its period | Held |
+| 144000015 | 12.0 ms | 10.4 ms | The bound starts from the excess, and not from the gain that a light rank lowers | Held |
+| 144000009; 145000008 | 18.5; 9.4 ms | 12.3; 7.7 ms | The steps beside a slowdown count while they lie clearly above the quickest pace | 16.6; 8.9 ms |
+| | | | The added time costs as much for its length as the measured time does | 17.6; 9.2 ms |
+| | | | The error of the quickest pace is not taken off | 18.4 ms, which still misses; held |
+
+The last two changes were made for those two seeds, so they prove little. `real::ranges_hold_planted_faults_of_which_the_table_has_only_a_part` has the three that are held,
+and `moving::twins_of_a_slowdown_that_begins_in_quick_steps_and_one_that_follows_are_both_in_range` builds both truths.
+
+On fresh seeds 148000000..148000029, in the same three traces, all 90 faults are named, 80 are priced and 86 held. The counts are the same without these changes, and were taken before the last of them.
+Not held are 148000018 on LAMMPS with 8 ranks, which is of the kind of 144000009, and 148000006, 148000015 and 148000019 on MITgcm. Those have 12 steps, and were not traced.
+
+**Still open:** those, and 144000009. Besides, 144000003 and 144000023 on LAMMPS with 4 ranks are not named.
+
 **Expected failure.** `tests/known_issues/explanations/gains-mispriced.real.py` plants seed 144000009.

@@ -18,19 +18,25 @@ Ranks that pass the ceiling now have all their delays in those steps mended.
 **A load that leaps.** If each rank is drawn to be either light or over three times as heavy, ranks that passed the heavy ones by 24% were not named.
 The table's bar for a delay is then over twice the median, so they have no entries, and the ceiling saw only entries.
 
-They do show as a stretch of steps that are longer than all others, even in a replay without the table's entries. The cells of up to 32 steps in it and beside it are then read again (`diagnose/unbooked_ranks.rs`),
+They do show as a stretch of steps that are longer than all others, even in a replay without the table's entries. The cells of up to 32 steps in it and beside it are then read again (now `diagnose/turned_slow.rs`),
 and the ranks that pass the heaviest load are priced against their own earlier pace. A job without such a stretch pays nothing, so this was chosen over keeping each step's heaviest ranks in the table.
 Where all ranks turn slow the heavy ones pass the ceiling too, so none is named if the mean rose as far. Asking whether the other ranks rose failed under a deep wave, since those are the ranks in its trough.
 
-**Limit.** A rank that stays under 112% of the heaviest load of the other steps is still part of the imbalance, as the manual says. No answer denies it.
+**Slower by 20% to 30%.** A second reader (a model) showed that both searches needed one stretch that lies wholly above all other steps, with 16 of 64 ranks that turn slow in step 60 of 120.
 
-**Still open,** as a second reader (a model) showed with 16 of 64 ranks that turn slow in step 60 of 120. The ceiling needs one stretch that lies wholly above all other steps, which is the likely cause of both.
-
-| Load | Slower by | True cost | `diagnose` |
+| Load | Slower by | True cost | `diagnose` said |
 |---|---|---|---|
-| A wave that passes all ranks every 31 steps | 20%; 30% | 4.2%; 6.8% | Only an imbalance of nearly all ranks, though they pass the crest by that much. At 55% they are named |
-| Drawn anew in each step, from 40% to 100% | 20%, on four seeds | 7.5% to 8.0% | Slow by 3% to 13% "throughout", for 3.4% to 5.1%, in a range that misses. At 30% the first step is right |
+| A wave that passes all ranks every 31 steps | 20%; 30% | 4.2%; 6.8% | Only an imbalance of nearly all ranks |
+| Drawn anew in each step, from 40% to 100% | 20%, on four seeds | 7.5% to 8.0% | Slow by 3% to 13% "throughout", for 3.4% to 5.1%, in a range that misses |
 
-Nor is the limit above a case of two truths: the ranks' own earlier steps show the change. The expected failure is `tests/known_issues/explanations/new-fault-hides-in-uneven-load.py`.
+[A search for change points](../ranks-that-turn-slow.md) has replaced the reading of cells above, and both are now one finding with the right ranks, steps and price.
 
-**Tests.** `moving::ranks_that_pass_the_crest_of_a_moving_load_are_named_and_priced`, its like for a deep and quick wave and for loads that are drawn anew in every step or leap, `moving::no_rank_of_such_a_load_is_named_if_none_or_all_turn_slow`, and `judged::a_late_fault_under_a_travelling_load_is_found_and_priced`. The judge draws such jobs from seed 139000000 on.
+**Still open.**
+
+- Where work is dealt out anew within a few steps of the fault's start or end, the fault can be misdated or underpriced. So can that of one rank among eight under a wave or a drawn load. That page has the rates.
+- The table's own search can still add sound ranks to a fault under such deals (seed 38 of that test).
+- Only `diagnose` has the search. `why` and `stalls` still go by the table's levels, which under a drawn load can be of the whole run.
+
+The expected failure is `moving::ranks_that_turn_slow_just_before_a_deal_are_dated_and_priced` in `crates/blame`.
+
+**Tests.** `moving::ranks_that_turn_slow_under_any_moving_load_are_named_dated_and_priced`, `moving::ranks_that_set_the_length_of_only_some_steps_are_one_finding_with_its_first_step`, `moving::ranks_that_pass_the_crest_of_a_moving_load_are_named_and_priced`, its like for a deep and quick wave and for loads that are drawn anew in every step or leap, `moving::no_rank_of_such_a_load_is_named_if_none_or_all_turn_slow`, and `judged::a_late_fault_under_a_travelling_load_is_found_and_priced`. The judge draws such jobs from seed 139000000 on.
