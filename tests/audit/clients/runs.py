@@ -125,10 +125,13 @@ def why_by_command(t):
 def export_by_command(t):
     run = random.choice([it for it in t.runs[-25:] if it.published < NEVER] or t.runs[:1])
     path = t.folder / "export.csv"
-    if t.cli(f"export {run.id} --steps 2..8 --ranks 0..9 --output {path}").ok:
+    if (r := t.cli(f"export {run.id} --steps 2..8 --ranks 0..9 --output {path}")).ok:
         wanted = t.truth.answers[run.trace.kind, run.request][CSV]
         expect("Q6 H8", digest(path.read_bytes()) == wanted, "an exported file differs", run)
         path.unlink()
+    else:
+        is_deleted = b'"not_found"' in r.body and run.doomed < r.end
+        expect("H8 Q4", is_deleted or t.excuses(r), "a command does not export a run", run, r)
 
 
 def export_everything(t):
