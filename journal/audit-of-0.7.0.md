@@ -34,6 +34,8 @@ The machine had 32 cores and a load of 40 to 110 from other work. Seeds were 710
 
 They compared 11,289 answers with the reference, and 201 planted jobs with arithmetic. One import beside a link of 1 MB a second took 58 s, of the 60 allowed. That may be the machine's load, and the bound stays.
 
+`faults` and `handover` ran again on the later commit a63686f2, built without link-time optimisation, with seeds 7300 and 7309: 42,279 calls, 44 faults and no violation.
+
 ## On separate machines
 
 **The question,** as written beforehand. Above 64 servers, reads go through relays and a slow leader is no longer replaced. The audit's scenes have at most seven servers, which share one kernel and one clock.
