@@ -13,6 +13,8 @@ With four real servers, one of 0.5.0 reported the new release at work in both or
 New servers could only keep those two changes out of the log. They would have to falsify their counts, so that a dead server's loss is never made good, and refuse to join while one is down, which leaves two of four.
 Both are worse than an upgrade that must be finished, and neither was built. The manual says that `cluster status` shows whether there is a way back.
 
+Refusing to meet servers of 0.5.0 would end this for 0.7.0, and was rejected. It would leave a stop of all servers, which has no way back at all, or the way through 0.6.0, which has this bug.
+
 **Tests.** `releases::tests::half_of_the_servers_…` in `crates/control`. The one `…_from_0_5_0_…` is the expected failure.
 
 **Cost.** A dead server counts for the old release until it is forgotten.

@@ -71,6 +71,12 @@ In `ripplecast-seeded zones 1`, an upload lost 8 s. Its server was cut off toget
 Now only most voters' echoes count, or a leader that answers calls. Such a server ends its calls within 2 s, and one that reaches only a working leader still serves: `a_server_that_hears_only_its_leader_…` in `crates/control`.
 The cost is a 503 from a server that is cut from most voters, if its leader also takes over 1.2 s to answer.
 
+## Two silent servers in a client's list
+
+A client asked only the next server in its list beside a silent one, so a lost zone that had both cost its whole patience with each. It now takes the first of the next four that says it is fit. Agents still ask only the next, to spare a busy cluster.
+In `ripplecast-seeded calls 40..80` a call goes to a zone that fails, and takes 1.1 to 2.5 s. Those seeds were not run with the old client, but `a_change_goes_past_several_unfit_servers_…` in `crates/api` fails with it.
+Whole pieces of work showed no gain: in `zones 0..3` they took up to 7.6, 9.5 and 9.8 s before, and 8.7, 8.3 and 9.9 s after, against 2.8 to 4.4 without a fault.
+
 ## Runs in rounds
 
 `delays` lost up to 3.4 s in seeds 4, 31, 34, 61 and 64 once its noisy run went in [rounds](../finding-starts.md). It passes again because five servers now relay that run, which mends nothing on larger clusters.
@@ -85,7 +91,7 @@ With each round's trials saved, 1 of 26 seeds of runs lost over 2 s on ten serve
 |---|---|---|---|
 | An export's server fails late | 1 s, and the time that the export had taken | The next makes it again up to the break. A Parquet file's footer describes all before it | `one-fault-costs-seconds.export` |
 | A builder or a build's leader fails | 3.1 s for a one-way cut on real processes, and up to 4.9 s in `large-delays` | Its task is done again whole, after a second of silence | `one-fault-costs-seconds.build` |
-| A zone is lost | In `zones 0..12`, an import with two runs and two questions lost up to 8.4 virtual seconds | In the two worst, the upload alone took 8 s while two of its client's servers were silent. That is twice the client's patience with one | None |
+| A zone is lost | In `zones 0..12`, an import with two runs and two questions lost up to 8.4 virtual seconds | In the two worst, the upload took 8 s for two silent servers, which is mended. Since then `zones 0..3` lost about 5.5 s, for reasons that were not looked into | None |
 | A builder has a slow link, among over 48 servers | Perhaps still 22 s | The rule above needs a prompt ping, which a large build's busy links do not give. Not tried | None |
 | A large run's leader has a slow link | 3.7 s in one round | Probably since every task's results go to it, and nothing replaces a leader that answers | None |
 
