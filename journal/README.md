@@ -8,6 +8,7 @@ Each page is one design decision: the problem, the options with their numbers, a
 
 - [Where the time goes](where-the-time-goes.md)
 - [Finding starts in rounds](finding-starts.md)
+- [Slow servers, and the tiles that only they have](slow-servers.md)
 - [A first answer sooner](first-answer.md)
 - [The centre on 300 machines](centre-on-300-machines.md)
 - [The contracted engine](contracted-engine.md)

@@ -1,79 +1,48 @@
-# Going around a slow or cut-off server
+# Slow servers, and the tiles that only they have
 
-## The problem
+**Problem.** On 300 one-core machines, right after its build, a what-if on the hour of `coupled` took 4.4 to 7.7 s, though nine tenths of the servers were done by 2.0.
+And the first run after a build had fetched 13 GB of tiles.
 
-One fault, left in place, cost runs and questions 4 to 24 s. Everything waited for the Raft leader's verdict
-or for a timeout, and neither comes for a slow link, a slow disk or a cut between two workers. A run's leader
-read the clock, slept in its loop, and had no test of its own.
+**Cause.** A slow server's slab was backed up after 1.7 s by a server that lacked its tiles. No copy had been made yet, so the backup fetched them from the straggler, whose threads for sending go before its task.
+The straggler then ended at 7 s. All six runs had such a tail.
+A task was meant to wait for as long as a move costs. But that was reckoned at 20 ns an event where it took 37, for at most 1 s, and by slots. A server has up to eight of those for its one slab.
 
-## Choices
+| Change | Before | After | Measured on |
+|---|---|---|---|
+| A move costs 40 ns for each event of a core's share, up to 6 s | 141, 115 and 115 MB of tiles a run | 0.4, 40 and 0.2 | `coupled`, 65,536 ranks and 200 steps, with one server at a quarter of its speed |
+| That, and a second holder gets tasks only once it has confirmed its copies | 684, 236 and 154 MB | 43, 0 and 43 | `hotspot`, 65,536 ranks and 100 steps, in the second to fourth run after the build |
+| Tasks that each need one server are teamed by the holders of whole rows | One team of 295, without cuts | 13 teams | Not timed |
 
-Only the chosen options were built, and the handover below. The others were rejected by argument.
+Both traces were on four local one-thread servers, so each had its share of the hour. The machine had three or four threads for each core. Digests were the same, and one of `coupled` was checked against `--protocol ordered`.
 
-| Question | Chosen | Rejected, and why |
-|---|---|---|
-| Telling a fault from a busy server | Pings on the lane of a run's frames, only to peers that are being waited for | Shorter timeouts: work takes any time on a busy machine. Pinging everyone: a connection to every server. The control lane: it does not queue behind frames, so it misses a narrow link |
-| A task with a bad member | It fails, and its windows go back to the queue | Only a backup: five servers make one group, so no other group is there to take it |
-| Whom to leave out | Whoever is in the most bad pairs. Of a single pair, one works alone | The accused: a server with a slow link accuses everyone |
-| A storm on a busy cluster | Over a third looking bad, or more failures than one fault causes, makes tasks lenient for 30 s | A fixed limit of silence: load above it would stop a run for good |
-| The client | Asks a second server only if the first does not say that it is fit | After a fixed time: it doubles every long question, most of all under load |
-| A run's silent leader | Is marked down after 0.9 s | The same for all servers: a wrong verdict restarts a build, and changes the holders of new chunks |
-| What a run has saved | Lists that merge as they grow, so the catalogue names log2 of them | A chain of lists: a new attempt reads it one round trip at a time |
+**What it cost.** On loopback a move is nearly free, and that `coupled` had its copies. Its runs took 5.0, 6.9 and 6.6 s with the longer wait, for 3.0, 2.5 and 2.5.
+So the wait is that long only until the copies are confirmed, and at most 1 s from then on. Until then a slow server on a fast network still costs more than it did.
 
-## Measurements
+**Prediction.** The slowest servers that no backup had starved took 3.2 to 4.2 s for their slabs, so `coupled` should take 3.5 to 4.5 s on those machines. The aim is 2.
 
-`ripplecast-faults delays`, as [the promises](../crates/faults/README.md#time-lost-to-a-fault) describe it. The slowest call
-in seconds, and in brackets that of the round before, without the fault. Before is `f402fd4`, with its own
-client and with the relays at `opt-level` 1. Now is `d7b1fe5`, with 5 seeds instead of 2 for the three cuts,
-since in a quiet minute the runs had ended before the fault came. The load average was 90 to 160 on 32 cores.
+## What is left is the slowest machine
 
-| Fault, and whom it hits | Large run, before | now | Small run, before | now | `why`, before | now |
-|---|---|---|---|---|---|---|
-| Paused, worker | 5.9 (2.3) | 4.4 (3.9) | 4.4 (0.2) | 1.3 (0.5) | 4.8 (0.4) | 1.8 (1.0) |
-| Paused, run's leader | 6.1 (4.9) | 4.3 (3.4) | 4.3 (0.4) | 1.2 (0.4) | 5.2 (0.7) | 1.6 (1.0) |
-| Paused, Raft leader | 6.5 (4.6) | 4.2 (1.6) | 4.4 (0.5) | 1.2 (0.3) | 5.0 (0.6) | 1.3 (0.5) |
-| Slow link, worker | 14.0 (5.3) | 2.9 (1.9) | 1.4 (0.5) | 1.2 (0.2) | 12.7 (0.9) | 1.0 (0.7) |
-| Slow link, run's leader | 14.2 (6.4) | 4.1 (1.5) | 1.2 (0.5) | 1.0 (0.1) | 13.2 (0.7) | 1.4 (0.5) |
-| Slow link, Raft leader | 13.3 (4.1) | 3.9 (1.8) | 2.4 (0.4) | 2.2 (0.2) | 12.3 (0.6) | 1.5 (0.7) |
-| One-way cut, worker | 9.4 (7.7) | 3.7 (2.7) | 8.4 (0.6) | 0.6 (0.2) | 8.2 (0.7) | 0.8 (0.5) |
-| One-way cut, run's leader | 9.4 (3.5) | 3.1 (1.6) | 8.1 (0.4) | 0.6 (0.1) | 8.2 (0.5) | 0.9 (0.4) |
-| One-way cut, Raft leader | 9.5 (4.5) | 3.8 (3.2) | 8.6 (0.4) | 1.8 (0.3) | 8.2 (0.6) | 1.2 (0.7) |
-| Cut between two, worker | 4.1 (5.7) | 4.6 (4.0) | 3.4 (0.4) | 1.0 (0.3) | 4.2 (0.7) | 1.3 (0.8) |
-| Cut between two, run's leader | 3.7 (4.2) | 3.6 (2.9) | 4.4 (0.4) | 1.0 (0.2) | 24.4 (0.5) | 1.5 (0.8) |
-| Cut between two, Raft leader | 7.0 (4.0) | 2.3 (2.3) | 8.2 (0.4) | 1.1 (0.2) | 8.2 (0.7) | 1.2 (0.6) |
-| Cut off, worker | 9.1 (1.9) | 4.8 (3.0) | 8.2 (0.2) | 1.4 (0.2) | 8.3 (0.4) | 0.9 (0.5) |
-| Cut off, run's leader | 9.5 (4.5) | 4.5 (2.7) | 8.6 (0.5) | 0.7 (0.3) | 8.3 (0.9) | 0.9 (0.5) |
-| Cut off, Raft leader | 9.2 (4.9) | 3.9 (2.1) | 8.9 (0.4) | 1.4 (0.2) | 8.2 (0.6) | 1.5 (0.6) |
-| Slow disk, worker | 10.6 (4.1) | 3.4 (1.1) | 0.6 (0.5) | 0.6 (0.1) | 7.8 (0.5) | 0.9 (0.6) |
-| Slow disk, run's leader | 10.0 (2.8) | 3.2 (1.0) | 0.7 (0.2) | 0.6 (0.1) | 7.8 (0.6) | 0.9 (0.4) |
-| Slow disk, Raft leader | 11.1 (1.4) | 4.3 (1.5) | 2.3 (0.2) | 2.1 (0.2) | 7.6 (0.4) | 0.9 (0.7) |
-| Destroyed, worker | 5.2 (1.6) | 2.8 (1.5) | 4.5 (0.2) | 1.1 (0.2) | 4.3 (0.4) | 1.4 (0.6) |
-| Destroyed, run's leader | 6.6 (2.8) | 3.2 (2.0) | 2.2 (0.3) | 1.8 (0.2) | 4.8 (0.7) | 1.6 (0.6) |
-| Destroyed, Raft leader | 7.0 (5.5) | 2.6 (2.2) | 4.5 (0.6) | 1.2 (0.2) | 3.0 (0.9) | 1.9 (0.7) |
+Seconds until a server's first task had ended, in four runs of `coupled` on the 300. The last hundredth includes those that backups starved.
 
-Two earlier passes scattered more. In rounds where a large run took 4 to 20 s without a fault, the fault
-seemed to cost it from -4 to 8 s, and `why` up to 2.6 s. A small run lost up to 2.6 s to a Raft leader's slow link.
-No pass was made on a quiet machine, so it is not known how much of the large runs' misses is noise.
+| | 10% | Half | 90% | 97% | 99% |
+|---|---|---|---|---|---|
+| Jitter everywhere | 0.74 | 0.93 | 1.36 | 1.79 | 3.47 |
+| Slower compute | 0.59 | 0.78 | 1.18 | 1.57 | 3.12 |
+| Jitter on one node | 0.51 | 0.67 | 1.04 | 1.45 | 2.37 |
+| Periodic jitter on one node, which unpacks | 2.09 | 2.75 | 3.75 | 4.51 | 6.63 |
 
-**In virtual time,** with 10,000 seeds for each of three tests on 3 to 1,000 servers, one fault cost at
-most 1.15 s beyond a run that never had that server. The model has no Raft, no tiles and no failure of the
-run's leader.
+A few machines were four times as slow as the median, with a third of their core stolen. They were mostly the same from run to run. Where cuts are few, nobody else has their windows whole.
 
-**Handing over the Raft lead** to a voter that commits four times as quickly is in
-[a patch](paths/control-handover.patch). In three rounds each, the slowest small run took 1.1 to 1.3 s with the
-leader's link slow, instead of 2.2 to 2.8 s, and 1.4 to 1.7 s with its disk slow, instead of 2.0 to 2.1 s. It handed
-over once for each fault, and never otherwise. It is not in the product because a leader whose handover fails
-serves nobody, and the control plane's simulation slows only all disks at once, so it would not try that.
+| Option | Outcome |
+|---|---|
+| A second holder of each whole row, in place of a wide crew's cells | Not built, and the next step. A backup would end at three times the median. It helps only once the copies are made, and groups that split the ranks would fetch each window from one server |
+| Rows in proportion to each server's speed | Not built. Weights from one run would have brought the next one's 97% from 1.57 s to 1.14. But a build must choose before any run, and its slowest servers take only a sixth more CPU time |
+| The engine's pass overlaps the sweeps | Not built. The slowest server must still unpack, sweep and simulate, so it would save only the few sweeps after its own |
+| `split` by the engine in turn, with no unpacking | Not built. Six slabs lie between two cuts, and by calculation it is no faster |
+| A sweep makes a batch's first draws side by side, and draws again in a second loop | Built and dropped. By its profile a sweep under random jitter everywhere took a sixth less. The engine shares that code, and seemed a tenth slower |
+| Sweep only the ranks near a noisy node | Not built. A shard is two rows of the grid, so a fifth of them would run. With 300 hand-overs that is over 8 s, by calculation |
+| Four guesses for each slab under repeating noise | Not built. The chain keeps one trial a slab, and `hotspot` would still sweep each ten times |
 
-## Wrong guesses
+So `split` and periodic jitter gain only the tail. A hand-over of `coupled` under periodic jitter took 0.2 to 0.3 s on those machines, and its chain lasted until 13.6 s.
 
-- Counting how many servers look bad was thought to be enough against load. With one group and round trips
-  of up to 1.5 s, seed 178 blamed one server after another and failed 13 tasks in 2 slots. Failures now count too.
-- Four slow reads in a row were taken for a slow disk. Under random faults that failed 33 tasks on disks in
-  memory, probably because one pause holds up all reads under way. Reads that overlap now count once; the
-  count was not taken again.
-- The benchmark first asked `why` about steps with no stall in a long trace. That is over 1 s of CPU time,
-  and on the test machine took 3 to 15 s without any fault.
-- The test of 300 servers failed about one time in ten, before these changes too, with a destroyed server still
-  listed as needed. By the logs of good runs, the leader's count of copies could come just before repair, and then
-  back off until the leader was gone. It now counts once more first, and 9 runs of 9 passed.
+**A wrong guess:** that summaries and late copies slowed the last servers. Their shares ended as the run began, and the copies were a few calls a second.

@@ -269,6 +269,26 @@ mod tests {
     }
 
     #[test]
+    fn servers_that_share_all_rows_are_in_teams_by_those_that_they_hold_whole() {
+        let row = |whole: u32| {
+            let cell = |shard: u32| {
+                let mut holders = Vec::from([shard, whole].map(|it| ServerId(it.into())));
+                holders.dedup();
+                Cell { shards: shard..shard + 1, holders }
+            };
+            Row { windows: whole..whole + 1, cells: (0..4).map(cell).collect() }
+        };
+        let mut placement = Placement { rows: (0..6).map(row).collect() };
+        assert_eq!(placement.teams(2).len(), 1);
+        let team = |first: u32| {
+            (first..first + 2, [first, first + 1].map(|it| ServerId(it.into())).into())
+        };
+        assert_eq!(placement.of_whole_rows().unwrap().teams(2), [0, 2, 4].map(team));
+        placement.rows[5].cells[2].holders.pop();
+        assert_eq!(placement.of_whole_rows(), None);
+    }
+
+    #[test]
     fn cuts_that_are_few_or_all_in_one_half_leave_the_ranks_to_be_split() {
         assert_eq!(placed(800, &[200, 400, 600], 8), None);
         assert_eq!(placed(800, &Vec::from_iter(1..400), 8), None);

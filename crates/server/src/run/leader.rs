@@ -22,7 +22,7 @@ use super::rounds::{Chain, Trial};
 use super::speeds::Speeds;
 use super::work::Work;
 use crate::Server;
-use crate::build::{Graph, Placement};
+use crate::build::{CREW_SERVERS, Graph, Placement};
 use crate::memory::room_bytes;
 use crate::query::copies;
 
@@ -145,13 +145,22 @@ impl Leader<'_> {
     }
 
     /// Finds out which second holders of some windows have their copies, if the build left those for later.
-    pub async fn confirm_copies(&self, windows: &Range<u32>) {
-        if self.graph.has_late_copies() {
-            let rows = self.placement.rows_in(windows).iter();
-            let seconds = rows.flat_map(|row| row.whole_holders().into_iter().skip(1)).collect();
-            let copied = copies::confirmed(self.server, self.graph, seconds).await;
-            self.shared.lock().copied.extend(copied);
+    /// Says whether all have. Of the many that may share a row's cells, a few stand for all.
+    pub async fn confirm_copies(&self, windows: &Range<u32>) -> bool {
+        if !self.graph.has_late_copies() {
+            return true;
         }
+        let rows = self.placement.rows_in(windows).iter();
+        let seconds = rows.flat_map(|row| row.whole_holders().into_iter().skip(1));
+        let crew = self.graph.placement.rows_in(windows).iter().take(1).flat_map(|row| {
+            let whole = row.whole_holders();
+            row.servers().filter(move |id| !whole.contains(id)).take(CREW_SERVERS)
+        });
+        let asked = BTreeSet::from_iter(seconds.chain(crew));
+        let copied = copies::confirmed(self.server, self.graph, asked.clone()).await;
+        let has_all = copied == asked;
+        self.shared.lock().copied.extend(copied);
+        has_all
     }
 
     /// The servers that should work now.

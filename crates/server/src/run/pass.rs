@@ -37,10 +37,6 @@ const TICK: Duration = Duration::from_millis(50);
 /// Windows that fail again after this many failures may have nowhere to be saved.
 const DOUBT_AFTER: u32 = 3;
 
-/// What fetching a program costs its two servers, and the longest that a task waits for a holder on that account.
-const MOVING_NS_AN_EVENT: u64 = 40;
-const MOST_MOVE_COST: Duration = Duration::from_secs(6);
-
 /// With this many events for each rank, a task's totals cost little beside it.
 const TOTALS_RANK_EVENTS: u64 = 4096;
 
@@ -103,6 +99,8 @@ struct Pass<'a> {
     tasks: Dispatcher<'static, Sent, Result<Report, Failure>>,
     workers: Workers,
     groups: Vec<GroupPlan>,
+    /// Whether tiles can be had from others than the servers that run them.
+    has_copies: bool,
     /// Whether the groups were planned with all that is known of speeds.
     knows_speeds: bool,
     /// By first window.
@@ -117,7 +115,7 @@ impl<'a> Pass<'a> {
     ) -> Result<Self, ApiError> {
         let Work { pass, windows, done, recorded, .. } = work;
         let shape = Shape::of(model, leader.spec, work, !recorded.is_empty());
-        leader.confirm_copies(windows).await;
+        let has_copies = leader.confirm_copies(windows).await;
         let workers = leader.workers(&shape)?;
         let groups = leader.planning(model, &shape, &workers, |planner| planner.groups())?;
         let mut unwanted = vec![0..windows.start, windows.end..shape.windows.len() as u32];
@@ -145,6 +143,7 @@ impl<'a> Pass<'a> {
             tasks: Dispatcher::new(scheduler),
             workers,
             groups,
+            has_copies,
             knows_speeds: true,
             done,
         })
@@ -259,15 +258,12 @@ impl<'a> Pass<'a> {
         Ok(())
     }
 
-    /// Sending a task's tiles to a server that lacks them costs both of them many times what the task does.
     fn set_patience(&mut self) {
-        // Spare slots make no task smaller.
-        let busy = self.groups.iter().map(|group| group.slots.min(group.cores as usize));
-        let events = self.shape.events_in_scope / busy.sum::<usize>().max(1) as u64;
-        let is_costly = !self.shape.outweighs_fetching() && self.work.recorded.is_empty();
-        let cost = Duration::from_nanos(if is_costly { events * MOVING_NS_AN_EVENT } else { 0 });
         self.tasks.scheduler.handle_company(self.leader.runs() as u32 - 1);
-        self.tasks.scheduler.handle_least_cost_of_moves(cost.min(MOST_MOVE_COST));
+        if self.work.recorded.is_empty() {
+            let cost = self.shape.move_cost(&self.groups, self.has_copies);
+            self.tasks.scheduler.handle_least_cost_of_moves(cost);
+        }
     }
 
     fn replan(&mut self) -> Result<(), ApiError> {

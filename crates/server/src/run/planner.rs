@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use ripplecast_api::ApiError;
 use ripplecast_control::{Catalogue, Member};
@@ -61,6 +62,12 @@ const PACED_TASKS: u64 = 16;
 const RANGE_VARIANTS: u64 = 3;
 /// A trial's first windows may be simulated twice, so it has at least this part of the usual task.
 const TRIAL_PART: u64 = 3;
+/// What fetching a program takes between machines of one core.
+const MOVING_NS_AN_EVENT: u64 = 40;
+/// The longest that a task waits for its holder on that account. Trying a move holds nobody up if others
+/// have copies, and may pay on a faster network. Without any, it takes the core of the holder that is late.
+const MOST_MOVE_COST: Duration = Duration::from_secs(1);
+const MOST_UNCOPIED_MOVE_COST: Duration = Duration::from_secs(6);
 
 /// Roughly the memory of the largest window while it is open, in one variant.
 pub(super) fn window_bytes(plan: &GraphPlan, by_timestamp: bool) -> u64 {
@@ -190,6 +197,15 @@ impl Shape {
     /// Whether simulating a window takes far longer than sending its tiles to another server.
     pub fn outweighs_fetching(&self) -> bool {
         self.by_timestamp || self.variants > RANGE_VARIANTS
+    }
+
+    /// How much longer a task takes on a server that lacks its tiles.
+    pub fn move_cost(&self, groups: &[GroupPlan], has_copies: bool) -> Duration {
+        // Spare slots make no task smaller.
+        let busy: usize = groups.iter().map(|group| group.slots.min(group.cores as usize)).sum();
+        let events = if self.outweighs_fetching() { 0 } else { self.events_in_scope };
+        let most = if has_copies { MOST_MOVE_COST } else { MOST_UNCOPIED_MOVE_COST };
+        Duration::from_nanos(events / busy.max(1) as u64 * MOVING_NS_AN_EVENT).min(most)
     }
 
     /// Whoever chooses partitions or a protocol wants to see them work.
@@ -577,5 +593,72 @@ impl Planner<'_> {
         };
         let least = members.iter().map(budget).min().unwrap_or(0);
         (least * members.len() as u64 / self.shape.window_bytes.max(1)).max(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ripplecast_synth::Pattern;
+
+    use super::*;
+    use crate::build::Cell;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn tasks_are_kept_from_servers_that_lack_their_tiles() {
+        let folder = tempfile::tempdir().unwrap();
+        let ocean = ripplecast_synth::Spec::new(Pattern::Ocean, 64, 1500, 9);
+        let (server, trace) = crate::testing::server_with(folder.path(), &ocean).await;
+        let (catalogue, graph) =
+            (server.control.catalogue(), crate::build::graph(&server, trace.id).await.unwrap());
+        let spec = Spec::of(&catalogue.run(trace.recorded_run.unwrap()).unwrap()).unwrap();
+        let model = &spec.passes(&(&graph.plan).into()).unwrap()[0];
+        let windows = graph.plan.windows.len() as u32;
+        let halves = [0..windows / 2, windows / 2..windows];
+        let ids = [1, 2].map(ServerId);
+        let members = ids.map(|id| {
+            let mut member = Member::clone(&catalogue.members[&server.id]);
+            (member.profile.id, member.profile.cores) = (id, 1);
+            member
+        });
+        let rows = [0, 1].map(|at| Row {
+            windows: halves[at].clone(),
+            cells: vec![Cell { shards: 0..1, holders: vec![ids[at], ids[1 - at]] }],
+        });
+        let work = Work { windows: 0..windows, ..Work::default() };
+        let shape = Shape::of(model, &spec, &work, false);
+        let planned = |has_late_copies, copied: &[ServerId], plan: fn(&Planner) -> Vec<_>| {
+            plan(&Planner {
+                model,
+                shape: &shape,
+                rows: &rows,
+                has_late_copies,
+                copied: &copied.iter().copied().collect(),
+                speeds: &Speeds::default(),
+                workers: &members.each_ref(),
+                apart: &[],
+                runs: 1,
+                passes: 1,
+            })
+        };
+        let plans: [fn(&Planner) -> Vec<GroupPlan>; 3] =
+            [|it| it.by_rows(), |it| it.lone_servers(), |it| it.singles()];
+        for plan in plans {
+            let copies = |is_late, copied: &[ServerId]| {
+                let groups = planned(is_late, copied, plan);
+                assert!(groups.iter().map(|own| &own.home).eq(&halves));
+                Vec::from_iter(groups.iter().map(|own| own.copies.len()))
+            };
+            assert_eq!(copies(true, &[]), [0, 0]);
+            assert_eq!(copies(true, &ids[1..]), [0, 1]);
+            assert_eq!(copies(false, &[]), [1, 1]);
+
+            // However many slots a core has, it has half of the events.
+            let (groups, mut large) =
+                (planned(true, &[], plan), Shape::of(model, &spec, &work, false));
+            large.events_in_scope = 200_000_000;
+            let costs = [false, true].map(|has_copies| large.move_cost(&groups, has_copies));
+            assert_eq!(costs, [4, 1].map(Duration::from_secs));
+        }
+        server.stop().await;
     }
 }

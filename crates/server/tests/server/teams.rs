@@ -1,5 +1,6 @@
 //! Runs that are led through teams give what one partition gives, whoever stops on the way.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use futures::future::join_all;
@@ -27,15 +28,21 @@ pub async fn published(server: &Server, id: RunId) -> RunSummary {
     run::summary(&run).unwrap_or_else(|| panic!("{:?}", run.error))
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn teams_give_the_digest_and_totals_of_one_partition_even_if_one_of_them_stops() {
-    let (folder, mut servers) = (tempfile::tempdir().unwrap(), Vec::<Arc<Server>>::new());
+async fn six_in_pairs(folder: &Path) -> Vec<Arc<Server>> {
+    let mut servers = Vec::<Arc<Server>>::new();
     for index in 0..6 {
-        let config = member(folder.path(), index, servers.first().map(|first| &**first));
+        let config = member(folder, index, servers.first().map(|first| &**first));
         servers.push(start(Config { threads: 1, team_size: 2, ..config }).await);
     }
+    servers[0].control.until(|catalogue| (catalogue.voters.len() == 5).then_some(())).await;
+    servers
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn teams_give_the_digest_and_totals_of_one_partition_even_if_one_of_them_stops() {
+    let folder = tempfile::tempdir().unwrap();
+    let servers = six_in_pairs(folder.path()).await;
     let asker = servers[0].clone();
-    asker.control.until(|catalogue| (catalogue.voters.len() == 5).then_some(())).await;
     upload(&asker, &Spec::new(Pattern::Ocean, 64, 1500, 9).in_memory());
     let graph = build::graph(&asker, ended(&asker).await.id).await.unwrap();
     assert!(graph.placement.rows.len() >= 6);
@@ -84,4 +91,34 @@ async fn teams_give_the_digest_and_totals_of_one_partition_even_if_one_of_them_s
     // Another spelling has a survey of its own.
     assert_eq!(changed("50.0%").await, overlapped);
     join_all(left.iter().map(|server| server.stop())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn teams_make_the_trials_of_a_trace_without_cuts_even_if_a_server_stops() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut servers = six_in_pairs(folder.path()).await;
+    let asker = servers[0].clone();
+    upload(&asker, &Spec::new(Pattern::Coupled, 1024, 240, 9).in_memory());
+    let graph = build::graph(&asker, ended(&asker).await.id).await.unwrap();
+    assert!(graph.placement.rows.iter().all(|row| row.cells.len() > 1));
+
+    let scenarios = [r#"{"jitter": ["share=2%"]}"#, r#"{"jitter": ["share=2%,pattern=periodic"]}"#]
+        .map(|text| serde_json::from_str::<Scenario>(text).unwrap());
+    let run = async |scenario, partitions| {
+        published(&asker, submit(&asker, scenario, partitions).await).await
+    };
+    let mut digests = Vec::new();
+    for scenario in &scenarios {
+        let (alone, spread) = (run(scenario, Some(1)).await, run(scenario, None).await);
+        assert_eq!(spread.digest, alone.digest);
+        assert!(spread.servers >= 3 && spread.data_messages == 0, "{spread:?}");
+        digests.push(alone.digest);
+    }
+    let hit =
+        [submit(&asker, &scenarios[0], None).await, submit(&asker, &scenarios[1], None).await];
+    servers.pop().unwrap().stop().await;
+    for (run, digest) in hit.into_iter().zip(digests) {
+        assert_eq!(published(&asker, run).await.digest, digest);
+    }
+    join_all(servers.iter().map(|server| server.stop())).await;
 }
