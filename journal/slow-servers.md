@@ -15,8 +15,9 @@ A task was meant to wait for as long as a move costs. But that was reckoned at 2
 
 Both traces were on four local one-thread servers, so each had its share of the hour. The machine had three or four threads for each core. Digests were the same, and one of `coupled` was checked against `--protocol ordered`.
 
-**What it cost.** On loopback a move is nearly free, and that `coupled` had its copies. Its runs took 5.0, 6.9 and 6.6 s with the longer wait, for 3.0, 2.5 and 2.5.
-So the wait is that long only until the copies are confirmed, and at most 1 s from then on. Until then a slow server on a fast network still costs more than it did.
+**What it cost.** On loopback a move is nearly free, so those runs of `coupled` took 5.0, 6.9 and 6.6 s with the longer wait, for 3.0, 2.5 and 2.5.
+So the wait is that long only until the copies are confirmed, and at most 1 s from then on. With copies they then took 3.4, 2.0 and 2.1 s.
+Before the copies they took 3.8 to 4.3, so a slow server on a fast network still costs more than it did. The machine's load differed between these sets.
 
 **Prediction.** The slowest servers that no backup had starved took 3.2 to 4.2 s for their slabs, so `coupled` should take 3.5 to 4.5 s on those machines. The aim is 2.
 
