@@ -16,22 +16,23 @@ executor of the judge's own runs it with and without faults, so their true cost 
 more work, all ranks slowing together, a slower network and slow writes, down to 2% of a step. There are also ensembles, models that step apart, travelling loads,
 early faults, slow servers and clocks that jump. For `stalls` and `why`, each job with two models or with servers is also killed in the last third of its run.
 
-Nothing had been adjusted to these programs, from seed 145000400 on, at commit `402f2615`. [The journal](bugs/fresh-programs-are-misread.md) lists the misses, and has a larger sample of an earlier commit.
+Nothing had been adjusted to seeds 148000000..148001349 and 148003000..148003549. A busy machine allowed no more. The first 600 ran before the last two changes, to the upper end of a slowdown's range and to `exclude`. [The journal](bugs/fresh-programs-are-misread.md) lists the misses, and has a larger sample of an earlier commit.
 
-| `diagnose`, on 400 programs with up to three faults | Count | Aim |
+| `diagnose`, on 1,900 programs with up to three faults | Count | Aim |
 |---|---|---|
-| Faults that cost over 2%, with every culprit in a finding | 421 of 421 | All |
-| Gains without a range that are within 10% of really making the change | 366 of 366 | 98% |
-| Ranges that hold the real gain | 86 of 86 | 98% |
-| The five steps that lost most, judged alone, with 70% of that cost stated | 267 of 268 | All |
-| Programs with an invented finding, a rejected claim or an understated loss | 0 | None |
+| Faults that cost over 2%, with every culprit in a finding | 2,048 of 2,048 | All |
+| Gains without a range that are within 10% of really making the change | 1,750 of 1,750 | 98% |
+| Ranges that hold the real gain | 409 of 412 | 98% |
+| The five steps that lost most, judged alone, with 70% of that cost stated | 1,262 of 1,265 | All |
+| Programs with an invented finding, a rejected claim or an understated loss | 3 | None |
 
-| `stalls` and `why`, on 500 programs with up to one fault | Count | Aim |
+| `stalls` and `why`, on 1,900 programs with up to one fault | Count | Aim |
 |---|---|---|
-| Right | 491 | |
+| Right | 1,873 | |
 | They name a rank that has no fault of its own | 0 | None |
 | A step that lost time is healthy, or no stall is listed | 1 | None |
-| They name no origin where there is one, or are undecided | 8 | Under 1% |
+| They name no origin where there is one, or are undecided | 26 | Under 1% |
+| Programs with a rejected claim | 1 | None |
 
 `stalls` and `why` are also asked about each trace with one disguise, such as no step marks, no regions or wrong clocks, and the worse answer counts.
 An answer counts as undecided if it names the culprits only in another step group, or gives their loss as a `doubt`. Each command takes a few CPU seconds a seed, and prints every miss:

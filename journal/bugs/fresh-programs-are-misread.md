@@ -83,7 +83,17 @@ An earlier build had run 145000000..145000399. It gave 145000063's slow rank as 
 
 ## What is open
 
-The latest fresh sample is in [Accuracy](../accuracy-of-0.7.0.md#random-programs).
+[The latest sample](../accuracy-of-0.7.0.md#random-programs) has 1,900 programs. Three had a false statement, which is about 8 in 5,000 for an aim of 3. No fault was missed or invented, and no wrong rank was named.
+Each of these misses shows without the changes above too. None was traced.
+
+| Mark | Seeds, less 148000000 |
+|---|---|
+| The checker rejects the flags of a heavy role, which take 11% too little | 125 |
+| It rejects the reference of pauses between polls, and `why` calls a step healthy that `stalls` lists for 80 us | 224 |
+| Without step marks, `stalls` lists nothing, and has the stall only in its note on slight steps | 1221 |
+| A range misses, for a slower network or in a job that polls | 329, 715, 785 |
+| A server's slow writes are left out of `lost_ns`, of the run or of five steps. In 179 and 3401 the answer gives them with both readings | 179, 1307, 1324, 3401 |
+| An early slow network in a pipeline is understated | 3289 |
 
 Of the seeds of 0.6.0, these missed before the changes above, which do not concern them. They were not traced.
 
