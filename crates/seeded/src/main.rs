@@ -25,6 +25,7 @@ mod promises;
 mod restarts;
 mod scale;
 mod snapshots;
+mod surveys;
 mod upgrades;
 mod voters;
 mod zones;
@@ -56,7 +57,7 @@ struct Cli {
     /// One seed, or a range such as 0..200
     #[arg(value_parser = seeds)]
     seeds: Range<u64>,
-    /// [default: 3 to 66 by the seed for the promises, 5 for delays, export, restarts and losses, and otherwise 70]
+    /// [default: 3 to 66 by the seed for the promises, 5 for delays, export, restarts and losses, 6 for surveys, and otherwise 70]
     #[arg(long, value_parser = clap::value_parser!(u16).range(3..=2000))]
     servers: Option<u16>,
     /// How many seeds run side by side [default: one for each core]
@@ -98,6 +99,8 @@ enum Check {
     Proxy,
     /// A run in partitions ends, although all servers are killed twice as often as it lasts
     Restarts,
+    /// A changed graph's run is the same whichever server fails during its survey
+    Surveys,
     /// A cluster more than triples under load, quietly, and a server has under 100 peers
     Growth,
     /// Many servers join five whose cores are slow, with no election and no pause over 2 s
@@ -287,6 +290,7 @@ impl Cli {
             Check::Restarts => {
                 restarts::run(delays::settings(&mut rng, servers), &history, seed, rng)?
             }
+            Check::Surveys => surveys::run(surveys::settings(servers), &history, seed, rng)?,
             Check::Growth => scale::growth(scale::settings(servers), &history, rng)?,
             Check::Losses => scale::losses(scale::settings(servers.or(Some(5))), &history, rng)?,
             Check::Histories => {

@@ -53,6 +53,11 @@ fn expiry_through_faults_keeps_summaries_and_what_is_pinned() {
 }
 
 #[test]
+fn a_changed_graph_is_the_same_whichever_server_fails_during_its_survey() {
+    run(&["surveys", "0..8"]);
+}
+
+#[test]
 fn one_lasting_fault_costs_at_most_two_seconds() {
     // Each kind of work meets each fault, aimed at anyone, the Raft leader and a job's leader.
     run(&["delays", "0..81"]);
