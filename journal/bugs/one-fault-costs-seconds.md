@@ -85,6 +85,24 @@ With each round's trials saved, 1 of 26 seeds of runs lost over 2 s on ten serve
 [One chain of trials](../finding-starts.md#one-chain) closed that. The run takes one pass where it took two, saves each trial as it ends, and goes the same way on any number of cores, so a new leader goes on from what was saved.
 54 seeds each on 8 and 10 servers and 27 on 30 lost at most 1.54, 1.43 and 1.45 s. That job has cuts and small states. A swept run must unpack its slabs again under a new leader, which was not timed.
 
+## Right after a large build
+
+Until a lull has made the copies, one server has each tile. A second reader (a model) hit one of four local one-thread servers just after the build of `ocean`, 1,024 ranks and 5,000 steps, and ran `--slow-comm by=20%` twice.
+A calm run takes 0.2 to 0.8 s. These are seconds in three alternating rounds, at a load of 8 to 25 on 32 cores. All digests were the same.
+
+| The server is | `c611380e`, first run | Second | With `41777548`, first run | Second |
+|---|---|---|---|---|
+| Killed | 6.2, 4.9, 5.4 | 0.4, 0.4, 0.3 | 6.2, 6.5, 5.5 | 0.3, 0.3, 0.3 |
+| Paused | 8.7, 5.6, 8.1 | 0.3, 0.3, 1.4 | 7.8, 6.6, 7.0 | 0.4, 0.3, 0.4 |
+| Stopped for 95 ms in every 100 | 0.9, 1.5, 0.9 | 0.4, 0.9, 0.4 | 5.0, 6.0, 5.2 | 4.2, 4.8, 4.1 |
+
+The last row is the price of [keeping tasks with their tiles](../slow-servers.md). Runs no longer copy tiles by the way, so each pays it again. That change was kept, since on real links the moves made runs slower.
+
+## Surveys
+
+On eight one-thread servers in teams of two, each server in turn was killed or paused during surveys of all four kinds of changed graph, at a load of up to 100. In 64 runs, of which 61 were hit before their survey had ended, digests and ranges were those of one process.
+The longest took 3.2 s with a kill, and 5.5 s with a pause. In `ripplecast-seeded surveys 0..16` a kill costs at most 2.4 virtual seconds, and a pause 4.2. That check holds the results and not the times.
+
 ## What stays open
 
 | Fault | Costs | Why | Expected failure |
@@ -93,6 +111,8 @@ With each round's trials saved, 1 of 26 seeds of runs lost over 2 s on ten serve
 | A builder or a build's leader fails | 3.1 s for a one-way cut on real processes, and up to 4.9 s in `large-delays` | Its task is done again whole, after a second of silence | `one-fault-costs-seconds.build` |
 | A zone is lost | In `zones 0..12`, an import with two runs and two questions lost up to 8.4 virtual seconds | In the two worst, the upload took 8 s for two silent servers, which is mended. Since then `zones 0..3` lost about 5.5 s, for reasons that were not looked into | None |
 | A builder has a slow link, among over 48 servers | Perhaps still 22 s | The rule above needs a prompt ping, which a large build's busy links do not give. Not tried | None |
+| A tile's only holder dies or is paused, right after a large build | 5 to 9 s | The others build its tiles again | None |
+| That holder is very slow | 4 to 6 s in each run, until the copies are made | A task waits up to 6 s before it goes to a server that lacks its tiles, however fast the network is | None |
 | A large run's leader has a slow link | 3.7 s in one round | Probably since every task's results go to it, and nothing replaces a leader that answers | None |
 
-**Expected failure.** `one-fault-costs-seconds.export` and `.build`. Slow links and zones have none.
+**Expected failure.** `one-fault-costs-seconds.export` and `.build`. Slow links, zones and only holders have none.
