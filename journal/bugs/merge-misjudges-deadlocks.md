@@ -1,4 +1,4 @@
-# `--merge` misjudged deadlocks
+# `--merge` misjudges deadlocks (open)
 
 **Found by** the model that wrote `--merge`, and by the judge.
 
@@ -41,6 +41,26 @@ A generator of programs that post in any order (`ripplecast-judge merges`) then 
 A real job counts as deadlocked if it has not ended in 10 s. Seeds 0..199, and 1000 under Open MPI, guided the fix.
 
 **Limits.** A request is followed until two more exchanges have been made, or for a step if its call is not selected. The sends of one `MPI_Startall` all end with the first.
+
+**Reopened again** by another reader (a model), with seven programs on three ranks under Open MPI. Each was recorded with messages of up to 200 bytes, and then really run with 32 of them merged.
+
+| Program | Really | `--merge` on the recording |
+|---|---|---|
+| A ring of `MPI_Send` and `MPI_Recv` | Deadlocks | **A gain, with no note** |
+| Two `MPI_Send` to one peer, which receives the second first | Deadlocks | **The same** |
+| That, with a second message of one byte | Deadlocks | **The same** |
+| That, with a first message of one byte | Runs | A gain |
+| An `MPI_Startall` of two sends. The second is waited for, and received, after a barrier | Runs | **Refused as a deadlock** |
+| That, with two `MPI_Start` | Runs | A gain |
+| That `MPI_Startall`, with both waits before the barrier | Deadlocks | Refused |
+
+- **Without marks, the recorder calls the time between two calls in `halo` `before halo`.** That is not a selected region, so 30 ns of it part each blocking call from the next, and `every` counts calls.
+  With that region renamed in an export, all of the first four are judged rightly. The judge's programs mark their regions.
+  Joining over every `before halo` would also join over the step's work, which has that name too, and an edit does not see lengths.
+- **A reply names a send by its call,** so the sends of one `MPI_Startall` share a stand-in. Each needs its own.
+- One table was also refused falsely with two `MPI_Isend`, when the wait after the barrier lasted as long as the receive. That was not traced. Requests that stay open over more than two groups were not tried.
+
+**Expected failures.** `merge-misjudges-deadlocks.recorded.py` and `merge-misjudges-deadlocks.startall.py` in `tests/known_issues/explanations`.
 
 **The refusal of the judge's program 8143 was right.** Rank 3 makes seven exchanges a step, and rank 0 six, so their groups of three fall apart. The judge had counted a seventh for rank 0: a wait for no requests, which makes no call. It now counts only exchanges that have calls.
 
