@@ -17,6 +17,9 @@
 
 The file is made only after this release has joined the catalogue, since an earlier one would not look there. A server with peers does not use it.
 
+A second reader (a model) removed the file while it held the log. The home then went on in silence from the stale usual file: a deleted trace was back, and a pin was gone.
+An empty `raft.behind` now marks that time, and a start that finds the mark and no log in place is refused. Removing the stale file would also have shown the loss, but left nothing to go on from.
+
 **Measured.** On a tmpfs and on ext4, with the reserve gone and a program that writes without pause, the build before ran 0 of 30 commands (tmpfs only). This one ran all 30, and then three deletes and a question.
 
 **Attempts.** [Smaller pieces, and slicing again for each block](full-disk-fails-work.md). The first gave five times as long, and the second was dropped.

@@ -6,11 +6,13 @@
 
 use std::io;
 
-use ripplecast_store::disk::Disk;
+use ripplecast_store::disk::{Disk, is_full};
 
 use crate::records;
 
 const FILE: &str = "raft.in-place";
+/// An empty file that says that the usual one is out of date, so that the loss of this one shows.
+const MARK: &str = "raft.behind";
 /// For the entries between two snapshots, and what the catalogue remembers of them.
 const SLACK_BYTES: u64 = 384 << 10;
 const STEP_BYTES: u64 = 128 << 10;
@@ -23,15 +25,33 @@ pub(super) struct InPlace {
     /// The number of the next write.
     next: u32,
     may_hold_log: bool,
+    is_marked: bool,
     /// Whether what was read at the start is known to be on the device.
     is_synced: bool,
     /// So that a size which the disk refuses is tried once.
     tried_bytes: u64,
 }
 
+fn is_marked(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(disk.list()?.iter().any(|it| it == MARK))
+}
+
 impl InPlace {
     /// With the log's one record, if it is here.
     pub fn open(disk: &dyn Disk) -> io::Result<(Self, Option<Vec<u8>>)> {
+        let (own, record) = Self::read(disk)?;
+        let is_marked = is_marked(disk)?;
+        if is_marked && record.is_none() {
+            let cause = format!(
+                "control/{FILE} is missing or damaged, and held the changes made while the disk \
+                 was full (to go on without those, remove control/{MARK})"
+            );
+            return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
+        }
+        Ok((Self { is_marked, ..own }, record))
+    }
+
+    fn read(disk: &dyn Disk) -> io::Result<(Self, Option<Vec<u8>>)> {
         let file = match disk.open(FILE) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Default::default()),
             file => file?,
@@ -63,12 +83,25 @@ impl InPlace {
         self.may_hold_log = true;
         self.offsets(self.next).into_iter().try_for_each(|at| disk.overwrite(FILE, at, &bytes))?;
         self.next += 1;
+        if !self.is_marked {
+            match records::create_anew(disk, MARK).and_then(|_| disk.sync_names()) {
+                // The log is safe without it.
+                Err(error) if is_full(&error) => {}
+                marked => self.is_marked = marked.map(|()| true)?,
+            }
+        }
         Ok(true)
     }
 
     /// Durably leaves the log to the usual file, which must have all that is here.
     pub fn vacate(&mut self, disk: &dyn Disk) -> io::Result<()> {
         if self.may_hold_log {
+            // It must never outlast the log that is here, even if the last process died as it removed it.
+            self.is_marked = false;
+            if is_marked(disk)? {
+                disk.remove(MARK)?;
+            }
+            disk.sync_names()?;
             // The latest goes last, or a crash would bring back the one before it.
             for offset in [self.next, self.next + 1].into_iter().flat_map(|it| self.offsets(it)) {
                 disk.overwrite(FILE, offset, &[0; records::HEADER_BYTES])?;
@@ -135,6 +168,21 @@ mod tests {
                 Some(log) => assert!(log == [writes; 5] && !is_vacated, "{writes}, {changes}"),
                 None => assert!(is_confirmed, "{writes}, {changes}"),
             }
+        }
+    }
+
+    #[test]
+    fn its_loss_is_refused_only_while_it_holds_the_log() {
+        for is_vacated in [false, true] {
+            let (disk, mut room) = with_room(0);
+            assert!(room.write(&disk, b"log").unwrap());
+            let disk = disk.power_loss();
+            if is_vacated {
+                InPlace::open(&disk).unwrap().0.vacate(&disk).unwrap();
+            }
+            let disk = disk.power_loss();
+            disk.remove(FILE).unwrap();
+            assert_eq!(InPlace::open(&disk).is_ok(), is_vacated);
         }
     }
 
