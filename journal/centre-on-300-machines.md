@@ -44,6 +44,7 @@ Those servers' logs say nothing of looks, so both causes were found by reading.
   Meanwhile the reader fetched chunk after chunk, with a list and a fetch for each, and kept one of its server's two places from other jobs. A job of over 12,000 ranks lies on every copyset, so any fault hit it.
   Readers are now the holders that have been there throughout, then those that came back, and stand-ins last.
 - **A background build ended looks.** A look takes only spare memory, and gave it up to any work that waited. It now keeps it from background work. A look still cannot take memory that a build holds, which may keep out the widest.
+  Looks that overlapped could then keep a build waiting for ever, and with it a `why` on its job, as a second reader (a model) showed in a test of the ledger. After 10 s of such a wait, looks now go one at a time.
 
 | Option | Verdict |
 |---|---|

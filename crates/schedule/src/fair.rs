@@ -224,6 +224,11 @@ impl<T> Line<T> {
         self.flows.keys().map(|claim| claim.urgency()).max()
     }
 
+    /// The piece of each claim that has waited longest.
+    pub fn oldest(&self) -> impl Iterator<Item = &T> {
+        self.flows.values().filter_map(|flow| flow.waiting.values().next()).map(|(_, work)| work)
+    }
+
     /// How many pieces wait with this claim, and how many with its size.
     pub fn count(&self, claim: Claim) -> (usize, usize) {
         let alike = self.flows.iter().filter(|(other, _)| other.size == claim.size);

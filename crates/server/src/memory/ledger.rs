@@ -9,6 +9,7 @@ use std::time::Duration;
 use ripplecast_net::claim;
 use ripplecast_schedule::{Claim, Line, Place, Shares, Urgency};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::room_bytes;
 use crate::Server;
@@ -22,6 +23,8 @@ const HEADROOM_PART: u64 = 16;
 /// Those who could give memory up look at different times, so that few more do than must.
 const SHORTAGE_LOOK: Duration = Duration::from_millis(50);
 const SPARE_LOOK: Duration = Duration::from_millis(10);
+/// Once a background build has waited this long, looks go one at a time, so that it gets its turn between two.
+const BACKGROUND_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum User {
@@ -60,9 +63,10 @@ struct Book {
     shares: Shares,
     /// What tasks hold only so that lost tiles can be made in it.
     lent_bytes: u64,
-    line: Line<()>,
+    /// With the time at which each began to wait.
+    line: Line<Instant>,
     /// Leaders wait for whole runs, whose tasks must not queue behind them.
-    leaders: (Line<()>, Shares),
+    leaders: (Line<Instant>, Shares),
 }
 
 impl Book {
@@ -77,7 +81,14 @@ impl Book {
         self.line.urgency() > may_wait
     }
 
-    fn line(&mut self, user: User) -> Option<(&mut Line<()>, &mut Shares)> {
+    /// Whether spare work of this claim may begin. Looks that overlap could keep a build waiting for ever.
+    fn admits_spare(&self, claim: Claim) -> bool {
+        let is_overdue = self.line.oldest().any(|since| since.elapsed() > BACKGROUND_PATIENCE);
+        let must_take_turns = is_overdue && self.held_bytes[User::Sweep as usize] > 0;
+        !self.is_pressed(claim) && !must_take_turns
+    }
+
+    fn line(&mut self, user: User) -> Option<(&mut Line<Instant>, &mut Shares)> {
         match user {
             User::Sweep => None,
             User::Leader => Some((&mut self.leaders.0, &mut self.leaders.1)),
@@ -185,7 +196,8 @@ impl Ledger {
     async fn reserve(&self, user: User, bytes: u64, room_bytes: u64) -> Reservation {
         let mut own = self.nothing(user);
         self.0.send_if_modified(|book| {
-            own.place = book.line(user).map(|(line, _)| line.push(own.claim, bytes, ()));
+            own.place =
+                book.line(user).map(|(line, _)| line.push(own.claim, bytes, Instant::now()));
             if book.may_take(user, own.place, bytes, room_bytes) {
                 own.set(book, bytes);
             }
@@ -205,7 +217,7 @@ impl Ledger {
         let mut own = self.nothing(User::Sweep);
         let claim = own.claim;
         let is_spare =
-            |book: &mut Book| book.total_bytes() + bytes <= room_bytes && !book.is_pressed(claim);
+            |book: &mut Book| book.total_bytes() + bytes <= room_bytes && book.admits_spare(claim);
         while bytes > SMALL_BYTES && !own.set_if(bytes, is_spare) {
             tokio::time::sleep(SPARE_LOOK).await;
         }
@@ -287,8 +299,8 @@ pub(crate) async fn shortage(server: &Server) {
 
 /// Whether [`reserve_spare`] would give so much at once.
 pub(crate) fn has_spare(server: &Server, bytes: u64) -> bool {
-    let is_pressed = server.state::<Ledger>().0.borrow().is_pressed(claim::current());
-    !is_pressed && bytes <= free_bytes(server)
+    let is_admitted = server.state::<Ledger>().0.borrow().admits_spare(claim::current());
+    is_admitted && bytes <= free_bytes(server)
 }
 
 /// Whether any work is waiting for memory.
@@ -356,6 +368,31 @@ mod tests {
             assert_eq!(look(100).await.is_err(), makes_way);
             drop(first);
             build.await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn looks_that_overlap_without_end_let_a_background_build_in() {
+        let (ledger, room_bytes) = (Ledger::default(), 800 << 20);
+        let keep_looking = async |start_ms| {
+            tokio::time::sleep(Duration::from_millis(start_ms)).await;
+            loop {
+                let look = ledger.reserve_spare(300 << 20, room_bytes);
+                let memory = claim::scope(Claim::WATCHING, look).await;
+                tokio::time::sleep(Duration::from_secs(2)).await;
+                drop(memory);
+                tokio::time::sleep(SPARE_LOOK).await;
+            }
+        };
+        let build = async {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            let build = ledger.reserve(User::Other, 600 << 20, room_bytes);
+            tokio::time::timeout(2 * BACKGROUND_PATIENCE, claim::scope(Claim::BACKGROUND, build))
+                .await
+        };
+        tokio::select! {
+            built = build => assert!(built.is_ok(), "the build still waits"),
+            _ = futures::future::join(keep_looking(0), keep_looking(1000)) => unreachable!(),
         }
     }
 
