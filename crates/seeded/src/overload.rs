@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::thread::{sleep, spawn};
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use fastrand::Rng;
 use ripplecast_api::upload::Uploader;
 use ripplecast_api::{ApiError, Client};
@@ -63,7 +63,9 @@ pub fn run(
     cluster.grow(settings.servers - CONTACTS);
     ensure!(cluster.expect_whole(history), "the cluster did not grow");
     let before = term(&cluster);
-    let (first, burst) = offer(&cluster, BURST, Duration::ZERO, &mut rng)?;
+    let outcome = offer(&cluster, BURST, Duration::ZERO, &mut rng);
+    ensure!(term(&cluster) == before, "the burst brought an election");
+    let (first, burst) = outcome.context("in the burst")?;
     let gap = burst / BURST / 2;
     let outcome = offer(&cluster, JOBS, gap, &mut rng);
     ensure!(term(&cluster) == before, "the load brought an election");
