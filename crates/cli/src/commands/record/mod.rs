@@ -280,6 +280,8 @@ impl Record {
                 return Err(error);
             }
         };
+        // This is then dropped first. It waits for the feeder, which may be waiting for the session's server.
+        let listing = listing;
         // The import below does whatever this leaves undone.
         let _ =
             listing.as_ref().map(|listing| listing.close(&session.client, recordings.len() == 1));

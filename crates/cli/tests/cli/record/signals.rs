@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, Stdio};
 
-use super::{build, script};
+use super::{build, compile, launcher, script};
 use crate::support::{Site, eventually};
 
 fn kill(signal: &str, target: String) {
@@ -79,4 +79,31 @@ fn record_ends_as_its_job_did_whatever_became_of_the_trace() {
         assert_eq!(status("code", "exit 42").code(), Some(42));
         assert_eq!(status("signal", "kill -s USR2 $$").signal(), Some(12));
     }
+}
+
+/// The feeder may ask for the home at any time, so `record` must still serve it while it waits for the feeder to end.
+#[test]
+fn the_home_answers_while_record_waits_for_its_feeder() {
+    let site = Site::embedded();
+    let source = "#include <mpi.h>\nint main() { MPI_Init(0, 0); MPI_Barrier(MPI_COMM_WORLD); MPI_Finalize(); }";
+    std::fs::write(site.path("brief.c"), source).unwrap();
+    if !compile(&site, "/usr/bin/mpicc.openmpi", &["brief.c", "-o", "brief"]) {
+        return;
+    }
+    let stop = "pgrep -P $PPID -f record-feed > feeder; kill -STOP $(cat feeder)";
+    script(&site, "job", &format!("{stop}\nexec {} ./brief", launcher("openmpi", 2)));
+    let mut record = site.command("--json record --name t -- ./job");
+    let mut record = record.stdout(Stdio::piped()).spawn().unwrap();
+    let mut reply = BufReader::new(record.stdout.take().unwrap());
+    reply.read_line(&mut String::new()).unwrap();
+    std::thread::spawn(move || std::io::copy(&mut reply, &mut std::io::sink()));
+    // A server that stops too early has done so by then.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    let traces = site.command("traces").output().unwrap();
+    // A home that is not on a local disk has none.
+    for feeder in std::fs::read_to_string(site.path("feeder")).unwrap().lines() {
+        kill("CONT", feeder.into());
+    }
+    assert!(record.wait().unwrap().success());
+    assert!(traces.status.success(), "{traces:?}");
 }
