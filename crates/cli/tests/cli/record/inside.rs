@@ -240,7 +240,9 @@ fn a_job_that_is_killed_has_its_threads_and_the_samples_of_its_whole_steps() {
         assert!(!site.command(&line).output().unwrap().status.success());
         assert_eq!(site.json("diagnose t")["findings"][0]["cause"], "shared-core");
         let profile = site.json("profile t");
-        assert_eq!(profile["functions"][0]["function"], "work");
+        // On a busy core the main thread may wait longer for the other two than it works.
+        let computing = list(&profile["functions"]).iter().find(|it| it["activity"] == "compute");
+        assert_eq!(computing.unwrap()["function"], "work");
         assert!(
             int(&profile["total_ns"]) <= 2 * int(&site.json("traces t")["total_ns"]),
             "{profile}"
