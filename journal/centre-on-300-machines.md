@@ -63,6 +63,9 @@ Those servers' logs say nothing of looks, so both causes were found by reading.
 So the fetches are gone, but **the waits did not change there**: loopback is quick, the shares were small, and looks took 4 to 10 s of that machine. Only separate machines can say whether this was the cause.
 The change to memory has a test and no timing.
 
+**On 300 machines,** `5b562c70` then named every slow rank within 24 s, and every hang within 18, through the same faults. That counts 191 jobs: one client's nine were not collected before its machine was given back. All 200 traces were built.
+This cluster had not had the 400 jobs before, so the try does not show which of the two differences cured it.
+
 ## The leader
 
 At twice the load it answered 341 reads a second and made 569 calls, and an idle machine there is 10% busy. By the code, 250 of the calls are probes, and up to 200 confirm reads.

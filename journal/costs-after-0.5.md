@@ -26,3 +26,12 @@ The large trace has a billion events on 65,536 ranks and 8 servers. The small on
 
 `steps`, `stalls` and `delete` took under 0.05 s in both. The host was busiest during the first try of 0.5.0.
 The first `why` is probably quicker only because the recording's loss table was finished during the slower jitter before it.
+
+## Many jobs and users on one machine
+
+Each is one try of 0.5.0, on 32 virtual CPUs.
+
+- `benches/watching.py --jobs 100 --ranks 60000 --servers 4 --kill --minutes 2` makes 10 million events a second, and kills a server. For 95% of jobs, `watch` named a slow rank within 21 s and a hang within 17,
+  and `why` answered 2.5 s after the end. 95% of answers were under 20 s old, and the oldest 31.
+- `benches/crowd.py questions imports`: beside 200 first questions or 64 imports, the slowest quick question took 0.30 s, run 0.67 and import 0.94.
+- `benches/service.py`: with 76 traces of 65,536 ranks, 38,300 small ones and 191,500 what-ifs on five servers, status took 4 ms, a small what-if 6 ms, a restart 2.9 s and a first backup 51 s.

@@ -155,7 +155,51 @@ The build's shares are of its matching, at `7fb0b72d`, which sent 138 GB of slic
 **The question.** Which server holds `coupled` up, and with which calls? In which stage do a drop, an overlap, a merge and a placement spend their time?
 What does a machine that dies or pauses in mid-run add, and does any server pass its memory? One machine shows none of these at this size.
 
-## On 950 machines
+Commit `c611380e`, 20 s to 3 minutes after each build.
 
-**The question.** Do three times the machines halve the main job, for a trace that was stored before they joined? Do they watch 2,000 jobs? Fan-outs, relays and connections at that size show nowhere else.
-Of 1,000 machines, 950 are servers and the rest are clients.
+| Command | Took | CPU s a core; on the busiest | Half | 90% | Last | What it showed |
+|---|---|---|---|---|---|---|
+| `coupled`, jitter everywhere | 6.5 | 1.7; 5.2 | 1.45 | 1.99 | 6.36 | A backup task on a server without the tiles fetched them from the straggler, which [then crawled](slow-servers.md) |
+| `coupled`, slower compute | 7.7 | 1.7; 5.9 | 1.18 | 1.78 | 7.62 | The same. The straggler spent 45% of its core on sending |
+| `coupled`, periodic jitter on one node | 17.2 | 5.6; 11.6 | 14.6 | 15.1 | 17.1 | 53% idle between tasks |
+| `ocean`, a placement | 8.4 | 3.6; 5.9 | 8.06 | 8.14 | 8.30 | Two surveys, until 4.5 and 6.7 s, beside the trace's summary |
+| A drop | Over 70 | 26; 48 | | | | A survey of 15.6 s, trials that never settled, and then sweeps in turn |
+| An overlap | 31.8 | 12; 24 | 30.4 | 30.8 | 31.7 | A survey of 18.9 s, 60% idle |
+| Its `why` | 25.9 | 7.2; 18 | 24.4 | 24.6 | 25.3 | A whole loss table, with 33 GB of cells |
+
+After the mends, on other machines, `coupled` took 2.3 to 3.1 s under jitter everywhere, a placement 2.7 to 5.1, a drop 26 and an overlap 9.2 and 9.5 for its `why`.
+Those machines also built `ocean` in 46 s where these took 59, so some of that is their speed. [The manual](../docs/performance.md) has every try. No server passed 2,734 MiB with the hour and 400 running jobs.
+
+- **`hotspot`'s first what-if takes 144 s.** Its predictions have a range, unlike those of 0.6.0, and the tiles of the ends are [left for later](first-answer.md). On a first cluster, six runs in a row were cancelled after 20 s each, and each got further. No lull was waited for.
+- **Periodic jitter on all of `ocean`** took 3.8 to 4.3 s at `a63686f2`, 25 s after the build, and 1.8 to 2.3 at `5b562c70`, 45 s after it. The wait for a backup was shortened between them. The cause was not traced.
+- **`why` is a quarter of `split`'s time,** at 0.8 to 2.3 s.
+
+The earlier tries, of `215f0629` and `407c166a`, with halos and latency changed by 60 for `ocean` and `split`:
+
+| A what-if and its first `why` | `ocean` | `solver` | `coupled` | `split` |
+|---|---|---|---|---|
+| Steps | 8,500 | 394 | 13,000 | 516 |
+| Random jitter of 2% on node 417 | 0.83, 0.66, 0.84 | 0.92, 0.89 | 2.4, 3.9 | 5.6, 4.7 |
+| Everywhere | 1.27, 1.29, 1.35 | 1.57, 1.56, 1.53 | 4.7, 4.5, 6.5 | 8.9, 9.3, 12.0 |
+| Calls 25% slower, or `ocean`'s halos 60% | 1.18, 1.39, 1.08 | 1.53, 1.67 | 4.5, 3.9 | 8.5, 5.8 |
+| Compute as much slower | 1.03, 1.07, 0.94 | 1.72, 1.66 | 3.1, 3.9 | 6.4, 6.7 |
+| 25 or 60 us more latency, with its range | 1.73, 1.52, 1.58 | 2.21, 2.39 | 12.1, 6.7 | 12.2, 12.6 |
+| Periodic jitter on node 417 | 0.85, 0.80, 1.01 | 1.13 | 16 | Over 25 |
+| Everywhere | 2.75, 2.43, 3.29 | 4.49 | Over 25 | |
+| The recording, from its seal | 60 | 70 | 110 | 66 |
+
+## On 470 machines
+
+**The question.** Do servers that join later speed up a trace that was stored before? Fan-outs and connections at that size show nowhere else. No more than 500 machines could be had, so 1,000 and a centre of 2,000 jobs are not measured.
+
+Commit `a63686f2`. The first 300 are the same in all columns. Each cell has runs with their `why`, and the first two after the join repeated earlier digests.
+
+| `ocean` | 300 servers | 470, 15 s after the join | 70 s after it |
+|---|---|---|---|
+| Random jitter everywhere | 1.38, 1.29, 1.44 | 1.22, 1.05 | 1.47, 1.82, 1.28 |
+| Slower halos | 0.87, 1.08, 1.14 | | 0.85, 0.96, 0.74 |
+| More latency | 1.70, 1.66, 1.88 | 1.44, 1.31 | 0.98, 0.96, 0.94 |
+| Periodic jitter everywhere | 4.24, 3.80, 4.26 | 2.22, 1.99 | 1.60, 1.57, 1.41 |
+
+The first column is also nearer to the build, when second copies were missing, so not all of the gain is the new servers'.
+Then one run was repeated 56 times, while one server was killed and later another paused for 10 s. Most took 0.5 to 0.8 s, the one at the kill 0.99, and the longest 1.05. All had one digest.
