@@ -38,4 +38,5 @@ A finding's truth is now the program without those faults on just the ranks that
 
 A second reader (a model) found that truth right, but the scoring **less strict**: only a fault's best finding counts, so one right share now excuses any price for the others.
 A trial demanded a right finding for each culprit. The three seeds above passed, and of the tests' other seeds only 9100988 failed: two shares really gain -22 and -50 ns, in ranges from 0.
-It needs a tolerance for those, and was not kept. It is `paths/stricter-judge.patch`.
+It needs a tolerance for those, and was not kept. It is `paths/stricter-judge.patch`, on top of `cc23d775`.
+So that change to the judge was taken back too, and the three seeds are marked again. The fresh programs from 148000000 on were scored while it was in.

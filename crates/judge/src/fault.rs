@@ -51,18 +51,6 @@ impl Fault {
         }
     }
 
-    /// What is left of it if some ranks are sound. Nothing is left of one that is no rank's.
-    pub(crate) fn without(&self, sound: &[u32]) -> Option<Self> {
-        let mut left = self.clone();
-        match &mut left {
-            Self::Stall { ranks, .. } | Self::Slow { ranks, .. } | Self::Pace { ranks, .. } => {
-                ranks.retain(|rank| !sound.contains(rank))
-            }
-            Self::Network { .. } | Self::FileSystem { .. } => {}
-        }
-        (!left.culprits().is_empty()).then_some(left)
-    }
-
     /// The words that make `ripplecast run` predict it, on a trace whose steps are the visits.
     /// Empty if one flag cannot say it.
     pub fn scenario(&self) -> Vec<String> {

@@ -193,18 +193,6 @@ impl Mixed {
         self.execution.total_ns() - without.total_ns()
     }
 
-    /// The same for a finding's share of some faults, after all of those `ahead`. Where two faults meet on one
-    /// rank, each may also have a rank that is in another finding.
-    fn cost_on_ranks_ns(&self, finding: &Value, removed: u32, ahead: u32) -> i64 {
-        let named = numbers(&finding["ranks"]);
-        let left = (0..).zip(&self.faults).filter(|(bit, _)| ahead >> bit & 1 == 0);
-        let left = left.filter_map(|(bit, fault)| match removed >> bit & 1 {
-            0 => Some(fault.clone()),
-            _ => fault.without(&named),
-        });
-        self.execution.total_ns() - self.with_faults(&Vec::from_iter(left)).total_ns()
-    }
-
     fn is_costly(&self, bit: usize, cost_ns: i64) -> bool {
         match (&self.faults[bit], self.case.family.filter(|_| bit == 0)) {
             (Fault::Pace { ranks, steps, .. }, Some(Family::Late)) => {
@@ -364,9 +352,7 @@ impl Mixed {
                 let sets = (0..=its).filter(move |set| set & !its == 0 && set >> bit & 1 == 1);
                 let ahead = self.ahead_of(finding, findings) & !(1 << bit);
                 let ahead_ns = if ahead == 0 { 0 } else { self.cost_ns(ahead) };
-                sets.map(move |set| {
-                    self.priced(finding, self.cost_on_ranks_ns(finding, set, ahead) - ahead_ns)
-                })
+                sets.map(move |set| self.priced(finding, self.cost_ns(set | ahead) - ahead_ns))
             });
             marks
                 .extend(prices.min_by_key(|it| {

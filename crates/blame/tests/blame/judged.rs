@@ -427,11 +427,6 @@ fn a_farms_range_allows_for_another_stall_in_its_last_tasks() {
 }
 
 #[test]
-fn faults_that_meet_on_one_worker_are_priced_by_each_findings_ranks() {
-    assert_diagnosed("132000657,132001219,132001745");
-}
-
-#[test]
 fn steps_that_are_judged_alone_lose_what_a_slower_network_costs_their_server() {
     assert_diagnosed("145000498");
 }
