@@ -8,4 +8,4 @@ Removing a stall of 1 s on rank 0 is then said to gain nothing, with no range. I
 **Cause,** by reading. `timeline/src/threads.rs` puts a listener in the background unless its pace has been even, and it has always heard first. The early message leaves step 1 with none, which is uneven.
 That was seen only in jobs of three steps.
 
-**Test.** `tests/known_issues/cluster/early-listener-loses-its-edges.py` forces that order. The test that found it had left the order to chance. It now starts the listener within step 1, and held in 150 of 150 recordings under that load.
+**Test.** `tests/known_issues/cluster/early-listener-loses-its-edges.py` forces that order. The test that found it had left the order to chance. It now holds the first message until rank 1 is in step 1.

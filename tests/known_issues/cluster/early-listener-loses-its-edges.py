@@ -7,7 +7,6 @@ import subprocess
 
 import kit
 
-DEPENDS_ON_TIMING = True
 PROGRAM = """
 #include <mpi.h>
 #include <pthread.h>

@@ -241,8 +241,8 @@ fn a_job_that_is_killed_has_its_threads_and_the_samples_of_its_whole_steps() {
         assert_eq!(site.json("diagnose t")["findings"][0]["cause"], "shared-core");
         let profile = site.json("profile t");
         // On a busy core the main thread may wait longer for the other two than it works.
-        let computing = list(&profile["functions"]).iter().find(|it| it["activity"] == "compute");
-        assert_eq!(computing.unwrap()["function"], "work");
+        let first = list(&profile["functions"]).iter().find(|it| it["activity"] != "thread_wait");
+        assert_eq!(first.unwrap()["function"], "work");
         assert!(
             int(&profile["total_ns"]) <= 2 * int(&site.json("traces t")["total_ns"]),
             "{profile}"

@@ -5,6 +5,7 @@
 #include <semaphore.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
 static sem_t heard;
 static int steps;
@@ -24,9 +25,12 @@ int main(int argc, char **argv) {
     MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &word);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     sem_init(&heard, 0, 0);
+    if (rank) pthread_create(&listener, 0, hear, 0);
     for (int step = 1; step <= steps; step++) {
         MPI_Pcontrol(7001);
-        if (rank && step == 1) pthread_create(&listener, 0, hear, 0);
+        /* The first message comes once rank 1 is in step 1. */
+        if (rank && step == 1) mkdir("begun", 0700);
+        while (!rank && step == 1 && rmdir("begun")) usleep(100);
         while (rank && (spins ? sem_trywait(&heard) : sem_wait(&heard))) {}
         usleep(!rank && step == steps - 1 ? 1000000 : 5000);
         MPI_Send(&step, 1, MPI_INT, !rank, 0, MPI_COMM_WORLD);
