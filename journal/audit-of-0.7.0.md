@@ -36,6 +36,8 @@ They compared 11,289 answers with the reference, and 201 planted jobs with arith
 
 `faults` and `handover` ran again on the later commit a63686f2, built without link-time optimisation, with seeds 7300 and 7309: 42,279 calls, 44 faults and no violation.
 
+All ten scenes ran again on a release build of `7f994487`, with seed 7200: 188,492 calls and 227 faults. No promise was broken, and none went unchecked.
+
 ## On separate machines
 
 **The question,** as written beforehand. Above 64 servers, reads go through relays and a slow leader is no longer replaced. The audit's scenes have at most seven servers, which share one kernel and one clock.

@@ -66,6 +66,15 @@ The change to memory has a test and no timing.
 **On 300 machines,** `5b562c70` then named every slow rank within 24 s, and every hang within 18, through the same faults. That counts 191 jobs: one client's nine were not collected before its machine was given back. All 200 traces were built.
 This cluster had not had the 400 jobs before, so the try does not show which of the two differences cured it.
 
+| `ocean`, with its `why` | `5b562c70`, before the jobs | Beside them, before the faults | `7fb0b72d`, before the jobs | Beside them | As they end |
+|---|---|---|---|---|---|
+| Random jitter on node 417 | 0.51, 0.42, 0.38 | 1.12, 0.80, 0.54 | 0.80, 0.74, 0.78 | 1.18, 1.36, 1.05 | 2.23, 1.61, 1.69 |
+| Everywhere | 0.90, 0.85, 0.94 | 1.40, 1.19, 1.28 | 1.20, 1.72, 1.66 | 2.06, 2.24, 2.26 | 2.52, 6.01, 2.38 |
+| Slower halos | 0.75, 0.76, 0.70 | 1.15, 1.44, 1.59 | 1.23, 1.11, 1.32 | 1.82, 2.10, 2.04 | 2.03, 1.77, 1.86 |
+| More latency | 1.17, 1.52, 1.20 | 2.16, 2.38, 2.79 | 1.48, 1.34, 1.66 | 2.72, 3.56, 3.83 | |
+
+The try of `7fb0b72d` had seed 21 and 22 clients, that with faults seed 41 and 26, and that with twice the load seed 34 and 40.
+
 ## The leader
 
 At twice the load it answered 341 reads a second and made 569 calls, and an idle machine there is 10% busy. By the code, 250 of the calls are probes, and up to 200 confirm reads.

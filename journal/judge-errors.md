@@ -34,7 +34,7 @@ A model found both in the rows. Neither change has had a second reader yet.
 
 A model found this in the marks of 132000657, 132001219 and 132001745.
 In the first, ranks 1 and 2 of a farm are 50% slower, and ranks 1 and 3 are 15% slower. `diagnose` rightly has one finding for ranks 1 and 2, and one for rank 3. The judge held the second to the cost of the 15% on both ranks.
-A finding's truth is now the program without those faults on just the ranks that it names. Each culprit must still be in some finding, and faults of the network or the file system are removed whole as before.
+A finding's truth was, in `cc23d775`, the program without those faults on just the ranks that it names. Each culprit must still be in some finding, and faults of the network or the file system are removed whole as before.
 
 A second reader (a model) found that truth right, but the scoring **less strict**: only a fault's best finding counts, so one right share now excuses any price for the others.
 A trial demanded a right finding for each culprit. The three seeds above passed, and of the tests' other seeds only 9100988 failed: two shares really gain -22 and -50 ns, in ranges from 0.

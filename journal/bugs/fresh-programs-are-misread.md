@@ -79,7 +79,7 @@ An earlier build had run 145000000..145000399. It gave 145000063's slow rank as 
 | 145000830, `why` | Two of the five slow ranks were each other's only peers, so they had a slowdown and no level | Right: they are named with the others |
 | 145000830, `diagnose` | Those two were also a bottleneck, and their slowdown was priced with all their work gone. 35% of the run was unexplained | Right |
 | 132003609 | The first of three slow steps lost more, and the other two were too few to take it in | Right |
-| 132000657, 1219, 1745 | [The judge's error](../judge-errors.md#faults-that-meet-on-one-worker) | Right |
+| 132000657, 1219, 1745 | [The judge's error](../judge-errors.md#faults-that-meet-on-one-worker) | Still marked: the answers are right, but the judge's correction was taken back |
 
 ## What is open
 
