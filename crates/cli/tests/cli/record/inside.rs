@@ -5,7 +5,7 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 
-use super::{MPIS, PROGRAMS, RECORDER, compile, launcher};
+use super::{MPIS, PROGRAMS, RECORDER, compile, has_room, launcher};
 use crate::support::{Site, int, succeeded};
 
 /// Records each of some traces' names with its arguments, unless the MPI is missing.
@@ -71,11 +71,6 @@ fn threads_on_one_core_are_found_with_their_binding_and_priced_by_their_flags() 
         assert!(!has_it(&format!("diagnose {}", mended["run"].as_str().unwrap())));
         assert!(!has_room() || !has_it("diagnose free"));
     }
-}
-
-/// Whether ranks need not share their cores with each other, the agents or servers.
-fn has_room() -> bool {
-    std::thread::available_parallelism().unwrap().get() >= 6
 }
 
 /// Hosts hide the kernel's own time from a user, but not from root.

@@ -10,7 +10,7 @@ use ripplecast_trace::{Nanos, SinkError};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
-use super::{build, launcher};
+use super::{build, has_room, launcher};
 use crate::support::{Site, eventually, int, succeeded};
 
 fn start(site: &Site, line: &str) -> Child {
@@ -70,7 +70,7 @@ fn a_rank_that_turns_slow_is_named_on_a_home_that_others_use_meanwhile() {
 #[test]
 fn the_findings_on_a_recorded_job_are_those_that_diagnose_gives_for_the_same_events() {
     let site = Site::cluster(2);
-    if !build(&site, "openmpi", "told") {
+    if !has_room() || !build(&site, "openmpi", "told") {
         return;
     }
     fs::write(site.path("run"), "").unwrap();
