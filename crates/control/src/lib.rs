@@ -50,5 +50,6 @@ pub fn add_stored_shapes(shapes: &mut ripplecast_net::Shapes) {
     shapes.add::<raft::Edit>("a record of the log");
     shapes.add::<catalogue::Additions>("the end of a catalogue");
     shapes.add::<catalogue::AdditionsV7>("the end of a catalogue, from protocol 7 on");
+    shapes.add::<catalogue::AdditionsV8>("the end of a catalogue, from protocol 8 on");
     shapes.add::<Identity>("a folder's identity");
 }

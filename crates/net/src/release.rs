@@ -8,7 +8,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub const PROTOCOL: u8 = 7;
+pub const PROTOCOL: u8 = 8;
 /// The first whose servers can be upgraded one by one.
 pub(crate) const OLDEST_PROTOCOL: u8 = 5;
 

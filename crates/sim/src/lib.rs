@@ -71,5 +71,5 @@ pub use vector::InstructionSet;
 pub use work::{ReadTiles, WorkSource, lanes_where};
 
 /// Goes up whenever the same trace and scenario would give another timeline.
-pub const MODEL_VERSION: u32 = 7;
+pub const MODEL_VERSION: u32 = 8;
 pub use what_if::{SegmentGain, Trials};

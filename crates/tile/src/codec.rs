@@ -16,7 +16,7 @@ use crate::detail::Tables;
 use crate::packed::{push_all, take_all};
 use crate::{Action, Detail, Inlet, Inputs, Outlet, Program, ShardId, Structure, Tile, Wiring};
 
-const VERSION: u8 = 6;
+const VERSION: u8 = 7;
 pub(crate) const HEAD_BYTES: usize = 13;
 pub(crate) const CUT_SHORT: TileError = TileError::Damaged("it is cut short");
 const UNREADABLE: TileError = TileError::Damaged("it does not decompress");

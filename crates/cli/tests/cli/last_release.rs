@@ -79,7 +79,7 @@ fn run(line: &str, mut answer: impl FnMut(&Value) -> (u64, String) + Send + 'sta
 
 #[test]
 fn every_command_makes_calls_that_it_takes_and_reads_its_replies() {
-    for (line, calls) in ["0.5.0", "0.6.0"].into_iter().flat_map(recorded) {
+    for (line, calls) in ["0.5.0", "0.6.0", "0.7.0"].into_iter().flat_map(recorded) {
         // How an upload is cut into batches varies, so only its replies are read.
         if line.starts_with("generate") {
             let reply = |end: &str| {

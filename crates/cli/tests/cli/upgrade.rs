@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::support::{Site, eventually, free_address, int};
 use crate::waits::Running;
 
-const RELEASES: [&str; 6] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"];
+const RELEASES: [&str; 7] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"];
 
 /// Before 0.6.0 its random noise restarted elsewhere, so it then has only what its release stored.
 const NOISY: &str = "run-3";
@@ -227,7 +227,7 @@ fn a_released_home_opens_whole_and_rebuilds_only_what_is_asked_for() {
 #[test]
 fn a_home_and_a_cluster_of_the_last_release_keep_all_that_they_said() {
     for (release, kind) in
-        ["0.5.0", "0.6.0"].into_iter().flat_map(|it| [(it, "home"), (it, "cluster")])
+        ["0.5.0", "0.6.0", "0.7.0"].into_iter().flat_map(|it| [(it, "home"), (it, "cluster")])
     {
         let (mut site, said) = stored(release, kind);
         if kind == "cluster" {

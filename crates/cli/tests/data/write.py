@@ -13,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -42,6 +43,16 @@ LATER = [
     "run sea --costs model --loggp L=2500ns,o=1500ns,g=1000ns,G=6ns,S=65535",
 ]
 
+# What came with 0.7.0.
+TREE = "SwitchName=s0 Nodes=0\nSwitchName=s1 Nodes=1\nSwitchName=top Switches=s[0-1]\n"
+CHANGED_GRAPHS = [
+    "restep sea --name wired --topology topology.conf",
+    "run wired --network switch=top,latency=+50us",
+    "run sea --overlap call=allreduce",
+    "run sea --drop call=allreduce",
+    "run sea --place per-node=2",
+]
+
 
 def call(line: str) -> Any:
     return json.loads(subprocess.check_output([BINARY, "--json", *line.split()]))
@@ -54,8 +65,8 @@ def fill(snapshot: bool) -> dict[str, Any]:
         call(f"run sea {scenario}")
     token = call("access token --user ana")["token"]
     # Enough changes for a snapshot, with more after it.
-    for _ in range(500 if snapshot else 0):
-        call("access revoke nobody")
+    with ThreadPoolExecutor(25) as pool:
+        list(pool.map(call, ["access revoke nobody"] * (500 if snapshot else 0)))
     call("generate solver --name cg --ranks 4 --steps 3")
     call("generate ring --name open --ranks 32 --steps 5 --part 0/2")
     for scenario in SCENARIOS[3:]:
@@ -63,6 +74,9 @@ def fill(snapshot: bool) -> dict[str, Any]:
     call(f"delete {call('run cg --slow-compute by=5%')['run']}")
     call("delete gone")
     for line in LATER if RELEASE != "0.1.0" else []:
+        call(line)
+    Path("topology.conf").write_text(TREE)
+    for line in CHANGED_GRAPHS if RELEASE >= "0.7.0" else []:
         call(line)
     runs = call("runs")["runs"]
     steps = {run["run"]: call(f"steps {run['run']}")["steps"] for run in runs}

@@ -24,15 +24,21 @@ pub(crate) struct Additions {
     pub has_started_cold: bool,
     #[serde(skip)]
     pub v7: AdditionsV7,
+    #[serde(skip)]
+    pub v8: AdditionsV8,
 }
 
-/// What it has beyond that of release 0.6.0. It is encoded last, and stays empty before [`Rules::V7`].
+/// What it has beyond that of release 0.6.0. It is encoded next, and stays empty before [`Rules::V7`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct AdditionsV7 {
     pub topologies: super::topologies::Topologies,
     /// The ids of the traces after this one say how large their blocks are.
     pub blocks_after: Option<u64>,
 }
+
+/// What it has beyond that of release 0.7.0. It is encoded last, and stays empty before [`Rules::V8`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct AdditionsV8 {}
 
 impl Catalogue {
     /// None while some member could not keep them.
@@ -51,8 +57,9 @@ impl Serialize for Catalogue {
         #[serde(transparent)]
         struct Start<'a>(#[serde(with = "Catalogue")] &'a Catalogue);
 
-        let has_v7 = self.rules >= Rules::V7;
-        let count = 1 + usize::from(self.has_additions()) + usize::from(has_v7);
+        let (has_v7, has_v8) = (self.rules >= Rules::V7, self.rules >= Rules::V8);
+        let count =
+            1 + usize::from(self.has_additions()) + usize::from(has_v7) + usize::from(has_v8);
         let mut parts = serializer.serialize_tuple(count)?;
         parts.serialize_element(&Start(self))?;
         if self.has_additions() {
@@ -61,13 +68,16 @@ impl Serialize for Catalogue {
         if has_v7 {
             parts.serialize_element(&self.additions.v7)?;
         }
+        if has_v8 {
+            parts.serialize_element(&self.additions.v8)?;
+        }
         parts.end()
     }
 }
 
 impl<'de> Deserialize<'de> for Catalogue {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(3, Parts)
+        deserializer.deserialize_tuple(4, Parts)
     }
 }
 
@@ -93,6 +103,10 @@ impl<'de> Visitor<'de> for Parts {
         if catalogue.rules >= Rules::V7 {
             let v7 = parts.next_element()?.ok_or_else(|| missing(2))?;
             std::sync::Arc::make_mut(&mut catalogue.additions).v7 = v7;
+        }
+        if catalogue.rules >= Rules::V8 {
+            let v8 = parts.next_element()?.ok_or_else(|| missing(3))?;
+            std::sync::Arc::make_mut(&mut catalogue.additions).v8 = v8;
         }
         Ok(catalogue)
     }

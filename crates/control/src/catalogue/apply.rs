@@ -72,7 +72,7 @@ impl Trace {
 impl Catalogue {
     /// Applies a change, and then starts whatever jobs can start.
     pub fn apply(&mut self, change: &Change) -> Result<Outcome, ApiError> {
-        self.rules = super::Rules::V7;
+        self.rules = super::Rules::V8;
         self.apply_by_present_rules(change, 0)
     }
 

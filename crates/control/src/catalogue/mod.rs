@@ -55,7 +55,7 @@ use ripplecast_store::{Era, Owner, Relabelling};
 use ripplecast_trace::{ServerId, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use additions::{Additions, AdditionsV7};
+pub(crate) use additions::{Additions, AdditionsV7, AdditionsV8};
 pub use audit::{Audit, Mishaps};
 pub use caller::{Caller, Role};
 pub use command::{Change, Command, Finished, Outcome, Submission};
@@ -358,6 +358,7 @@ enum Rules {
     V5,
     V6,
     V7,
+    V8,
 }
 
 fn no_such_run(id: RunId) -> ApiError {

@@ -33,7 +33,8 @@ impl Catalogue {
         match self.protocol {
             ..=5 => Rules::V5,
             6 => Rules::V6,
-            7.. => Rules::V7,
+            7 => Rules::V7,
+            8.. => Rules::V8,
         }
     }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use super::{Catalogue, Change, Command, Outcome, Rules, v1, v2, v3, v4};
 use crate::{Time, records};
 
-const VERSION: u8 = Rules::V7 as u8;
+const VERSION: u8 = Rules::V8 as u8;
 /// The first whose changes have tags, and whose snapshots have a heading.
 const FIRST_TAGGED: u8 = 4;
 /// Version 1 begins with the number of changes applied, which in a snapshot is never zero.
@@ -72,10 +72,14 @@ impl Catalogue {
                 self.rules = self.rules.max(if *version == 4 { Rules::V4 } else { Rules::V5 });
                 Ok(self.apply_by_present_rules(&change, 0))
             }
-            (change, [version @ (6 | VERSION), rest @ ..]) => {
+            (change, [version @ 6..=VERSION, rest @ ..]) => {
                 let (tag, doubt_ms) = records::decode(rest)?;
                 self.tag = tag;
-                self.rules = self.rules.max(if *version == 6 { Rules::V6 } else { Rules::V7 });
+                self.rules = self.rules.max(match version {
+                    6 => Rules::V6,
+                    7 => Rules::V7,
+                    _ => Rules::V8,
+                });
                 Ok(self.apply_by_present_rules(&change, doubt_ms))
             }
             (_, [version, ..]) => Err(too_new(*version)),
@@ -92,8 +96,9 @@ impl Catalogue {
     /// Refuses a backup's catalogue that a member would, or did when this change was first applied.
     pub(super) fn check_all_read(&self, snapshot: &[u8]) -> Result<(), ApiError> {
         let release = match snapshot {
-            [SNAPSHOT_MARK, 6 | VERSION, ..] if self.rules < Rules::V6 => "0.5.0",
-            [SNAPSHOT_MARK, VERSION, ..] if self.rules < Rules::V7 => "0.6.0",
+            [SNAPSHOT_MARK, 6..=VERSION, ..] if self.rules < Rules::V6 => "0.5.0",
+            [SNAPSHOT_MARK, 7..=VERSION, ..] if self.rules < Rules::V7 => "0.6.0",
+            [SNAPSHOT_MARK, VERSION, ..] if self.rules < Rules::V8 => "0.7.0",
             _ => return Ok(()),
         };
         Err(ApiError::conflict(format!("a server of {release} cannot read this backup"))

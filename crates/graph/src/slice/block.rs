@@ -12,7 +12,7 @@ use super::times::{Lingering, Times};
 use crate::BuildError;
 
 pub const BLOCK_WINDOWS: u32 = 8;
-const VERSION: u8 = 8;
+const VERSION: u8 = 9;
 const HEAD_BYTES: usize = 9;
 const ENTRY_BYTES: usize = 24;
 

@@ -63,7 +63,7 @@ use crate::upgrade::layouts::{Released, v1, v2};
 use crate::{Server, memory, upgrade};
 
 /// Goes up in any release whose graphs differ from the last one's, which are then built again.
-const FORMAT_VERSION: u8 = 7;
+const FORMAT_VERSION: u8 = 8;
 const REMEMBERED: usize = 16;
 
 /// A built trace.
@@ -113,6 +113,7 @@ impl Released for Published {
     type V4 = v2::Published;
     type V5 = v2::Published;
     type V6 = v2::Published;
+    type V7 = v2::Published;
 }
 
 impl From<v1::Published> for Published {

@@ -78,4 +78,4 @@ pub use stats::{quiet_scatter, stand_out, usual_level};
 pub use table::{LossTable, StepReference};
 
 /// Goes up whenever the same work would give another table, or the table gets another layout.
-pub const TABLE_VERSION: u32 = 7;
+pub const TABLE_VERSION: u32 = 8;

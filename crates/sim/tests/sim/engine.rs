@@ -405,6 +405,6 @@ fn the_model_gives_the_digests_of_its_version() {
         let digest =
             |flags| graph.run(&scenario(flags), 2, Protocol::Ahead).unwrap().outlines[0].digest();
         let digests = pinned.map(|(flags, _)| digest(flags).to_string());
-        assert_eq!((MODEL_VERSION, digests), (7, pinned.map(|(_, digest)| digest.to_owned())));
+        assert_eq!((MODEL_VERSION, digests), (8, pinned.map(|(_, digest)| digest.to_owned())));
     }
 }

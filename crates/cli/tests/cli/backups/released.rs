@@ -11,7 +11,7 @@ use serde_json::Value;
 use super::restore;
 use crate::support::{Site, eventually, succeeded};
 
-const RELEASES: [&str; 2] = ["0.5.0", "0.6.0"];
+const RELEASES: [&str; 3] = ["0.5.0", "0.6.0", "0.7.0"];
 
 fn assert_same(now: &Value, then: &Value, fields: &str) {
     for field in fields.split(' ') {

@@ -166,6 +166,7 @@ fn a_spool_of_each_release_opens_whole() {
         ("0.4.0", 134),
         ("0.5.0", 126),
         ("0.6.0", 126),
+        ("0.7.0", 126),
     ] {
         let site = Site::embedded();
         // `steps 12 stall` on two ranks.

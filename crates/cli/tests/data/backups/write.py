@@ -14,6 +14,7 @@ from pathlib import Path
 BINARY = Path(sys.argv[1]).resolve()
 OUTPUT = Path(__file__).resolve().with_name(f"{sys.argv[2]}.tar.xz")
 OCEAN = "generate ocean --ranks 8 --ranks-per-node 4 --steps 12"
+TREE = "SwitchName=s0 Nodes=0\nSwitchName=s1 Nodes=1\nSwitchName=top Switches=s[0-1]\n"
 
 
 def text(line):
@@ -38,6 +39,10 @@ def fill():
     call("run sea --mend of=delays,rank=7,step=8")
     call("restep sea --name halves --step-count 6")
     call("generate ring --name open --ranks 32 --steps 5 --part 0/2")
+    if sys.argv[2] >= "0.7.0":
+        Path("topology.conf").write_text(TREE)
+        call("restep sea --name wired --topology topology.conf")
+        call("run wired --network switch=top,latency=+50us")
 
     paced = "generate ocean --name job --ranks 8 --steps 200 --pace"
     with subprocess.Popen([BINARY, *paced.split()]) as job:

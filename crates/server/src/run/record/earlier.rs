@@ -1,7 +1,7 @@
 //! Turns what earlier releases stored of a run into the present records.
 
 use super::{Manifest, Publication, Stretch, Sums};
-use crate::upgrade::layouts::{Released, v1, v2, v3, v5};
+use crate::upgrade::layouts::{Released, v1, v2, v3, v5, v7};
 
 impl Released for Publication {
     type V1 = v1::Publication;
@@ -10,6 +10,7 @@ impl Released for Publication {
     type V4 = v3::Publication;
     type V5 = v5::Publication;
     type V6 = v5::Publication;
+    type V7 = v5::Publication;
 }
 
 impl Released for Manifest {
@@ -19,6 +20,7 @@ impl Released for Manifest {
     type V4 = v3::Manifest;
     type V5 = v5::Manifest;
     type V6 = v5::Manifest;
+    type V7 = v7::Manifest;
 }
 
 impl From<v1::Publication> for Publication {
@@ -111,4 +113,4 @@ macro_rules! manifest_from {
     )*};
 }
 
-manifest_from!(v3, v5);
+manifest_from!(v3, v5, v7);

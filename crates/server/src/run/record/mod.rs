@@ -21,7 +21,7 @@ use super::tallies::Packed;
 use crate::Server;
 use crate::upgrade::layouts::Released;
 
-const VERSION: u8 = 7;
+const VERSION: u8 = 8;
 const ODD_MIXER: u64 = 0x9e37_79b9_7f4a_7c15;
 const CHECKPOINT_KIND: u32 = u32::from_be_bytes(*b"ckpt");
 

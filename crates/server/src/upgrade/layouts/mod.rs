@@ -1,7 +1,7 @@
 //! What earlier releases stored of graphs and runs, as far as it is still read: all that their runs
 //! can answer without being simulated again.
 //!
-//! The types in `v1` to `v6` (releases 0.1.0 to 0.6.0) never change, and hold no present
+//! The types in `v1` to `v7` (releases 0.1.0 to 0.7.0) never change, and hold no present
 //! type but ids, times and references to blobs. Postcard stores no names and no nesting, so only their
 //! order counts. When a present type changes, only its conversion does.
 
@@ -23,6 +23,7 @@ pub(crate) mod v3;
 mod v4;
 pub(crate) mod v5;
 mod v6;
+pub(crate) mod v7;
 
 use ripplecast_sim::{Shift, Totals};
 use ripplecast_tile::GraphPlan;
@@ -37,6 +38,7 @@ pub(crate) trait Released: Sized {
     type V4: DeserializeOwned + Into<Self>;
     type V5: DeserializeOwned + Into<Self>;
     type V6: DeserializeOwned + Into<Self>;
+    type V7: DeserializeOwned + Into<Self>;
 
     /// Reads it from the start of `bytes`. None unless an earlier release wrote them.
     fn from_earlier(bytes: &[u8]) -> Option<Self> {
@@ -47,6 +49,7 @@ pub(crate) trait Released: Sized {
             (4, rest) => postcard::from_bytes::<Self::V4>(rest).ok().map(Into::into),
             (5, rest) => postcard::from_bytes::<Self::V5>(rest).ok().map(Into::into),
             (6, rest) => postcard::from_bytes::<Self::V6>(rest).ok().map(Into::into),
+            (7, rest) => postcard::from_bytes::<Self::V7>(rest).ok().map(Into::into),
             _ => None,
         }
     }
@@ -60,6 +63,7 @@ impl Released for GraphPlan {
     type V4 = v4::Graph;
     type V5 = v5::Graph;
     type V6 = v6::Graph;
+    type V7 = v7::Graph;
 }
 
 impl Released for Totals {
@@ -69,6 +73,7 @@ impl Released for Totals {
     type V4 = v1::Totals;
     type V5 = v1::Totals;
     type V6 = v1::Totals;
+    type V7 = v1::Totals;
 }
 
 /// Each variant's step durations.
@@ -79,6 +84,7 @@ impl Released for Vec<Vec<Nanos>> {
     type V4 = Self;
     type V5 = Self;
     type V6 = Self;
+    type V7 = Self;
 }
 
 /// How a run's totals differ from the recording's. Only release 0.2.0 stored any.
@@ -89,6 +95,7 @@ impl Released for (Totals, Vec<Shift>) {
     type V4 = v2::Difference;
     type V5 = v2::Difference;
     type V6 = v2::Difference;
+    type V7 = v2::Difference;
 }
 
 fn all<Old: Into<New>, New>(old: Vec<Old>) -> Vec<New> {
