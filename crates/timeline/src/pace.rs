@@ -45,15 +45,22 @@ pub(crate) struct Pace {
     /// The most calls in an earlier round, apart from its first, which may be start-up.
     most_calls: i64,
     turns: u32,
+    /// Whether it took a message in start-up, which may have been the first step's.
+    has_heard_early: bool,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { state: State::Settling { last: None }, round: 0, calls: 0, most_calls: 0, turns: 0 }
+        Self::at_first_step(false)
     }
 }
 
 impl Pace {
+    pub fn at_first_step(has_heard_early: bool) -> Self {
+        let state = State::Settling { last: None };
+        Self { state, round: 0, calls: 0, most_calls: 0, turns: 0, has_heard_early }
+    }
+
     pub fn is_steady(&self) -> bool {
         matches!(self.state, State::Steady { usual, turns_on, .. }
             if usual.rounds == 1 || turns_on >= TURNS_BEYOND_CHANCE)
@@ -68,7 +75,10 @@ impl Pace {
             }
             _ => false,
         };
-        is_even && self.round == u64::from(self.turns) + 1 && round <= self.round + 1
+        // Before its first call in a step, an early message stands for one in the first.
+        let last = self.round.max(self.has_heard_early.into());
+        let first = last.saturating_sub(self.turns.into());
+        is_even && (first == 1 || first == 2 && self.has_heard_early) && round <= last + 1
     }
 
     pub fn is_irregular(&self) -> bool {

@@ -204,9 +204,11 @@ impl Threads {
 
     pub fn begin_step(&mut self, at: Nanos) {
         if !std::mem::replace(&mut self.has_steps, true) {
-            self.helpers.values_mut().for_each(|helper| helper.pace = Pace::default());
-            self.round_lengths = Recent::default();
-            self.round_start = None;
+            for helper in self.helpers.values_mut() {
+                helper.pace = Pace::at_first_step(helper.takes);
+                helper.hears_first_from = 0;
+            }
+            (self.round, self.round_start, self.round_lengths) = Default::default();
         }
         self.end_round(at);
         (self.landmarks, self.round) = ([at; 2], self.round + 1);

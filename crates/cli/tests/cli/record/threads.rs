@@ -58,16 +58,16 @@ fn synchronous_sends_that_race_make_no_cycle() {
 
 #[test]
 fn a_rank_that_spins_or_sleeps_for_its_listener_may_have_waited_for_a_stall() {
-    for (mpi, how, steps) in
-        [("mpich", "spins", 30), ("openmpi", "spins", 3), ("mpich", "sleeps", 3)]
-    {
+    let jobs = [("mpich", "spins", 30), ("openmpi", "spins", 3), ("mpich", "sleeps", 3)];
+    let orders = ["chance", "late", "early", "met"];
+    for ((mpi, how, steps), order) in jobs.into_iter().flat_map(|job| orders.map(|it| (job, it))) {
         let site = Site::embedded();
         if build(&site, mpi, "listening") {
-            record(&site, "t", &format!("{} ./listening {how} {steps}", launcher(mpi, 2)));
+            record(&site, "t", &format!("{} ./listening {how} {steps} {order}", launcher(mpi, 2)));
             let run =
                 site.json(&format!("run t --trim rank=0,step={},over=500ms,to=5ms", steps - 1));
             let [least, most] = [0, 1].map(|end| int(&run["range"]["total_ns"][end]));
-            assert!(most - least > 800_000_000, "{mpi} {how} {steps}: {run}");
+            assert!(most - least > 800_000_000, "{mpi} {how} {steps} {order}: {run}");
         }
     }
 }
