@@ -116,6 +116,11 @@ impl Source {
         // SAFETY: the library leaves these words alone until `read` has passed them.
         self.words.extend_from_slice(unsafe { std::slice::from_raw_parts(words.cast(), count) });
         self.ring.read.store(read.wrapping_add(count as u64), Release);
+        let put_off = &self.ring.put_off;
+        if !self.open && self.unread() == 0 && put_off.after.load(Acquire) == self.written {
+            let records = put_off.records.iter().take(put_off.count.swap(0, Acquire) as usize);
+            self.words.extend(records.flatten().map(|word| word.load(Relaxed)));
+        }
     }
 
     /// How much longer a rank that has ended is sure to stay, and to print a warning. None if it is gone.

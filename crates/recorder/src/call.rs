@@ -15,10 +15,17 @@ use crate::usage::Meter;
 use crate::vain::Vain;
 use crate::wire::{LONG_EVENT_NS, READ_EVERY_NS, Slot, mode, record, role, verb};
 use crate::{
-    callbacks, collectives, communicators, file_requests, meetings, point, session, sys, world,
+    callbacks, collectives, communicators, file_requests, linker, meetings, point, session, sys,
+    world,
 };
 
 const RECENT_SITES: usize = 256;
+
+/// An entry's address, under a number that changes when its caller's may have passed to other code.
+#[inline(always)]
+fn dated(entry: &Entry) -> Word {
+    (std::ptr::from_ref(entry) as Word).wrapping_add(linker::unloads() << 47)
+}
 
 /// A thread's clock and buffers, kept from call to call.
 pub struct Scratch {
@@ -66,8 +73,12 @@ impl Scratch {
     }
 
     /// The outer call reads the thread's usage, and no core is handed over until that has ended.
-    pub fn within(outer: &Outer, thread: u32, slot: Option<&'static Slot>) -> Self {
-        let mut scratch = Self { outer, thread, slot, offers_from_ns: u64::MAX, ..Self::new() };
+    /// It is too large to stay on the program's stack.
+    #[inline(never)]
+    pub fn within(outer: &Outer, thread: u32, slot: Option<&'static Slot>) -> Box<Self> {
+        let mut scratch = Box::write(Box::new_uninit(), const { Self::new() });
+        (scratch.outer, scratch.thread, scratch.slot) = (outer, thread, slot);
+        scratch.offers_from_ns = u64::MAX;
         scratch.meter.due_ns = u64::MAX;
         scratch
     }
@@ -82,9 +93,7 @@ impl Scratch {
     fn site(&mut self, entry: &'static Entry, caller: Word) -> u32 {
         let place = ((caller >> 3) ^ (caller >> 11)) % RECENT_SITES;
         match self.sites.as_ref().map(|sites| sites[place]) {
-            Some((from, to, site)) if (from, to) == (caller, std::ptr::from_ref(entry) as Word) => {
-                site
-            }
+            Some((from, to, site)) if (from, to) == (caller, dated(entry)) => site,
             _ => self.look_up_site(entry, caller, place),
         }
     }
@@ -93,8 +102,13 @@ impl Scratch {
     #[inline(never)]
     fn look_up_site(&mut self, entry: &'static Entry, caller: Word, place: usize) -> u32 {
         let site = session::site(entry, caller);
-        let sites = self.sites.get_or_insert_with(|| Box::new([(0, 0, 0); RECENT_SITES]));
-        sites[place] = (caller, std::ptr::from_ref(entry) as Word, site);
+        // A callback's scratch lasts for one call.
+        if self.sites.is_none() && self.outer.is_null() {
+            self.sites = vec![(0, 0, 0); RECENT_SITES].try_into().ok();
+        }
+        if let Some(sites) = &mut self.sites {
+            sites[place] = (caller, dated(entry), site);
+        }
         site
     }
 
@@ -162,6 +176,11 @@ impl Scratch {
                 sys::pthread_setspecific(key, std::ptr::from_mut(self).cast());
             }
         }
+    }
+
+    /// After a jump out of a call. If that was a coroutine's after all, MPI may yet write its statuses.
+    pub fn give_up_statuses(&mut self) {
+        std::mem::forget(std::mem::take(&mut self.statuses));
     }
 
     /// Does the slow part of recording the next call, before mpi4py gives the interpreter's lock up.
@@ -369,6 +388,9 @@ impl Call<'_> {
         }
         if self.scratch.slot.is_none() {
             self.scratch.slot = session::slot(self.scratch.thread);
+        }
+        if self.scratch.vain.has_cancelled && !self.joins_polls && !self.family.polls() {
+            session::write_put_off();
         }
         self.announce(start_ns);
         unsafe { self.call_mpi() };

@@ -9,9 +9,10 @@ use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 
 use crate::entry::Word;
+use crate::stack::Nesting;
 use crate::table::Family;
 use crate::wire::{part, record};
-use crate::{linker, session, stack, sys};
+use crate::{linker, session, stack};
 
 const MOST_CALLERS: usize = 1024;
 /// How many places of the table a caller tries.
@@ -46,8 +47,6 @@ static CALLERS: [Caller; MOST_CALLERS] = [const {
 static HAS_NEWS: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
-    /// The signals that the thread had blocked at its first call.
-    static ALWAYS_BLOCKED: Cell<u64> = const { Cell::new(0) };
     /// The ends of its own stack. Asking for them allocates, which a signal's handler must not.
     static STACK: Cell<(Word, Word)> = const { Cell::new((0, 0)) };
 }
@@ -88,23 +87,31 @@ impl Caller {
 
 /// For a thread's first call.
 pub fn note_thread() {
-    ALWAYS_BLOCKED.set(sys::blocked_signals());
     let extent = stack::own_extent();
     STACK.set((extent.start, extent.end));
 }
 
-/// The kernel blocks a signal while its handler runs, unless the program says otherwise. So most handlers
-/// are known without unwinding.
-fn is_in_handler() -> bool {
-    let blocked = sys::blocked_signals() & !ALWAYS_BLOCKED.get();
-    blocked != 0 && (0..u64::BITS).any(|bit| blocked >> bit & 1 != 0 && sys::has_handler(bit + 1))
+fn nesting(frames: [Word; 2]) -> Nesting {
+    let (low, high) = STACK.get();
+    stack::nesting(frames, low..high)
 }
 
-/// Whether plain calls lead from the `outer` frame to the `inner` one. A call from a coroutine's stack may
-/// outlast the one that it seems to be in, and so may a call after a jump out of an error handler.
-fn is_nested([inner, outer]: [Word; 2]) -> bool {
-    let (low, high) = STACK.get();
-    low <= inner && inner < outer && outer < high && stack::is_called_from(outer)
+/// Whether the program has jumped out of its `outer` call, as from an error handler, given the frame of a
+/// later one that returns to `address`. MPI's and tools' own calls are many, so they are unwound only once.
+pub fn has_left([inner, outer]: [Word; 2], address: Word) -> bool {
+    // SAFETY: they are read only if both lie on the thread's own stack, and above this frame.
+    let way_back = |frame: Word| unsafe { (frame as *const Word).sub(1).read_volatile() };
+    let looks_nested = inner < outer
+        && outer < STACK.get().1
+        && STACK.get().0 <= inner
+        && way_back(inner) == way_back(outer);
+    let caller = Caller::of(address << 2 | Counts::Direct as usize);
+    if looks_nested && caller.is_some_and(Caller::is_known_as_others) {
+        return false;
+    }
+    let nesting = nesting([inner, outer]);
+    caller.filter(|_| nesting == Nesting::Within).map(Caller::judge);
+    nesting == Nesting::After
 }
 
 /// Whether a call that returns to `address` is the program's, and is to be recorded. It has `frames`,
@@ -119,7 +126,7 @@ pub fn is_recorded(
     let caller = Caller::of(key);
     if caller.is_some_and(Caller::is_known_as_others) {
         return false;
-    } else if frames.is_some_and(|frames| !is_in_handler() && is_nested(frames)) {
+    } else if frames.is_some_and(|frames| nesting(frames) == Nesting::Within) {
         return caller.map_or_else(|| is_programs(key), Caller::judge);
     }
     if let Some(caller) = caller.filter(|_| family.communicates()) {

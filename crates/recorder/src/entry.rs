@@ -304,6 +304,12 @@ unsafe fn within(
     entry: &'static Entry,
     arguments: Arguments,
 ) -> c_int {
+    if thread.running.get().is_some()
+        && callbacks::has_left([arguments.0 as Word, outer.1.0 as Word], arguments.caller())
+    {
+        forget_left_call(thread);
+        return unsafe { dispatch(entry, arguments) };
+    }
     let callback = callback_of(thread, outer, entry, arguments);
     unsafe {
         if entry.binding == Binding::Fortran {
@@ -314,12 +320,9 @@ unsafe fn within(
         if let (Some(caller), Some(mpi)) = (callback, session::recording())
             && let Some(running) = thread.running.take()
         {
-            return record_callback(
-                thread,
-                Outer::new(outer, mpi, running, thread.outer.get()),
-                (entry, arguments),
-                caller,
-            );
+            // If an error handler jumps out of this frame, later calls still find it.
+            let outer = Box::new(Outer::new(outer, mpi, running, thread.outer.get()));
+            return record_callback(thread, &outer, (entry, arguments), caller);
         }
         if let (Family::Init, Family::Finalize) = (outer.0.family, entry.family) {
             return session::finalize_within_init(entry, arguments);
@@ -335,16 +338,32 @@ unsafe fn within(
     }
 }
 
+/// Does what the frames of the thread's innermost call would have done, had the program not jumped past them.
+#[cold]
+fn forget_left_call(thread: &Thread) {
+    thread.running.take().into_iter().for_each(Running::abandon);
+    // SAFETY: a jump has left it allocated.
+    let outer = unsafe { thread.outer.get().as_ref() };
+    thread.inside.set(outer.map(|outer| (outer.entry, outer.arguments)));
+    thread.running.set(outer.map(|outer| outer.running.get()));
+    thread.outer.set(outer.map_or(std::ptr::null(), |outer| outer.beyond));
+    thread.fortran_callback.set(0);
+    if outer.is_none() {
+        thread.fortran_caller.set(0);
+        // SAFETY: the frame that had borrowed it is gone.
+        unsafe { (*thread.scratch.get()).give_up_statuses() };
+    }
+}
+
+#[inline(never)]
 unsafe fn record_callback(
     thread: &Thread,
-    outer: Outer,
+    outer: &Outer,
     call: (&'static Entry, Arguments),
     caller: Word,
 ) -> c_int {
-    // If an error handler jumps out of this frame, later calls still find it.
-    let outer = Box::new(outer);
     let _restore = Restore(&thread.inside, thread.inside.replace(Some(call)));
-    let _restore = Restore(&thread.outer, thread.outer.replace(&*outer));
+    let _restore = Restore(&thread.outer, thread.outer.replace(outer));
     let _restore = Restore(&thread.fortran_callback, thread.fortran_callback.replace(0));
     let code = unsafe { outer.record(call, caller, &thread.running) };
     thread.running.set(Some(outer.running.get()));

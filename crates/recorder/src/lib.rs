@@ -5,6 +5,7 @@
 //! from it. Whatever goes wrong here, the call still reaches MPI with the caller's arguments.
 #![cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
 
+mod aside;
 mod before_main;
 mod call;
 mod callbacks;

@@ -13,6 +13,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::{Duration, Instant};
 
+use crate::aside::aside;
 use crate::wire::{self, HANDOVER_WORDS, LEAST_RING_BYTES, Ring, USUAL_PIECES, VERSION, stage};
 use crate::{before_main, handover, spawn, sys};
 
@@ -147,7 +148,8 @@ impl Link {
     fn agents_work(&self) -> (bool, Duration) {
         const TICK: Duration = Duration::from_millis(10);
         let agent = self.ring.agent.load(Relaxed);
-        let stat = std::fs::read(format!("/proc/{agent}/task/{agent}/stat")).unwrap_or_default();
+        let stat = aside(|| std::fs::read(format!("/proc/{agent}/task/{agent}/stat")).ok());
+        let stat = stat.flatten().unwrap_or_default();
         let stat = stat.rsplit(|&byte| byte == b')').next().unwrap_or_default();
         let fields = str::from_utf8(stat).unwrap_or_default().split(' ');
         let ticks = fields.skip(12).take(2).filter_map(|it| it.parse::<u32>().ok());

@@ -3,6 +3,10 @@
 use std::collections::HashMap;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use crate::aside::aside;
+use crate::sys::mprotect;
 
 /// The first fields of `dl_phdr_info`.
 #[repr(C)]
@@ -11,8 +15,9 @@ struct Object {
     name: *const c_char,
     segments: *const Segment,
     segment_count: u16,
-    /// How many files the process has ever loaded.
+    /// How many files the process has ever loaded, and unloaded.
     loads: u64,
+    unloads: usize,
 }
 
 #[repr(C)]
@@ -51,7 +56,6 @@ unsafe extern "C" {
     fn dlsym(handle: isize, name: *const c_char) -> usize;
     fn dlerror() -> usize;
     fn dl_iterate_phdr(visit: Visit, data: *mut c_void) -> c_int;
-    fn mprotect(page: usize, bytes: usize, protection: c_int) -> c_int;
 }
 
 const RTLD_DEFAULT: isize = 0;
@@ -75,8 +79,19 @@ const DT_GNU_HASH: usize = 0x6fff_fef5;
 /// A number that changes whenever a library is loaded.
 pub fn loads() -> u64 {
     let mut loads = 0;
-    each_object(|object| loads = object.loads);
+    each_object(|object| {
+        loads = object.loads;
+        UNLOADS.store(object.unloads, Relaxed);
+    });
     loads
+}
+
+static UNLOADS: AtomicUsize = AtomicUsize::new(0);
+
+/// As of the last load. While it stays the same, no address has passed to another library.
+#[inline(always)]
+pub fn unloads() -> usize {
+    UNLOADS.load(Relaxed)
 }
 
 /// The definition that the program's global scope has after this library's, or 0.
@@ -170,7 +185,8 @@ fn each_object<F: FnMut(&Object)>(mut look: F) {
         0
     }
     // SAFETY: the closure outlives the call.
-    unsafe { dl_iterate_phdr(visit::<F>, ptr::from_mut(&mut look).cast()) };
+    let mut all = || unsafe { dl_iterate_phdr(visit::<F>, ptr::from_mut(&mut look).cast()) };
+    aside(&mut all).unwrap_or_else(all);
 }
 
 /// The file that holds the code at `address`, and the address that the file's symbols give it.

@@ -28,17 +28,26 @@ pub struct Running {
     pub is_cut: bool,
 }
 
-/// Ends a call that an exception has left. One that was cut has a place kept, which only its record frees.
+impl Running {
+    /// Records a call that an exception or a jump has left, as failed and as lasting until now.
+    #[cold]
+    pub fn abandon(self) {
+        let Self { site, thread, start_ns, slot, is_cut, .. } = self;
+        let role = if is_cut { role::AFTER_CALLBACK } else { role::PLAIN };
+        let how = u64::from(thread) << 32 | u64::from(role) << 8 | u64::from(verb::FAILED);
+        session::call(site, [how, start_ns, sys::now_ns(), 0], &[]);
+        slot.inspect(|slot| slot.leave(false));
+    }
+}
+
+/// Ends a call that an exception leaves.
 pub struct Unwinding<'a>(pub &'a Cell<Option<Running>>);
 
 impl Drop for Unwinding<'_> {
     #[inline(always)]
     fn drop(&mut self) {
-        if let Some(Running { site, thread, start_ns, is_cut: true, .. }) = self.0.take() {
-            let how = u64::from(thread) << 32
-                | u64::from(role::AFTER_CALLBACK) << 8
-                | u64::from(verb::FAILED);
-            session::call(site, [how, start_ns, sys::now_ns(), 0], &[]);
+        if let Some(running) = self.0.take() {
+            running.abandon();
         }
     }
 }
@@ -58,12 +67,12 @@ enum Before {
 
 /// The call within which a callback makes one.
 pub struct Outer {
-    entry: &'static Entry,
-    arguments: Arguments,
+    pub entry: &'static Entry,
+    pub arguments: Arguments,
     mpi: &'static Mpi,
     pub running: Cell<Running>,
     /// The call within which it is made in turn, or null.
-    beyond: *const Outer,
+    pub beyond: *const Outer,
 }
 
 impl Outer {

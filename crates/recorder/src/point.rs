@@ -201,7 +201,7 @@ pub unsafe fn complete(call: &mut Call, which: Which, test: bool) {
         if !call.run() {
             // Those that ended in an error are gone as well, and their handles will be used again.
             for index in (0..count).filter(|_| which != Which::Peeked) {
-                if call.handle_at(array, index) != call.scratch.requests[index] {
+                if call.scratch.requests.get(index) != Some(&call.handle_at(array, index)) {
                     call.done(index, statuses, if which == Which::All { index } else { 0 });
                 }
             }

@@ -38,8 +38,10 @@ struct Session {
     main_pointer: usize,
     /// How many threads have been given a slot.
     threads: usize,
-    /// Numbers by (caller, entry).
-    sites: HashMap<(usize, usize), u32, BuildHasherDefault<AddressHasher>>,
+    /// Numbers by (caller, entry), each with the linker's count of unloads for which it holds.
+    sites: HashMap<(usize, usize), (u32, usize), BuildHasherDefault<AddressHasher>>,
+    /// The same by their offsets and texts.
+    places: HashMap<(u64, String), u32>,
     /// Numbers by their text.
     stacks: HashMap<String, u16>,
     /// A run of polls that may yet grow.
@@ -131,14 +133,6 @@ impl Session {
         self.link.write(&polls) && self.spin.end_run(polls[3]).all(|post| self.link.write(&post))
     }
 
-    #[cold]
-    fn new_site(&mut self, entry: &Entry, key: (usize, usize), place: (String, u64)) -> bool {
-        let number = self.sites.len() as u32;
-        self.sites.insert(key, number);
-        let text = format!("{}\n{}", entry.name, place.0);
-        self.write(&compose(record::SITE, number, &[place.1], text.as_bytes()))
-    }
-
     /// `head` is the words of a `CALL` before its parts.
     #[inline(always)]
     fn call(&mut self, site: u32, [how, start, end, handle]: [u64; 4], parts: &[[u64; 3]]) -> bool {
@@ -175,7 +169,11 @@ impl Session {
         // With races, a post has been announced and needs its record.
         if !self.has_races && self.spin.absorbs(site, head, parts) {
             self.unannounced_ns = None;
-            return self.add_poll(site, [how >> 32 << 32 | u64::from(verb::TEST), start, end, 0]);
+            let is_written =
+                self.add_poll(site, [how >> 32 << 32 | u64::from(verb::TEST), start, end, 0]);
+            let ring = self.link.ring;
+            self.spin.show(&ring.put_off, ring.written.load(Relaxed), end);
+            return is_written;
         }
         let is_polling = self.is_polling;
         let is_written = self.call(site, head, parts);
@@ -229,7 +227,7 @@ impl Session {
 pub fn site(entry: &'static Entry, caller: usize) -> u32 {
     let (key, mut known) = ((caller, std::ptr::from_ref(entry) as usize), None);
     with(|session| {
-        known = session.sites.get(&key).copied();
+        known = session.sites.get(&key).filter(|it| it.1 == linker::unloads()).map(|it| it.0);
         true
     });
     known.unwrap_or_else(|| first_site(entry, key))
@@ -238,11 +236,13 @@ pub fn site(entry: &'static Entry, caller: usize) -> u32 {
 #[cold]
 fn first_site(entry: &Entry, key: (usize, usize)) -> u32 {
     // Outside our lock, because this takes the linker's.
-    let (place, mut site) = (linker::place(key.0), 0);
+    let ((file, offset), mut site) = (linker::place(key.0), 0);
+    let text = [entry.name, &file].join("\n");
     with(|session| {
-        let is_written = session.sites.contains_key(&key) || session.new_site(entry, key, place);
-        site = session.sites[&key];
-        is_written
+        let next = session.places.len() as u32;
+        site = *session.places.entry((offset, text.clone())).or_insert(next);
+        session.sites.insert(key, (site, linker::unloads()));
+        site != next || session.write(&compose(record::SITE, site, &[offset], text.as_bytes()))
     });
     site
 }
@@ -281,6 +281,12 @@ pub fn poll(site: u32, head: [u64; 4]) {
 #[inline(never)]
 pub fn vain(site: u32, head: [u64; 4], parts: &[[u64; 3]]) {
     with(|session| session.vain(site, head, parts));
+}
+
+/// Comes before a call that may block, so that the agent knows the receives for which it may wait.
+#[cold]
+pub fn write_put_off() {
+    with(|session| !session.spin.has_put_off() || session.write(&[]));
 }
 
 /// A slot for a thread that has none yet.
@@ -367,6 +373,7 @@ pub fn write(kind: u8, aux: u32, numbers: &[u64]) {
     with(|session| session.write(&compose(kind, aux, numbers, &[])));
 }
 
+#[inline(never)]
 pub unsafe fn init(entry: &Entry, arguments: Arguments) -> c_int {
     static FIRST: Once = Once::new();
     extern "C" fn in_forked_child() {
@@ -406,6 +413,7 @@ unsafe fn end_init(has_started: bool, start_ns: impl FnOnce() -> u64) {
 }
 
 /// A profiling tool has kept this rank for itself, so its recording is whole and has no calls.
+#[inline(never)]
 pub unsafe fn finalize_within_init(entry: &Entry, arguments: Arguments) -> c_int {
     let at_ns = sys::now_ns();
     unsafe {
@@ -437,6 +445,7 @@ unsafe fn begin(link: Link, start_ns: impl FnOnce() -> u64) -> Result<(), String
         main_pointer: sys::thread_pointer(),
         threads: 0,
         sites: HashMap::default(),
+        places: HashMap::new(),
         stacks: HashMap::new(),
         polls: None,
         spin: Spin::default(),
@@ -468,6 +477,7 @@ fn spare_children() {
     }
 }
 
+#[inline(never)]
 pub unsafe fn finalize(entry: &Entry, arguments: Arguments, now_ns: u64) -> c_int {
     callbacks::report();
     with(|session| {

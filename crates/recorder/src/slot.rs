@@ -107,6 +107,14 @@ impl Filling {
     }
 }
 
+impl Family {
+    /// Whether it returns at once, and says whether it has found something.
+    #[inline(always)]
+    pub fn polls(self) -> bool {
+        matches!(self, Self::Complete(_, true) | Self::Probe { flag: true, .. })
+    }
+}
+
 impl Call<'_> {
     #[inline(always)]
     pub fn announce(&self, start_ns: u64) {
@@ -117,7 +125,7 @@ impl Call<'_> {
             return slot.state.store(slot.state.load(Relaxed) | slot::IN_CALL, Release);
         }
         let family = self.family;
-        let polls = matches!(family, Family::Complete(_, true) | Family::Probe { flag: true, .. });
+        let polls = family.polls();
         let state = if polls { slot::POLLING | slot::ANY } else { 0 };
         let mut filling = Filling { slot, state, count: 0, polled: 0 };
         if polls && slot.is_polling() {

@@ -4,15 +4,17 @@
 //! poll. So is the post of a receive, whose record is put off: it is dropped if the receive is cancelled
 //! within the run, and otherwise follows the run.
 
+use std::sync::atomic::Ordering::Release;
+
+use crate::link;
 use crate::mpi::Handle;
 use crate::session::{POLL_GAP_NS, header};
-use crate::wire::{part, record};
+use crate::wire::{MOST_PUT_OFF, PutOff, part, record};
 
 /// So many vain calls in a row are recorded.
 const RECORDED_CALLS: u32 = 16;
 /// A shorter gap may be a few misses of the cache. It ends the run, and only the next vain call is recorded.
 const PAUSE_NS: u64 = 4 * POLL_GAP_NS;
-const MOST_PUT_OFF: usize = 64;
 
 /// A receive's post: its site, the first word of its call, its request, and its part.
 type Post = (u32, u64, Handle, [u64; 3]);
@@ -23,12 +25,18 @@ pub struct Spin {
     last: (u64, u64),
     calls: u32,
     put_off: Vec<Post>,
+    /// How many of those the agent can see as they are.
+    shown: usize,
     /// The receives whose posts were dropped, and which have yet to be completed or freed.
     dropped: Vec<Post>,
 }
 
 fn request_of(&(_, _, handle, [first, _, own]): &Post) -> Handle {
     if first as u8 == part::START { own } else { handle }
+}
+
+fn record_of((site, how, handle, [first, address, own]): Post, at_ns: u64) -> [u64; 8] {
+    [header(record::CALL, 7, site), how, at_ns, at_ns, handle, first, address, own]
 }
 
 impl Spin {
@@ -63,6 +71,7 @@ impl Spin {
                 true
             }
             (Some(part::CANCEL), &[[.., request], _]) if self.dropped.len() < MOST_PUT_OFF => {
+                self.shown = 0;
                 take(&mut self.put_off, request).map(|post| self.dropped.push(post)).is_some()
             }
             (Some(part::DONE_CANCELLED | part::FREE), _) if parts.iter().all(is_dropped) => {
@@ -73,11 +82,25 @@ impl Spin {
         }
     }
 
+    /// Brings the agent's copy of the put-off posts up to date, in a ring that has had `written` words.
+    pub fn show(&mut self, copy: &PutOff, written: u64, now_ns: u64) {
+        copy.count.store(self.shown as u64, Release);
+        copy.after.store(written, Release);
+        for (place, &post) in copy.records.iter().zip(&self.put_off).skip(self.shown) {
+            link::store(place, record_of(post, now_ns));
+        }
+        self.shown = self.put_off.len();
+        copy.count.store(self.shown as u64, Release);
+    }
+
+    pub fn has_put_off(&self) -> bool {
+        !self.put_off.is_empty()
+    }
+
     /// The records of the receives that are still posted when the run ends at `end_ns`.
     pub fn end_run(&mut self, end_ns: u64) -> impl Iterator<Item = [u64; 8]> {
         self.dropped.clear();
-        self.put_off.drain(..).map(move |(site, how, handle, [first, address, own])| {
-            [header(record::CALL, 7, site), how, end_ns, end_ns, handle, first, address, own]
-        })
+        self.shown = 0;
+        self.put_off.drain(..).map(move |post| record_of(post, end_ns))
     }
 }

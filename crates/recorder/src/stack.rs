@@ -8,6 +8,7 @@ use std::ffi::{c_int, c_void};
 use std::fmt::Write;
 use std::ops::Range;
 
+use crate::aside::aside;
 use crate::python::Python;
 use crate::session::MOST_STACKS;
 use crate::wire::READ_EVERY_NS;
@@ -43,6 +44,8 @@ pub struct Stacks {
     /// By the caller and the depth.
     known: BTreeMap<(usize, usize), Vec<Known>>,
     remembered: usize,
+    /// The linker's count, for which these addresses hold.
+    unloads: usize,
     /// By their return addresses alone, since a function's frame may differ in size from call to call.
     numbers: BTreeMap<Vec<usize>, u16>,
     /// Python's frames, if they were read when mpi4py last gave the interpreter's lock up.
@@ -61,6 +64,7 @@ impl Stacks {
             extent: None,
             known: BTreeMap::new(),
             remembered: 0,
+            unloads: 0,
             numbers: BTreeMap::new(),
             of_python: None,
         }
@@ -80,6 +84,9 @@ impl Stacks {
         let extent = self.extent.get_or_insert_with(own_extent).clone();
         if !extent.contains(&depth) {
             return 0;
+        }
+        if std::mem::replace(&mut self.unloads, linker::unloads()) != self.unloads {
+            (self.known, self.numbers, self.remembered) = Default::default();
         }
         // SAFETY: each place lies between this same depth and the end of the thread's stack.
         let holds = |&(place, address): &Frame| unsafe { word_at(place) } == address;
@@ -136,32 +143,64 @@ unsafe fn word_at(place: usize) -> usize {
 pub fn own_extent() -> Range<usize> {
     let (mut attributes, mut start, mut size) = ([0; 8], 0, 0);
     // SAFETY: the array is larger than a `pthread_attr_t`.
-    unsafe {
+    aside(|| unsafe {
         if pthread_getattr_np(pthread_self(), &mut attributes) == 0 {
             pthread_attr_getstack(&attributes, &mut start, &mut size);
             pthread_attr_destroy(&mut attributes);
         }
-    }
+    });
     start..start + size
 }
 
-/// Whether the stack unwinds to the address `outer` in it, through no frame that a signal has interrupted.
-/// It allocates nothing, since that frame may be `malloc`'s.
-pub fn is_called_from(outer: usize) -> bool {
-    unsafe extern "C" fn visit(frame: *mut c_void, walk: *mut c_void) -> c_int {
-        // SAFETY: these are the unwinder's frame and our own state.
-        unsafe {
-            let (outer, is_reached) = &mut *walk.cast::<(usize, bool)>();
-            let mut is_interrupted = 0;
-            _Unwind_GetIPInfo(frame, &mut is_interrupted);
-            *is_reached = is_interrupted == 0 && _Unwind_GetCFA(frame) > *outer;
-            if is_interrupted != 0 || *is_reached { STOP } else { GO_ON }
-        }
+/// Where a call is made, against an earlier one of its thread that has not returned.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Nesting {
+    /// Plain calls lead from that one to it.
+    Within,
+    /// The stack no longer has that one's frame: the program has jumped out of it.
+    After,
+    /// In a signal's handler, on another stack, or behind a frame that cannot be unwound.
+    Unknown,
+}
+
+/// Takes the frames that [`enter`](crate::entry::enter) has made for both calls, and the thread's own
+/// stack. It allocates nothing, since a signal may have interrupted `malloc`.
+pub fn nesting([inner, outer]: [usize; 2], own: Range<usize>) -> Nesting {
+    struct Walk {
+        inner: usize,
+        outer: usize,
+        /// Where `enter` is returned to, once the walk has come to the inner call.
+        way_back: Option<usize>,
+        nesting: Nesting,
     }
-    let mut walk = (outer, false);
-    // SAFETY: the state outlasts the walk.
-    unsafe { _Unwind_Backtrace(visit, (&raw mut walk).cast()) };
-    walk.1
+    unsafe extern "C" fn visit(frame: *mut c_void, walk: *mut c_void) -> c_int {
+        let mut is_interrupted = 0;
+        // SAFETY: these are the unwinder's frame and our own state.
+        let (walk, address, place) = unsafe {
+            (
+                &mut *walk.cast::<Walk>(),
+                _Unwind_GetIPInfo(frame, &mut is_interrupted),
+                _Unwind_GetCFA(frame),
+            )
+        };
+        match walk.way_back {
+            None => walk.way_back = (place == walk.inner).then_some(address),
+            Some(_) if is_interrupted != 0 => return (walk.nesting = Nesting::Unknown, STOP).1,
+            Some(own) if (place, address) == (walk.outer, own) => {
+                return (walk.nesting = Nesting::Within, STOP).1;
+            }
+            // A handler's stack may lie in an older frame, so the walk goes on.
+            Some(_) if place > walk.outer => walk.nesting = Nesting::After,
+            Some(_) => {}
+        }
+        GO_ON
+    }
+    let mut walk = Walk { inner, outer, way_back: None, nesting: Nesting::Unknown };
+    if own.contains(&inner) && own.contains(&outer) {
+        // SAFETY: the state outlasts the walk.
+        aside(|| unsafe { _Unwind_Backtrace(visit, (&raw mut walk).cast()) });
+    }
+    walk.nesting
 }
 
 /// The frames from `caller` outwards, as far as each is a plain call within `live`.
@@ -189,6 +228,6 @@ fn unwind(caller: usize, live: Range<usize>) -> Vec<Frame> {
     }
     let mut walk = Walk { caller, live, frames: Vec::new() };
     // SAFETY: the state outlasts the walk.
-    unsafe { _Unwind_Backtrace(visit, (&raw mut walk).cast()) };
+    aside(|| unsafe { _Unwind_Backtrace(visit, (&raw mut walk).cast()) });
     walk.frames
 }

@@ -17,6 +17,8 @@ unsafe extern "C" {
     fn syscall(number: i64, ...) -> i64;
     pub fn memfd_create(name: *const c_char, flags: c_uint) -> c_int;
     pub fn mmap(at: usize, len: usize, prot: c_int, flags: c_int, fd: c_int, from: i64) -> isize;
+    pub fn munmap(at: usize, len: usize) -> c_int;
+    pub fn mprotect(page: usize, bytes: usize, protection: c_int) -> c_int;
     pub fn getrlimit(resource: c_int, limits: &mut [u64; 2]) -> c_int;
     pub fn getrusage(who: c_int, usage: &mut [u64; 18]) -> c_int;
     pub fn send(fd: c_int, bytes: *const c_void, len: usize, flags: c_int) -> isize;
@@ -56,22 +58,22 @@ pub fn thread_id() -> u32 {
     unsafe { syscall(GETTID) as u32 }
 }
 
-/// A bit for each signal that this thread has blocked, from signal 1.
-pub fn blocked_signals() -> u64 {
+/// Takes and returns a bit for each signal, from signal 1.
+fn change_blocked_signals(how: i64, signals: u64) -> u64 {
     const SIGNAL_MASK: i64 = 14;
-    let mut mask = 0u64;
-    // SAFETY: with no new set, it only writes the old one.
-    unsafe { syscall(SIGNAL_MASK, 0i64, 0i64, &raw mut mask, 8i64) };
-    mask
+    let mut before = 0u64;
+    // SAFETY: it reads one set and writes another.
+    unsafe { syscall(SIGNAL_MASK, how, &raw const signals, &raw mut before, 8i64) };
+    before
 }
 
-pub fn has_handler(signal: u32) -> bool {
-    const SIGNAL_ACTION: i64 = 13;
-    const IGNORE: u64 = 1;
-    let mut action = [0u64; 4];
-    // SAFETY: with no new action, it only writes the old one, which begins with its handler.
-    unsafe { syscall(SIGNAL_ACTION, i64::from(signal), 0i64, &raw mut action, 8i64) };
-    action[0] > IGNORE
+/// Returns those that this thread had blocked.
+pub fn block_signals(signals: u64) -> u64 {
+    change_blocked_signals(0, signals)
+}
+
+pub fn set_blocked_signals(signals: u64) {
+    change_blocked_signals(2, signals);
 }
 
 const CLOSE_RANGE: i64 = 436;

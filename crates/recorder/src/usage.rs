@@ -8,6 +8,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use crate::aside::aside;
 use crate::clock::Clock;
 use crate::wire::{LEAST_LOST_NS, LONG_STRETCH_NS, READ_EVERY_NS, Usage, record};
 use crate::{session, sys};
@@ -101,7 +102,7 @@ fn open_schedstat() -> Option<File> {
     const MAX_FILES: u64 = 8;
     static OPENED: AtomicU64 = AtomicU64::new(0);
     let allowed = OPENED.fetch_add(1, Relaxed) < MAX_FILES;
-    allowed.then(|| File::open("/proc/thread-self/schedstat").ok())?
+    allowed.then(|| aside(|| File::open("/proc/thread-self/schedstat").ok()))??
 }
 
 /// How long the thread has been runnable without running.

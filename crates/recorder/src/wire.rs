@@ -4,7 +4,7 @@
 
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
-pub const VERSION: u64 = 11;
+pub const VERSION: u64 = 12;
 /// The ring is filled a piece at a time.
 pub const PIECE_WORDS: usize = 1 << 15;
 /// 4 MiB, or about 65,000 calls.
@@ -54,6 +54,7 @@ pub struct Ring {
     pub said: [AtomicU8; 3832],
     /// The first is for the thread that started MPI. Other threads take the rest in turn.
     pub slots: [Slot; 64],
+    pub put_off: PutOff,
     /// Which piece of `words` holds each piece of the stream, going round.
     pub places: [AtomicU8; PIECES],
     pub words: [AtomicU64; PIECES * PIECE_WORDS],
@@ -64,6 +65,18 @@ impl Ring {
     pub fn place_of(&self, word: u64) -> &AtomicU8 {
         &self.places[word as usize / PIECE_WORDS % PIECES]
     }
+}
+
+pub const MOST_PUT_OFF: usize = 64;
+
+/// The records of receives whose posts a run of polls has put off, for when the rank dies before that ends.
+#[repr(C)]
+pub struct PutOff {
+    /// They count only while so many words have been written.
+    pub after: AtomicU64,
+    pub count: AtomicU64,
+    _rest_of_line: [u64; 6],
+    pub records: [[AtomicU64; 8]; MOST_PUT_OFF],
 }
 
 /// The call that a thread is in, or its run of empty polls. A record comes only once a call has ended.

@@ -47,6 +47,7 @@ pub unsafe fn place_in(mpi: &Mpi, comm: Handle) -> Place {
 }
 
 /// Within one of the program's calls on the world, a call is about to be made on `comm`.
+#[inline(never)]
 pub unsafe fn passes_on(mpi: &Mpi, comm: Handle) {
     if FOUND.get().is_some() || [mpi.world, mpi.no_comm].contains(&comm) {
         return;

@@ -2,7 +2,7 @@
 
 use ripplecast_trace::{Collective, Op, PartKind};
 
-use super::{MPIS, PROGRAMS, Recorded, build, compile, launcher, record, script};
+use super::{MPIS, PROGRAMS, Recorded, build, compile, launcher, record};
 use crate::support::{Site, int};
 
 const SUM: Op = Op::Collective(Collective::Allreduce);
@@ -180,13 +180,31 @@ fn a_handler_is_known_though_the_blocked_signals_do_not_show_it() {
 }
 
 #[test]
-fn a_job_goes_on_whose_error_handler_jumps_out_of_a_call() {
+fn a_job_is_recorded_on_after_a_jump_out_of_a_call() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if build(&site, mpi, "nested") && build(&site, mpi, "jumping") {
+            let cases =
+                ["shallower", "deeper", "same", "inner", "alarm"].map(|case| ("jumping", case));
+            for (program, case) in cases.into_iter().chain([("nested", "jumps")]) {
+                let [rank, _] = ranks(&site, mpi, program, case);
+                let call = if case == "alarm" { "MPI_Wait" } else { "MPI_Send" };
+                let failures =
+                    rank.counters.get(&format!("not modelled: {call} calls that failed"));
+                assert_eq!((rank.count(SUM), failures), (10, Some(&10)), "{mpi} {case}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_callbacks_calls_are_recorded_while_a_signal_is_blocked() {
     for mpi in MPIS {
         let site = Site::embedded();
         if build(&site, mpi, "nested") {
-            script(&site, "job", &format!("{} ./nested jumps && touch ended", launcher(mpi, 2)));
-            site.command("record --name t --offline --spool s -- ./job").output().unwrap();
-            assert!(site.path("ended").exists(), "{mpi}");
+            for rank in ranks(&site, mpi, "nested", "masked") {
+                assert_eq!((rank.count(SUM), rank.unmodelled()), (10, vec![]), "{mpi}");
+            }
         }
     }
 }

@@ -1,5 +1,7 @@
 //! What each kind of call becomes in a trace, read back from the spool.
 
+use ripplecast_trace::PartKind;
+
 use super::{MPIS, PROGRAMS, RECORDER, Recorded, build, compile, installed, launcher, record};
 use crate::support::Site;
 
@@ -283,6 +285,24 @@ fn a_tight_loop_of_vain_calls_is_a_few_runs_of_polls_and_keeps_its_messages() {
                 let recorded = Recorded::new(&site, how, 0);
                 recorded.assert_every_request_ends_once();
                 assert!(recorded.calls.len() < 100_000, "{mpi} {how}: {}", recorded.calls.len());
+            }
+        }
+    }
+}
+
+#[test]
+fn receives_that_follow_such_a_loop_are_saved_though_their_rank_is_killed() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if build(&site, mpi, "reposting") {
+            for how in ["waits", "dies"] {
+                let job = format!("{} ./reposting {how}", launcher(mpi, 1));
+                let line = format!("record --name {how} --offline --spool {how} -- {job}");
+                site.command(&line).output().unwrap();
+                let recorded = Recorded::partial(&site, how);
+                let posts =
+                    recorded.parts("main").filter(|it| it.kind == PartKind::Recv && it.tag < 30);
+                assert_eq!(posts.count(), 60, "{mpi} {how}");
             }
         }
     }

@@ -257,3 +257,28 @@ fn looking_at_a_call_before_it_is_made_ends_no_job() {
         site.text(&format!("record --name u --offline -- {launcher} ./refused spawn"));
     }
 }
+
+#[test]
+fn a_call_takes_little_more_of_its_stack_than_without_the_recorder() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if build(&site, mpi, "cramped") {
+            // The program's own lazy binding would hide the recorder's first looks.
+            let job = |file| format!("{} env LD_BIND_NOW=1 ./cramped {file}", launcher(mpi, 1));
+            script(&site, "plain", &job("before"));
+            let plain = std::process::Command::new("./plain").current_dir(site.path("")).output();
+            succeeded("the job", plain.unwrap());
+            record(&site, "t", &job("after"));
+            let texts =
+                ["before", "after"].map(|it| std::fs::read_to_string(site.path(it)).unwrap());
+            assert_eq!(texts[1].lines().count(), 28);
+            for (before, after) in texts[0].lines().zip(texts[1].lines()) {
+                let bytes = |line: &str| line.split_once(' ').unwrap().1.parse::<u32>().unwrap();
+                let calls = if after.starts_with("callback") { 2 } else { 1 };
+                // The library's thread-local variables lie on a new thread's stack too.
+                let most = calls * 2048 + if after.contains("-1 ") { 1024 } else { 0 };
+                assert!(bytes(after) <= bytes(before) + most, "{mpi}: {before}, {after}");
+            }
+        }
+    }
+}

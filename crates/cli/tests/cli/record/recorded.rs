@@ -19,9 +19,18 @@ pub struct Recorded {
 
 impl Recorded {
     pub fn new(site: &Site, spool: &str, rank: u32) -> Self {
+        Self::read(site, spool, rank, SendOptions::default())
+    }
+
+    /// The first rank of a job that was cut off.
+    pub fn partial(site: &Site, spool: &str) -> Self {
+        Self::read(site, spool, 0, SendOptions { partial: true, ..SendOptions::default() })
+    }
+
+    fn read(site: &Site, spool: &str, rank: u32, options: SendOptions) -> Self {
         let trace = MemoryTrace::default();
         let spool = Spool::open(&site.path(spool)).unwrap();
-        spool.send(SendOptions::default(), &trace, &|_, _| ()).unwrap();
+        spool.send(options, &trace, &|_, _| ()).unwrap();
         let (mut recorded, mut paths) = (Self::default(), BTreeMap::new());
         for chunk in trace.chunks(RankId(rank)) {
             let body = ChunkBody::decode(&chunk.bytes).unwrap();

@@ -2,6 +2,7 @@
 #include <mpi.h>
 #include <pthread.h>
 #include <setjmp.h>
+#include <signal.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
@@ -103,6 +104,7 @@ int main(int argc, char **argv) {
     MPI_Comm_create_keyval(on_copy, on_delete, &key, 0);
     MPI_Comm_create_errhandler(on_error, &handler);
     if (IS("error") || IS("jumps")) MPI_Comm_set_errhandler(WORLD, handler);
+    if (IS("masked")) signal(SIGUSR1, exit), sigblock(1 << (SIGUSR1 - 1));
     if (IS("threads")) pthread_create(&thread, 0, chat, 0);
     for (int step = 1; step <= 10; step++) {
         MPI_Pcontrol(7001);
