@@ -32,7 +32,7 @@ Wrapping `read` and `write` would name every file call, but in every process of 
 What was wrong at first:
 
 - **Sleep** was 25% low in one run, with each look weighing its own interval. The kernel's counts now give the blocked time, and the looks only say where.
-- **Ticks in the kernel** are hidden from a user. They are known by the timer's count. Giving them to the last function that did file I/O put one function's `pwrite` on another's `fprintf`. Now they have a function only between two samples of it.
+- **Ticks in the kernel** are hidden from a user. They are known by the timer's count. Giving them to the last function that did file I/O put one function's `pwrite` on another's `fprintf`. Giving them to the function on both sides [was wrong too](bugs/profile-blames-the-wrong-function.md), so they have none.
 - **The recorder's own reads** of `schedstat` made a rank's time in the kernel pass for file I/O.
 - **MITgcm had no lines.** The agent gives `addr2line` one unit at a time, which then took the first unit's addresses from `.debug_aranges`. So no answer had lines from a program's later files, unless their code lay in several sections.
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 use memmap2::{MmapOptions, MmapRaw};
 
 /// In a record's header, and before its registers.
+pub const MMAP: u32 = 1;
 pub const SAMPLE: u32 = 9;
 pub const ABI_64: u64 = 2;
 
@@ -72,7 +73,7 @@ pub fn open_stack_timer(thread: u32, after: Duration, stack_bytes: usize) -> Opt
 }
 
 /// One that records the same, after the time and its own count, in each period of the thread's time on a core.
-/// Most hosts refuse a user one that does not hide the kernel.
+/// It also records the code that the thread maps. Most hosts refuse a user one that does not hide the kernel.
 pub fn open_ticks(
     thread: u32,
     period_ns: u64,
@@ -81,11 +82,12 @@ pub fn open_ticks(
 ) -> Option<File> {
     const TIME_AND_COUNT: u64 = 1 << 2 | 1 << 4;
     const HAS_CLOCK: u64 = 1 << 25;
+    const TELLS_MAPPINGS: u64 = 1 << 8;
     const MONOTONIC: i32 = 1;
     let attributes = Attributes {
         sample_period: period_ns,
         sample_type: TIME_AND_COUNT | REGISTERS_AND_STACK,
-        flags: HAS_CLOCK | if hides_kernel { USER_MODE_ONLY } else { 0 },
+        flags: HAS_CLOCK | TELLS_MAPPINGS | if hides_kernel { USER_MODE_ONLY } else { 0 },
         sample_regs_user: RBP_RSP_RIP,
         sample_stack_user: stack_bytes as u32,
         clock: MONOTONIC,

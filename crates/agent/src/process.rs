@@ -71,6 +71,12 @@ pub(crate) fn thread_cpu_time() -> Nanos {
     read_clock(libc::CLOCK_THREAD_CPUTIME_ID)
 }
 
+/// Of all threads of another process, or 0 once that is gone.
+pub(crate) fn process_cpu_time(process: u32) -> Nanos {
+    // As `clock_getcpuclockid` makes it.
+    read_clock((!process << 3 | 2) as libc::clockid_t)
+}
+
 /// The clock of processes' starts, which runs on while the host is suspended.
 pub(crate) fn time_since_boot() -> Nanos {
     const BOOT_TIME: libc::clockid_t = 7;

@@ -53,7 +53,7 @@ pub fn records(mut words: &[u64]) -> impl Iterator<Item = Record<'_>> {
     })
 }
 
-fn text(words: &[u64]) -> String {
+pub fn text(words: &[u64]) -> String {
     let bytes: Vec<u8> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
     String::from_utf8_lossy(&bytes).trim_end_matches('\0').to_owned()
 }
@@ -354,7 +354,7 @@ impl<'a> Rank<'a> {
             (record::CALLED_BACK, []) => timeline.writer().count(CALLED_BACK, record.aux.into()),
             (record::STACK, words) => {
                 let frames = text(words).lines().map_while(RawFrame::parse).collect();
-                let frames = sites.with_maker(frames, None);
+                let frames = sites.with_maker(frames);
                 self.stacks.push(timeline.line.output.listing.stacks.add(frames));
             }
             (record::COMM, &[handle, parent, tag, ref ranks @ ..]) => {

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 
 use crate::sampler::Frame;
 use crate::symbols::Lines;
+use crate::{expendable, libraries, loaded};
 
 const MOST_FRAMES: usize = 16;
 const MOST_SAMPLED: usize = 1 << 14;
@@ -18,28 +19,12 @@ const MOST_NAME_BYTES: usize = 400;
 /// How long a rank's events wait for their stacks, in all. Later ones go without until those are known.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// The files and functions of libraries that make MPI calls for the program, and of its step marks.
-const LIBRARIES: [&str; 19] = [
-    "libopen-pal",
-    "libmpi",
-    "libhdf5",
-    "libnetcdf",
-    "libpnetcdf",
-    "libpio",
-    "libadios",
-    "libsion",
-    "libcgns",
-    "libpetsc",
-    "libslepc",
-    "libHYPRE",
-    "libfftw",
-    "libscalapack",
-    "libmkl_",
-    "libparmetis",
-    "libboost_mpi",
-    "libcaf_",
-    "MPI.",
-];
+/// The first words of the files, and the starts of the functions, of libraries that make MPI calls for the
+/// program, and of its step marks.
+const LIBRARIES: &str = "libopen-pal libmpi libmpich libmpichcxx libmpichfort libmpicxx libmpifort libhdf5 \
+    libnetcdf libnetcdff libpnetcdf libpio libpioc libpiof libadios libadiosf libsion libsionmpi libsiongen \
+    libsioncom libcgns libpetsc libslepc libHYPRE libfftw libscalapack libmkl libparmetis libboost_mpi libcaf \
+    MPI.cpython MPI.abi3 MPI.mpich MPI.openmpi MPI.so";
 const LIBRARY_FUNCTIONS: [&str; 16] = [
     "PMPI_",
     "pmpi_",
@@ -58,20 +43,8 @@ const LIBRARY_FUNCTIONS: [&str; 16] = [
     "HYPRE_",
     "ripplecast_",
 ];
-/// Those of languages. An interpreter's own frames say nothing about its program.
-const RUNTIMES: [&str; 11] = [
-    "[vdso]",
-    "libm.so",
-    "libm-",
-    "libgfortran",
-    "python",
-    "libpython",
-    "libc.so",
-    "libc-",
-    "libpthread",
-    "libgomp",
-    "libstdc++",
-];
+/// Beside those of compiled languages. An interpreter's own frames say nothing about its program.
+const RUNTIMES: [&str; 6] = ["libgomp", "python", "python2", "python3", "libpython2", "libpython3"];
 
 /// A frame as the library knows it.
 #[derive(Debug)]
@@ -100,17 +73,26 @@ impl RawFrame {
         })
     }
 
-    fn is_in(&self, libraries: &[&str]) -> bool {
+    fn is_in_runtime(&self) -> bool {
+        let Self::Native { file, .. } = self else { return false };
+        let path = loaded::path_of(file);
+        path.is_empty()
+            || libraries::is_runtime(path)
+            || RUNTIMES.iter().any(|it| libraries::has_name(path, it))
+    }
+
+    fn is_in_library(&self) -> bool {
         let Self::Native { file, .. } = self else { return false };
         let name = file.rsplit('/').next().unwrap_or(file);
-        name.is_empty() || libraries.iter().any(|library| name.starts_with(library))
+        let mut rests = LIBRARIES.split_whitespace().filter_map(|word| name.strip_prefix(word));
+        rests.any(|rest| !rest.starts_with(char::is_alphabetic))
     }
 }
 
 /// From the first frame outside libraries, to `main`.
 fn resolve(lines: &mut Lines, raw: Vec<RawFrame>) -> Vec<CallSite> {
-    let own = raw.into_iter().filter(|frame| !frame.is_in(&RUNTIMES));
-    let all = own.skip_while(|frame| frame.is_in(&LIBRARIES)).flat_map(|frame| match frame {
+    let own = raw.into_iter().filter(|frame| !frame.is_in_runtime());
+    let all = own.skip_while(|frame| frame.is_in_library()).flat_map(|frame| match frame {
         RawFrame::Native { file, address } => lines.frames(&file, address),
         RawFrame::Python(site) => vec![site],
     });
@@ -131,7 +113,8 @@ pub fn clip_names(site: &mut CallSite) {
 }
 
 fn keep_resolving(asked: &Receiver<Vec<RawFrame>>, answer: &Sender<Vec<CallSite>>) {
-    let _ = asked.iter().try_for_each(|raw| answer.send(resolve(&mut Lines::shared(), raw)));
+    let path = |raw| loaded::reading(|| resolve(&mut Lines::shared(), raw)).unwrap_or_default();
+    let _ = asked.iter().try_for_each(|raw| answer.send(path(raw)));
 }
 
 /// Stack 0 is the unknown one.
@@ -148,7 +131,7 @@ impl Stacks {
     pub fn new() -> Self {
         let ((ask, asked), (answer, answers)) = (channel(), channel());
         // Without it, no stack is ever known.
-        let _ = std::thread::Builder::new().spawn(move || keep_resolving(&asked, &answer));
+        expendable::spawn(move || keep_resolving(&asked, &answer));
         Self {
             ask,
             answers,

@@ -14,9 +14,8 @@ use addr2line::gimli::{self, Dwarf, EndianSlice, LittleEndian, Section};
 use object::read::elf::{ElfFile64, ElfSymbol64};
 use object::{Endianness, Object, ObjectSection, ObjectSymbol, SymbolKind};
 use ripplecast_trace::CallSite;
-use rustc_hash::FxHashMap;
 
-use crate::loaded;
+use crate::loaded::{self, ByFile};
 
 /// Each agent would have to unpack a compressed section for itself.
 const MOST_UNPACKED_BYTES: u64 = 4 << 20;
@@ -28,14 +27,11 @@ type Reader = EndianSlice<'static, LittleEndian>;
 
 /// The symbol tables of the files that have been asked about.
 #[derive(Default)]
-pub struct Symbols(FxHashMap<String, Option<Elf>>);
+pub struct Symbols(ByFile<Elf>);
 
 impl Symbols {
-    fn elf(&mut self, path: &str) -> Option<&Elf> {
-        self.0
-            .entry(path.to_owned())
-            .or_insert_with(|| Elf::parse(loaded::map(path)?.1).ok())
-            .as_ref()
+    pub fn elf(&mut self, path: &str) -> Option<&Elf> {
+        self.0.get(path, |bytes| Elf::parse(bytes).ok()).map(|elf| &*elf)
     }
 
     /// Whether it is among the linker's stubs for calls to other files.
@@ -54,11 +50,14 @@ impl Symbols {
 
     /// The function that a call returns to at `address`, or else the file and that address.
     pub fn function(&mut self, path: &str, address: u64) -> String {
-        let named = self.symbol(path, address).map(plain);
-        let file_name =
-            Path::new(loaded::path_of(path)).file_name().unwrap_or_default().to_string_lossy();
-        named.unwrap_or_else(|| format!("{file_name}+{address:#x}"))
+        self.symbol(path, address).map_or_else(|| bare(path, address), plain)
     }
+}
+
+/// What stands for a function whose name is not known.
+pub fn bare(path: &str, address: u64) -> String {
+    let file_name = Path::new(loaded::path_of(path)).file_name().unwrap_or_default();
+    format!("{}+{address:#x}", file_name.display())
 }
 
 /// The function whose code holds `address`.
@@ -153,7 +152,7 @@ impl DebugInfo {
 #[derive(Default)]
 pub struct Lines {
     symbols: Symbols,
-    files: FxHashMap<String, Option<DebugInfo>>,
+    files: ByFile<DebugInfo>,
 }
 
 impl Lines {
@@ -164,8 +163,7 @@ impl Lines {
     }
 
     fn info(&mut self, path: &str) -> Option<&mut DebugInfo> {
-        let Self { symbols, files } = self;
-        files.entry(path.to_owned()).or_insert_with(|| DebugInfo::of(symbols.elf(path)?)).as_mut()
+        self.files.get(path, |bytes| DebugInfo::of(&Elf::parse(bytes).ok()?))
     }
 
     pub fn has_any(&mut self, path: &str) -> bool {

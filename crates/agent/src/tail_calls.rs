@@ -12,7 +12,8 @@ use object::{
 use ripplecast_trace::MpiCall;
 use rustc_hash::FxHashMap;
 
-use crate::loaded;
+use crate::libraries;
+use crate::loaded::{self, ByFile};
 use crate::symbols::{Elf, Symbol, function_at};
 
 #[derive(Clone)]
@@ -67,8 +68,8 @@ struct Code {
 }
 
 impl Code {
-    fn of(path: &str) -> Option<Self> {
-        let elf = Elf::parse(loaded::map(path)?.1).ok()?;
+    fn of(bytes: &'static [u8]) -> Option<Self> {
+        let elf = Elf::parse(bytes).ok()?;
         let text = elf.sections().filter(|it| it.kind() == SectionKind::Text);
         let text = text.filter_map(|it| Some((it.address(), it.data().ok()?))).collect();
         let symbols = elf.dynamic_symbol_table()?;
@@ -83,13 +84,6 @@ impl Code {
         let table = elf.section_by_name(".got.plt").or_else(|| elf.section_by_name(".got"));
         let table = table.map_or(0, |it| it.address());
         Some(Self { slots: slots.collect(), table, text, elf })
-    }
-
-    /// Every library of MPI has its functions under the profiling names too.
-    fn is_mpi(&self) -> bool {
-        let names = self.elf.dynamic_symbols().filter(Symbol::is_definition);
-        let mut starts = names.filter_map(|it| it.name().ok()?.get(..4));
-        starts.any(|start| start.eq_ignore_ascii_case("pmpi"))
     }
 
     /// The name, the start and the bytes of the function that holds `address`.
@@ -188,7 +182,7 @@ impl Code {
 
 #[derive(Default)]
 pub struct TailCalls {
-    files: FxHashMap<String, Option<Code>>,
+    files: ByFile<Code>,
     /// By the arguments of [`Self::maker`].
     makers: FxHashMap<(String, u64, Option<String>), Maker>,
     /// Whether any of the rank's code jumps to a function of MPI.
@@ -197,7 +191,7 @@ pub struct TailCalls {
 
 impl TailCalls {
     fn code(&mut self, path: &str) -> Option<&Code> {
-        self.files.entry(path.to_owned()).or_insert_with(|| Code::of(path)).as_ref()
+        self.files.get(path, Code::of).map(|code| &*code)
     }
 
     /// The function of another file that the call which returns to `address` in `path` leads to.
@@ -234,7 +228,9 @@ impl TailCalls {
         mpi_word(name).filter(|word| {
             is_reserved(name, word)
                 || match self.place(path, target) {
-                    Some((path, _)) => self.code(&path).is_some_and(Code::is_mpi),
+                    Some((path, _)) => {
+                        self.code(&path).is_some_and(|code| libraries::is_mpi(&code.elf))
+                    }
                     None => MpiCall::of_word(word).is_some(),
                 }
         })

@@ -1,10 +1,13 @@
 //! Turns what was sampled into [`Samples`], within a budget for the trace's size and one for the agent's time.
 
+use std::sync::Arc;
+
 use ripplecast_trace::Nanos;
 use ripplecast_trace::inside::{Activity, Code, SampledPlace, Samples};
 use rustc_hash::FxHashMap;
 
 use super::classify::Found;
+use crate::loaded;
 use crate::process::{now, thread_cpu_time};
 use crate::sampler::Frame;
 use crate::stacks::clip_names;
@@ -102,6 +105,7 @@ impl Batches {
 struct Names {
     /// The code and the line of each address that has been sampled.
     addresses: FxHashMap<Frame, (u32, u32)>,
+    have_lines: FxHashMap<Arc<str>, bool>,
     code: FxHashMap<Code, u32>,
     places: FxHashMap<SampledPlace, u32>,
 }
@@ -122,13 +126,17 @@ impl Names {
             return known;
         }
         let mut lines = Lines::shared();
-        let has_line =
-            wants_line && self.addresses.len() < MOST_ADDRESSES && lines.has_any(&frame.file);
+        let has_line = wants_line
+            && self.addresses.len() < MOST_ADDRESSES
+            && *self
+                .have_lines
+                .entry(frame.file.clone())
+                .or_insert_with(|| loaded::reading(|| lines.has_any(&frame.file)).unwrap_or(false));
         let frame = if has_line { frame } else { Frame { address: frame.entry + 1, ..frame } };
         if let Some(&known) = self.addresses.get(&frame) {
             return known;
         }
-        let mut site = match has_line {
+        let site = loaded::reading(|| match has_line {
             true => {
                 // What a system's header has inlined belongs to the line that uses it.
                 let mut sites = lines.frames(&frame.file, frame.address);
@@ -138,8 +146,9 @@ impl Names {
                 sites.swap_remove(own.unwrap_or(sites.len() - 1))
             }
             false => lines.function(&frame.file, frame.address),
-        };
+        });
         drop(lines);
+        let Some(mut site) = site else { return (self.code(Code::default(), batch), 0) };
         clip_names(&mut site);
         let line = site.line.unwrap_or(0);
         let known = (self.code(site.into(), batch), line);

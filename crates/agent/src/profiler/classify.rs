@@ -1,67 +1,78 @@
 //! Finds the program's own frame in a sample, and what it was having its runtime do.
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
+use ripplecast_trace::Nanos;
 use ripplecast_trace::inside::Activity;
 use rustc_hash::FxHashMap;
 
-use crate::sampler::{Frame, State, Unwinder};
+use crate::libraries::{self, Library};
+use crate::loaded;
+use crate::sampler::{Frame, Modules, State, Unwinder};
 use crate::symbols::Symbols;
 use crate::tail_calls::TailCalls;
-
-/// What a file of code is, by the start of its name. Any other is the program's.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Library {
-    /// Its time is its caller's.
-    Runtime,
-    OpenMp,
-    Files,
-    Mpi,
-}
-
-const LIBRARIES: [(Library, &str); 4] = [
-    (
-        Library::Runtime,
-        "[vdso] ld-linux ld-2 libc.so libc-2 libm.so libm-2 libmvec libpthread libgcc_s libstdc++ libc++ \
-         libgfortran libquadmath libifcore libimf libsvml libintlc libflang libnvf",
-    ),
-    (Library::OpenMp, "libgomp libomp libiomp libnvomp"),
-    (Library::Files, "libhdf5 libnetcdf libpnetcdf libadios libsion libcgns libcfitsio libeccodes"),
-    (
-        Library::Mpi,
-        "libmpi.so libmpi_ libmpich libmpifort libopen-pal libopen-rte mca_ libmca_ libpmi libucp libuct \
-         libucs libucm libfabric libpsm libevent libibverbs libmlx libcxi libxpmem libripplecast",
-    ),
-];
 
 /// Functions of the C library without their decorations, and the starts of others' names.
 const FILE_CALLS: &str = "read write pread pwrite readv writev preadv pwritev open openat creat close fsync \
     fdatasync msync lseek ftruncate fallocate rename unlink mkdir stat fstat lstat fstatat xstat fxstat access \
     fopen fclose fread fwrite fflush fseek fseeko fgets fgetc getc getline getdelim fputs fputc putc puts \
-    fprintf vfprintf printf vprintf fscanf vfscanf";
-const FILE_PREFIXES: &str = "_gfortran_st_ _gfortran_transfer_ _gfortran_flush for_write for_read for_open \
-    for_close _ZNSo _ZNSi _ZNSt13basic_filebuf _ZNSt12__basic_file _ZNSt14basic_ifstream _ZNSt14basic_ofstream \
-    _ZSt16__ostream_insert _ZSt4endl";
+    fprintf printf vprintf fscanf";
+const FILE_PREFIXES: &str = "_gfortran_st_open _gfortran_st_close _gfortran_st_flush _gfortran_st_inquire \
+    _gfortran_st_rewind _gfortran_st_backspace _gfortran_st_endfile _gfortran_flush for_open for_close \
+    _ZNSt13basic_filebuf _ZNSt12__basic_file _ZNSt14basic_ifstream _ZNSt14basic_ofstream";
+/// These serve strings as well as files.
+const FORMATTING_PREFIXES: &str = "_gfortran_st_write _gfortran_st_read _gfortran_transfer_ for_write for_read \
+    _ZNSo _ZNSi _ZSt16__ostream_insert _ZSt4endl vfprintf vfscanf _IO_vfprintf _IO_vfscanf __vfprintf_chk";
 const THREAD_PREFIXES: &str =
     "pthread_join pthread_cond_ pthread_barrier_wait pthread_spin_lock sem_wait _ZNSt6thread4join";
 
-fn library_of(frame: &Frame) -> Option<Library> {
-    let path = crate::loaded::path_of(&frame.file);
-    let name = path.rsplit('/').next().unwrap_or(path);
-    let is_among = |starts: &str| starts.split(' ').any(|start| name.starts_with(start));
-    LIBRARIES.iter().find(|(_, starts)| is_among(starts)).map(|(library, _)| *library)
+/// What a sample's frames say.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Doing {
+    Surely(Activity),
+    /// For a file or for a string.
+    Formatting,
+    /// In an OpenMP runtime, which waits there for any other threads.
+    Meeting,
 }
 
-fn activity_of_function(symbol: &str) -> Option<Activity> {
+impl Doing {
+    pub fn when_blocked(self) -> Activity {
+        match self {
+            Self::Surely(activity) => activity,
+            Self::Formatting => Activity::FileIo,
+            Self::Meeting => Activity::ThreadWait,
+        }
+    }
+}
+
+/// Whether an entry of an OpenMP runtime deals out work or answers a question, and so waits for no thread.
+fn is_scheduling(symbol: &str) -> bool {
+    let deals =
+        symbol.starts_with("GOMP_loop_") && !symbol.contains("ordered") && !symbol.contains("_end");
+    let starts = ["__kmpc_dispatch_", "__kmpc_for_static_", "__kmpc_omp_task_alloc", "omp_get_"];
+    deals
+        || starts.iter().any(|start| symbol.starts_with(start))
+        || ["GOMP_task", "GOMP_sections_next", "GOMP_loop_end_nowait", "__kmpc_omp_task"]
+            .contains(&symbol)
+}
+
+fn meaning_of(symbol: &str) -> Option<Doing> {
     let bare = ["libc_", "IO_", "isoc99_", "isoc23_"]
         .iter()
         .fold(symbol.trim_start_matches('_'), |name, start| name.trim_start_matches(start));
     let bare =
         ["_chk", "_unlocked", "_2", "64"].iter().fold(bare, |it, end| it.trim_end_matches(end));
     let is_among = |starts: &str| starts.split(' ').any(|start| symbol.starts_with(start));
-    match FILE_CALLS.split(' ').any(|call| call == bare) || is_among(FILE_PREFIXES) {
-        true => Some(Activity::FileIo),
-        false => is_among(THREAD_PREFIXES).then_some(Activity::ThreadWait),
+    if is_among(FORMATTING_PREFIXES) {
+        Some(Doing::Formatting)
+    } else if FILE_CALLS.split(' ').any(|call| call == bare) || is_among(FILE_PREFIXES) {
+        Some(Doing::Surely(Activity::FileIo))
+    } else if is_among(THREAD_PREFIXES) {
+        Some(Doing::Surely(Activity::ThreadWait))
+    } else {
+        is_scheduling(symbol).then_some(Doing::Surely(Activity::Compute))
     }
 }
 
@@ -88,80 +99,122 @@ impl Found {
     pub fn nowhere(activity: Activity) -> Self {
         Self { frame: None, activity }
     }
-
-    pub fn is_like(&self, other: &Self) -> bool {
-        let key = |it: &Self| (it.frame.as_ref().map(|frame| frame.function), it.activity);
-        key(self) == key(other)
-    }
 }
 
 pub struct Classifier {
     unwinder: Unwinder,
+    meanings: Meanings,
+}
+
+#[derive(Default)]
+struct Meanings {
     symbols: Symbols,
     calls: TailCalls,
-    /// By where a function starts in the process: its library, and what being in it means.
-    functions: FxHashMap<u64, (Option<Library>, Option<Activity>)>,
-    /// By the function and the address of a call into a runtime.
-    callees: FxHashMap<(u64, u64), Option<Activity>>,
+    libraries: FxHashMap<Arc<str>, Option<Library>>,
+    /// Whether a file that has been found within MPI is one of its libraries, and not the program's with a callback.
+    serve_mpi: FxHashMap<Arc<str>, bool>,
+    /// By file and entry: a function's library, and what being in it means.
+    functions: FxHashMap<(Arc<str>, u64), Meaning>,
+    /// By the file and the address of a call into a runtime.
+    callees: FxHashMap<(Arc<str>, u64), Option<Doing>>,
+}
+
+type Meaning = (Option<Library>, Option<Doing>);
+
+impl Meanings {
+    fn of_function(&mut self, Frame { file, entry, address, .. }: &Frame) -> Meaning {
+        let Self { symbols, libraries, functions, .. } = self;
+        let read = || {
+            let own = || Library::of(loaded::path_of(file), symbols.elf(file));
+            let library = *libraries.entry(file.clone()).or_insert_with(own);
+            let library =
+                library.or_else(|| symbols.is_stub(file, *entry).then_some(Library::Runtime));
+            let mut named = || symbols.symbol(file, *address).and_then(meaning_of);
+            let means = match library {
+                Some(Library::OpenMp) => named().or(Some(Doing::Meeting)),
+                Some(Library::Files) => Some(Doing::Surely(Activity::FileIo)),
+                Some(Library::Runtime) => named(),
+                Some(Library::Mpi | Library::Recorder) | None => None,
+            };
+            (library, means)
+        };
+        let key = (file.clone(), *entry);
+        *functions.entry(key).or_insert_with(|| loaded::reading(read).unwrap_or_default())
+    }
+
+    fn note_within_mpi(&mut self, file: &Arc<str>) {
+        let read = || self.symbols.elf(file).is_some_and(|elf| !libraries::needs_mpi(elf));
+        self.serve_mpi
+            .entry(file.clone())
+            .or_insert_with(|| loaded::reading(read).unwrap_or(false));
+    }
+
+    fn of_callee(&mut self, Frame { file, address, .. }: &Frame) -> Option<Doing> {
+        let read = || self.calls.callee(file, *address).and_then(meaning_of);
+        *self.callees.entry((file.clone(), *address)).or_insert_with(|| loaded::reading(read)?)
+    }
 }
 
 impl Classifier {
     pub fn new(process: u32) -> Self {
-        let (symbols, calls, functions, callees) = Default::default();
-        let unwinder = Unwinder::new(process);
-        Self { unwinder, symbols, calls, functions, callees }
+        Self { unwinder: Unwinder::new(process), meanings: Meanings::default() }
     }
 
-    /// None if the thread was in MPI.
-    pub fn classify(&mut self, state: &State) -> Option<Found> {
-        let Self { unwinder, symbols, calls, functions, callees } = self;
-        let (mut activity, mut is_in_mpi) = (state.system_call.map(activity_of_system_call), false);
-        let (mut own, mut depth) = (None, 0);
+    pub fn modules(&mut self) -> &mut Modules {
+        &mut self.unwinder.modules
+    }
+
+    /// The program's own frame, if that is known. None if the thread was in a call that is recorded, or may have been.
+    ///
+    /// MPI's other calls are local, and count as their caller's. Only the frames beyond tell such a call's
+    /// libraries from the program's.
+    pub fn classify(&mut self, state: &State, at: Nanos) -> Option<(Option<Frame>, Doing)> {
+        let Self { unwinder, meanings } = self;
+        let blocked = state.system_call.map(|call| Doing::Surely(activity_of_system_call(call)));
+        let (mut own, mut doing, mut depth) = (None, blocked, 0);
+        let (mut is_found, mut passed, mut outermost) = (false, Vec::new(), None);
+        unwinder.modules.sampled_at = Some(at);
         unwinder.go_outwards(state, |frame| {
-            let (library, means) = *functions.entry(frame.function).or_insert_with(|| {
-                let is_stub =
-                    || symbols.is_stub(&frame.file, frame.entry).then_some(Library::Runtime);
-                let library = library_of(&frame).or_else(is_stub);
-                let means = match library {
-                    Some(Library::OpenMp) => Some(Activity::ThreadWait),
-                    Some(Library::Files) => Some(Activity::FileIo),
-                    Some(Library::Runtime) => {
-                        symbols.symbol(&frame.file, frame.address).and_then(activity_of_function)
-                    }
-                    Some(Library::Mpi) | None => None,
+            let (library, means) = meanings.of_function(&frame);
+            outermost = Some((library, frame.file.clone()));
+            passed.extend(library.is_none().then(|| frame.file.clone()));
+            if library == Some(Library::Recorder) {
+                return ControlFlow::Break(());
+            } else if library == Some(Library::Mpi) {
+                passed.drain(..).for_each(|file| meanings.note_within_mpi(&file));
+                (own, doing, is_found) = (Some(frame), blocked, false);
+            } else if !is_found {
+                // A stripped runtime's entry point may have left the stack by a jump, so its caller is asked.
+                let means =
+                    if library.is_none() && depth > 0 { meanings.of_callee(&frame) } else { means };
+                doing = match (means, doing) {
+                    (Some(Doing::Formatting), Some(Doing::Surely(Activity::FileIo))) => doing,
+                    _ => means.or(doing),
                 };
-                (library, means)
-            });
-            // A stripped runtime's entry point may have left the stack by a jump, so its caller is asked.
-            let callee = || calls.callee(&frame.file, frame.address).and_then(activity_of_function);
-            let means = match library {
-                None if depth > 0 => {
-                    *callees.entry((frame.function, frame.address)).or_insert_with(callee)
-                }
-                _ => means,
-            };
-            (activity, depth) = (means.or(activity), depth + 1);
-            is_in_mpi = library == Some(Library::Mpi);
-            // If the program's frame is out of reach, the outermost one stands for it.
-            own = Some(frame);
-            if library.is_none() || is_in_mpi {
-                ControlFlow::Break(())
-            } else {
-                ControlFlow::Continue(())
+                // If the program's frame is out of reach, the outermost one stands for it.
+                (own, is_found) = (Some(frame), library.is_none());
             }
+            depth += 1;
+            ControlFlow::Continue(())
         });
-        let activity = activity.unwrap_or(Activity::Compute);
-        (!is_in_mpi).then_some(Found { frame: own, activity })
+        let is_in_mpi = outermost.is_some_and(|(library, file)| {
+            matches!(library, Some(Library::Mpi | Library::Recorder))
+                || meanings.serve_mpi.get(&file) == Some(&true)
+        });
+        (!is_in_mpi).then_some((own, doing.unwrap_or(Doing::Surely(Activity::Compute))))
     }
 }
 
 #[test]
 fn a_runtimes_functions_say_what_they_are_for() {
-    for name in ["__write", "pwrite64", "__fprintf_chk", "_IO_fwrite", "_gfortran_st_write_done"] {
-        assert_eq!(activity_of_function(name), Some(Activity::FileIo), "{name}");
+    for name in ["__write", "pwrite64", "__fprintf_chk", "_IO_fwrite", "_gfortran_st_open"] {
+        assert_eq!(meaning_of(name), Some(Doing::Surely(Activity::FileIo)), "{name}");
     }
-    assert_eq!(activity_of_function("pthread_cond_wait"), Some(Activity::ThreadWait));
-    for name in ["memcpy", "snprintf", "_gfortran_matmul_r8", "exp"] {
-        assert_eq!(activity_of_function(name), None, "{name}");
+    assert_eq!(meaning_of("_gfortran_st_write_done"), Some(Doing::Formatting));
+    assert_eq!(meaning_of("pthread_cond_wait"), Some(Doing::Surely(Activity::ThreadWait)));
+    for name in
+        ["memcpy", "snprintf", "_gfortran_matmul_r8", "exp", "GOMP_loop_end", "GOMP_taskwait"]
+    {
+        assert_eq!(meaning_of(name), None, "{name}");
     }
 }

@@ -1,8 +1,7 @@
 //! Samples the main thread fifty to a hundred times a second, for `profile`.
 //!
 //! The kernel copies the running thread's registers at a timer's interrupt, and says where a blocked one
-//! is. So the rank gets no signal, and runs no code for this. All else is done on a thread of the agent,
-//! since reading the rank's files may block.
+//! is. So the rank gets no signal, and runs no code for this. All else is done on an [`expendable`] thread.
 
 mod batches;
 mod classify;
@@ -18,12 +17,12 @@ use ripplecast_trace::Nanos;
 use ripplecast_trace::inside::{Activity, MainThread, Samples};
 
 use self::batches::Batches;
-use self::classify::{Classifier, Found};
-use self::ticks::{Tick, Ticks};
-use crate::process::now;
+use self::classify::{Classifier, Doing, Found};
+use self::ticks::{Event, Reading, Tick, Ticks};
+use crate::process::{now, process_cpu_time};
 use crate::sampler::Blocked;
-use crate::watch;
 use crate::wire::Slot;
+use crate::{expendable, watch};
 
 /// Of the thread's time on a core. Neither this nor the next is round, so as not to keep step with a loop.
 const PERIOD: Nanos = Nanos(9_973_000);
@@ -34,6 +33,8 @@ const GROWN: Nanos = Nanos(3_000_000_000);
 const LOOKS_A_READING: u64 = 5;
 /// Blocked time that no look has met goes to the next that does, up to this.
 const MOST_UNSEEN: Nanos = Nanos(120_000_000);
+/// The main thread has company if the others have run for this part of its time.
+const COMPANY_PARTS: u64 = 100;
 /// How long the end of a rank waits for its last samples.
 const LAST_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -53,19 +54,20 @@ impl Profiler {
         let ((finish, finished), (done, arriving)) = (channel(), channel());
         let events = Arc::new(AtomicU64::new(0));
         let worker = Worker {
+            cpu_ns: [[ticks.cpu_ns(), process_cpu_time(process).0 as u64]; 2],
             settled: now() - ticks.runnable(),
             blocked_looks: Vec::new(),
-            last_tick: None,
             ticks,
             blocked: Blocked::open(process, thread),
             stat: File::open(format!("/proc/{process}/task/{thread}/stat")).ok(),
+            process,
             slot,
             classifier: Classifier::new(process),
             batches: Batches::new(PERIOD, now()),
             events: events.clone(),
             sums_ns: Sums::default(),
         };
-        std::thread::Builder::new().spawn(move || worker.run(&finished, &done)).ok()?;
+        expendable::spawn(move || worker.run(&finished, &done));
         Some(Self { finish, arriving, events, main_thread: MainThread::default() })
     }
 
@@ -111,6 +113,9 @@ struct Worker {
     ticks: Ticks,
     blocked: Blocked,
     stat: Option<File>,
+    process: u32,
+    /// The time on a core of the main thread and of the whole process: at the start, and as last seen.
+    cpu_ns: [[u64; 2]; 2],
     slot: &'static Slot,
     classifier: Classifier,
     batches: Batches,
@@ -120,7 +125,6 @@ struct Worker {
     blocked_looks: Vec<(Nanos, Option<Found>)>,
     /// The time less the thread's runnable time, as far as samples stand for its being blocked.
     settled: Nanos,
-    last_tick: Option<Found>,
 }
 
 impl Worker {
@@ -157,7 +161,10 @@ impl Worker {
         let is_computing = self.slot.is_computing(at);
         if self.blocked.is_allowed() {
             return match is_computing {
-                true => self.blocked.capture().map(|state| self.classifier.classify(&state)),
+                true => self.blocked.capture().map(|state| {
+                    let (frame, doing) = self.classifier.classify(&state, at)?;
+                    Some(Found { frame, activity: doing.when_blocked() })
+                }),
                 false => self.blocked.place().map(|_| None),
             };
         }
@@ -184,27 +191,56 @@ impl Worker {
         }
     }
 
+    /// Whether there are other threads to wait for. Those of MPI itself hardly run.
+    fn has_company(&mut self) -> bool {
+        let [first, last] = &mut self.cpu_ns;
+        if let all_ns @ 1.. = process_cpu_time(self.process).0 as u64 {
+            *last = [self.ticks.cpu_ns(), all_ns];
+        }
+        let [own_ns, all_ns] = [0, 1].map(|at| last[at].saturating_sub(first[at]));
+        // The thread's own count is up to a tick behind.
+        all_ns > own_ns + own_ns / COMPANY_PARTS + PERIOD.0 as u64
+    }
+
     fn read_ticks(&mut self) {
-        let Self { ticks, classifier, batches, sums_ns, last_tick, .. } = self;
-        let period = ticks.period;
-        ticks.read(|Tick { at, weight, state, hidden, were_for_files }| {
-            let found = classifier.classify(&state);
+        let Reading { events, weight, were_for_files, mut file_pages } = self.ticks.read();
+        let (has_company, period) = (self.has_company(), self.ticks.period);
+        let Self { classifier, batches, sums_ns, .. } = self;
+        let upcoming = events.iter().filter_map(|event| match event {
+            Event::Mapped(mapping) => Some(mapping.range.clone()),
+            Event::Tick(_) => None,
+        });
+        classifier.modules().review(upcoming.collect());
+        for event in events {
+            let Tick { at, state, unseen, were_lost } = match event {
+                Event::Tick(tick) => tick,
+                Event::Mapped(mapping) => {
+                    classifier.modules().replace(mapping);
+                    continue;
+                }
+            };
+            let found = classifier.classify(&state, at).map(|(frame, doing)| {
+                let activity = match doing {
+                    Doing::Surely(activity) => activity,
+                    // So long a time of formatting makes more than a page.
+                    Doing::Formatting if file_pages > 0 => (file_pages -= 1, Activity::FileIo).1,
+                    Doing::Meeting if has_company => Activity::ThreadWait,
+                    Doing::Formatting | Doing::Meeting => Activity::Compute,
+                };
+                Found { frame, activity }
+            });
             *match found.as_ref().map(|found| found.activity) {
                 None => &mut sums_ns.in_mpi,
                 Some(Activity::ThreadWait) => &mut sums_ns.spinning,
                 Some(_) => &mut sums_ns.working,
             } += period.0;
-            // Hidden ticks between two of one function at one activity are taken for the same.
-            let before = std::mem::replace(last_tick, found.clone());
-            let around =
-                before.filter(|before| found.as_ref().is_some_and(|it| it.is_like(before)));
-            let in_kernel = match (around, were_for_files) {
-                (Some(found), _) if were_for_files == (found.activity == Activity::FileIo) => found,
-                (_, true) => Found::nowhere(Activity::FileIo),
-                (_, false) => Found::nowhere(Activity::Kernel),
+            let activity = match (were_lost, were_for_files) {
+                (true, _) => Activity::Compute,
+                (false, true) => Activity::FileIo,
+                (false, false) => Activity::Kernel,
             };
-            hidden.into_iter().for_each(|at| batches.add(at, weight, in_kernel.clone()));
+            unseen.into_iter().for_each(|at| batches.add(at, weight, Found::nowhere(activity)));
             found.into_iter().for_each(|found| batches.add(at, weight, found));
-        });
+        }
     }
 }

@@ -8,7 +8,7 @@ use std::fs::File;
 use ripplecast_trace::Nanos;
 
 use crate::perf::{self, Records};
-use crate::sampler::State;
+use crate::sampler::{Mapping, State};
 use crate::threads::schedstat;
 use crate::watch;
 use crate::wire::READ_EVERY_NS;
@@ -18,23 +18,39 @@ const STACK_BYTES: usize = 8 << 10;
 const RING_PAGES: usize = 64;
 /// Only so many hidden ticks in a row are made up for, which is a minute.
 const MOST_HIDDEN: u64 = 6000;
+/// The kernel's time is that of file calls only if those have done so many times the work of page faults.
+const FILE_WORK_A_FAULT: u64 = 8;
 
-pub struct Tick<'a> {
+pub struct Tick {
     pub at: Nanos,
-    /// The time that it stands for, with its share of the thread's waits for a core.
+    pub state: State<'static>,
+    /// The times of those before it that the kernel hid or lost.
+    pub unseen: Vec<Nanos>,
+    pub were_lost: bool,
+}
+
+pub enum Event {
+    Tick(Tick),
+    Mapped(Mapping),
+}
+
+/// What a thread has done since the last reading.
+pub struct Reading {
+    pub events: Vec<Event>,
+    /// The time that a tick stands for, with its share of the thread's waits for a core.
     pub weight: Nanos,
-    pub state: State<'a>,
-    /// The times of those before it that the kernel hid, and whether those were in file calls.
-    pub hidden: Vec<Nanos>,
+    /// Whether the ticks that the kernel hid were in file calls.
     pub were_for_files: bool,
+    pub file_pages: u64,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Counts {
     cpu_ns: u64,
     queued_ns: u64,
-    /// Calls that write, and the pages that were read or written. Each takes about as long as a fault.
-    file_work: u64,
+    /// The pages that were read or written, and calls that write. Each takes about as long as a fault.
+    file_pages: u64,
+    writes: u64,
     /// Calls that only read, and the most of those that the recorder's library can have made.
     reads: u64,
     own_reads: u64,
@@ -45,8 +61,9 @@ pub struct Ticks {
     records: Records,
     pub period: Nanos,
     hides_kernel: bool,
-    /// The last tick's time and count, unless ticks have been lost since.
+    /// The last tick's time and count, unless the period has changed since, and whether ticks have been lost.
     last: Option<(Nanos, u64)>,
+    has_lost: bool,
     /// The thread's `schedstat`, `io` and `stat`.
     files: [Option<File>; 3],
     /// At the last reading, and at the one before the last tick.
@@ -63,7 +80,8 @@ impl Ticks {
         let files = ["schedstat", "io", "stat"]
             .map(|name| File::open(format!("/proc/{process}/task/{thread}/{name}")).ok());
         let (last, counts) = (Some((crate::process::now(), 0)), Default::default());
-        let mut ticks = Self { records, period, hides_kernel, last, files, counts };
+        let mut ticks =
+            Self { records, period, hides_kernel, last, has_lost: false, files, counts };
         ticks.counts = [ticks.counts(); 2];
         Some(ticks)
     }
@@ -72,10 +90,10 @@ impl Ticks {
         let [times, io, stat] = self.files.each_ref().map(Option::as_ref);
         let [cpu_ns, queued_ns] = times.and_then(schedstat).unwrap_or_default();
         let mut counts = Counts { cpu_ns, queued_ns, ..Counts::default() };
+        let [read, written, reads, writes] = io.map(watch::io_counts).unwrap_or_default();
+        (counts.file_pages, counts.writes, counts.reads) = ((read + written) / 4096, writes, reads);
         if self.hides_kernel {
             let mut buffer = [0; 512];
-            let [read, written, reads, writes] = io.map(watch::io_counts).unwrap_or_default();
-            (counts.file_work, counts.reads) = ((read + written) / 4096 + writes, reads);
             counts.own_reads = crate::process::now().0 as u64 / READ_EVERY_NS;
             counts.faults = watch::field(watch::read(stat, &mut buffer), 10).unwrap_or(0) as u64;
         }
@@ -94,8 +112,12 @@ impl Ticks {
         crate::rank::time(self.counts[0].cpu_ns.saturating_add(self.counts[0].queued_ns))
     }
 
-    /// Gives `take` the ticks since the last call.
-    pub fn read(&mut self, mut take: impl FnMut(Tick)) {
+    /// The thread's time on a core, as of the last reading.
+    pub fn cpu_ns(&self) -> u64 {
+        self.counts[0].cpu_ns
+    }
+
+    pub fn read(&mut self) -> Reading {
         let (now, [before, before_tick]) = (self.counts(), self.counts);
         let since = |of: fn(&Counts) -> u64, earlier| of(&now).saturating_sub(of(earlier));
         let cpu_ns = since(|it| it.cpu_ns, &before).max(self.period.0 as u64);
@@ -103,26 +125,30 @@ impl Ticks {
         let weight = Nanos((self.period.0 as f64 * stretch) as i64);
         let of_late = |of| since(of, &before_tick);
         let reads = of_late(|it| it.reads).saturating_sub(of_late(|it| it.own_reads) + 1);
-        let were_for_files = of_late(|it| it.file_work) + reads > of_late(|it| it.faults) + 1;
+        let file_work = of_late(|it| it.file_pages) + of_late(|it| it.writes) + reads;
+        let were_for_files = file_work > FILE_WORK_A_FAULT * of_late(|it| it.faults) + 1;
+        let (file_pages, mut events) = (since(|it| it.file_pages, &before), Vec::new());
         self.counts[0] = now;
-        self.records.take(|kind, words| {
-            let (perf::SAMPLE, [at, count, state @ ..]) = (kind, words) else {
-                self.last = None;
-                return;
-            };
-            let (at, mut hidden) = (crate::rank::time(*at), Vec::new());
-            if let Some((last, counted)) = self.last.replace((at, *count))
-                && self.hides_kernel
-            {
-                let period_ns = self.period.0 as u64;
-                let periods = (count.saturating_sub(counted) + period_ns / 2) / period_ns;
-                let time = |passed| last + Nanos((at - last).0 / periods as i64 * passed);
-                hidden.extend((1..periods.min(MOST_HIDDEN) as i64).map(time));
+        self.records.take(|kind, words| match (kind, words) {
+            (perf::SAMPLE, [at, count, state @ ..]) => {
+                let (at, mut unseen) = (crate::rank::time(*at), Vec::new());
+                let were_lost = std::mem::take(&mut self.has_lost) || !self.hides_kernel;
+                if let Some((last, counted)) = self.last.replace((at, *count)) {
+                    let period_ns = self.period.0 as u64;
+                    let periods = (count.saturating_sub(counted) + period_ns / 2) / period_ns;
+                    let time = |passed| last + Nanos((at - last).0 / periods as i64 * passed);
+                    unseen.extend((1..periods.min(MOST_HIDDEN) as i64).map(time));
+                }
+                self.counts[1] = before;
+                let tick = |state| Event::Tick(Tick { at, state, unseen, were_lost });
+                events.extend(State::of_sample(state, None).map(tick));
             }
-            self.counts[1] = before;
-            if let Some(state) = State::of_sample(state, None) {
-                take(Tick { at, weight, state, hidden, were_for_files });
+            (perf::MMAP, &[_, start, bytes, offset, ref path @ ..]) => {
+                let (range, path) = (start..start.saturating_add(bytes), crate::rank::text(path));
+                events.push(Event::Mapped(Mapping { range, offset, path }));
             }
+            _ => self.has_lost = true,
         });
+        Reading { events, weight, were_for_files, file_pages }
     }
 }

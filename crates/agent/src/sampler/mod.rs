@@ -5,6 +5,7 @@
 
 mod capture;
 mod code;
+mod modules;
 mod unwind;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -15,6 +16,7 @@ use ripplecast_trace::Nanos;
 
 use self::capture::Target;
 pub use self::capture::{Blocked, State};
+pub use self::modules::{Mapping, Modules};
 pub use self::unwind::{Frame, Unwinder};
 use crate::process::now;
 
@@ -44,12 +46,13 @@ impl Sampler {
     pub fn start(process: u32, thread: u32) -> Self {
         let ((wake, woken), (taken, arriving)) = (sync_channel(1), channel());
         // Reading another process's memory and files may block.
-        let _ = std::thread::Builder::new().spawn(move || {
+        crate::expendable::spawn(move || {
             let mut tools = None;
             for () in woken {
                 let (target, unwinder) = tools
                     .get_or_insert_with(|| (Target::open(process, thread), Unwinder::new(process)));
                 if let Some(state) = target.capture() {
+                    unwinder.modules.review(Vec::new());
                     let _ = taken.send(Sample { at: now(), frames: unwinder.unwind(&state) });
                 }
             }
@@ -86,9 +89,10 @@ fn majority(mut stacks: Vec<(&[Frame], i64)>) -> Vec<Frame> {
     let (total, mut path) = (stacks.iter().map(|it| it.1).sum::<i64>(), Vec::new());
     for depth in 0.. {
         let heaviest = |stacks: &[(&[Frame], i64)], key: fn(&Frame) -> u64| {
-            let mut sums = BTreeMap::<u64, (Frame, i64)>::new();
+            let mut sums = BTreeMap::<_, (Frame, i64)>::new();
             for (frame, weight) in stacks.iter().filter_map(|it| Some((it.0.get(depth)?, it.1))) {
-                sums.entry(key(frame)).or_insert((frame.clone(), 0)).1 += weight;
+                sums.entry((key(frame), frame.file.clone())).or_insert((frame.clone(), 0)).1 +=
+                    weight;
             }
             sums.into_values().max_by_key(|sum| sum.1)
         };
@@ -96,7 +100,10 @@ fn majority(mut stacks: Vec<(&[Frame], i64)>) -> Vec<Frame> {
         else {
             break;
         };
-        stacks.retain(|it| it.0.get(depth).is_some_and(|frame| frame.function == most.function));
+        stacks.retain(|it| {
+            it.0.get(depth)
+                .is_some_and(|frame| frame.function == most.function && frame.file == most.file)
+        });
         path.extend(heaviest(&stacks, |it| it.address).map(|it| it.0));
     }
     path.reverse();

@@ -3,26 +3,21 @@
 //! The kernel does not give a blocked thread's frame pointer. Where a function needs that, its frame
 //! is searched for, and counts only if every call from there to the stack's end leads to its callee.
 
-use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::ops::{ControlFlow, Range};
-use std::os::unix::fs::FileExt;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use addr2line::gimli::{
     BaseAddresses, CfaRule, EhFrame, EhFrameHdr, EvaluationResult, LittleEndian, Location,
     Register, RegisterRule, UnwindContext, UnwindExpression, UnwindSection, Value, X86_64,
 };
-use object::read::elf::ElfFile64;
-use object::{Endianness, Object, ObjectSection, ObjectSegment};
 
 use super::capture::State;
 use super::code::{self, Target};
+use super::modules::{Module, Modules};
 
 const MOST_FRAMES: usize = 128;
 /// How much a frame may have grown since its function began, for the search to find it.
 const SEARCHED_WORDS: u64 = 2048;
-const VDSO: &str = "[vdso]";
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Frame {
@@ -32,19 +27,6 @@ pub struct Frame {
     /// The same in the terms of the file's symbols, and just after its current instruction's start in those.
     pub entry: u64,
     pub address: u64,
-}
-
-/// A file's code, as the process has it mapped.
-struct Module {
-    range: Range<u64>,
-    /// Where that starts in the file.
-    offset: u64,
-    path: Arc<str>,
-    bytes: &'static [u8],
-    /// What the process's addresses lie above the file's.
-    bias: u64,
-    /// The address and the bytes of `.eh_frame_hdr` and `.eh_frame`.
-    sections: [(u64, Range<usize>); 2],
 }
 
 #[derive(Clone, Copy)]
@@ -69,57 +51,10 @@ enum Caller {
 }
 
 pub struct Unwinder {
-    process: u32,
-    modules: Vec<Module>,
-    unreadable_pages: BTreeSet<u64>,
-}
-
-/// The addresses, the offset and the file of each mapping of code.
-fn mappings(process: &str) -> Vec<(Range<u64>, u64, String)> {
-    let number = |digits| u64::from_str_radix(digits, 16).ok();
-    let maps = fs::read_to_string(format!("/proc/{process}/maps")).unwrap_or_default();
-    Vec::from_iter(maps.lines().filter_map(|line| {
-        let [range, rights, offset, _, _, path] = Vec::from_iter(line.splitn(6, ' '))[..] else {
-            return None;
-        };
-        let (start, end) = range.split_once('-')?;
-        let (range, offset, path) =
-            (number(start)?..number(end)?, number(offset)?, path.trim_start());
-        rights.contains('x').then(|| (range, offset, path.to_owned()))
-    }))
+    pub modules: Modules,
 }
 
 impl Module {
-    fn at(process: u32, address: u64) -> Option<Self> {
-        let (range, offset, path) =
-            mappings(&process.to_string()).into_iter().find(|it| it.0.contains(&address))?;
-        let (path, bytes) = if path == VDSO {
-            // Every process has the same one.
-            let (own, ..) = mappings("self").into_iter().find(|it| it.2 == VDSO)?;
-            let mut bytes = vec![0; (own.end - own.start) as usize];
-            File::open("/proc/self/mem").ok()?.read_exact_at(&mut bytes, own.start).ok()?;
-            (path, &*bytes.leak())
-        } else {
-            crate::loaded::map(&path)?
-        };
-        let elf = ElfFile64::<Endianness>::parse(bytes).ok()?;
-        let in_file = address - range.start + offset;
-        let own_address = elf.segments().find_map(|segment| {
-            let (start, length) = segment.file_range();
-            Some(segment.address() + in_file.checked_sub(start).filter(|&into| into < length)?)
-        });
-        let section = |name| {
-            let section = elf.section_by_name(name)?;
-            let (start, length) = section.file_range()?;
-            Some((section.address(), start as usize..start.checked_add(length)? as usize))
-        };
-        let (bias, sections) = (
-            address.wrapping_sub(own_address?),
-            [section(".eh_frame_hdr")?, section(".eh_frame")?],
-        );
-        Some(Self { range, offset, path: path.into(), bytes, bias, sections })
-    }
-
     /// The frame that has these registers, and those of its caller if they can be found.
     fn step(&self, own: Registers, state: &State) -> Option<(Frame, Caller)> {
         let [(index_at, index), (table_at, table)] = self.sections.clone();
@@ -191,26 +126,15 @@ impl Module {
 
 impl Unwinder {
     pub fn new(process: u32) -> Self {
-        Self { process, modules: Vec::new(), unreadable_pages: BTreeSet::new() }
-    }
-
-    fn module(&mut self, address: u64) -> Option<&Module> {
-        if !self.modules.iter().any(|module| module.range.contains(&address)) {
-            if self.unreadable_pages.contains(&(address >> 12)) {
-                return None;
-            }
-            match Module::at(self.process, address) {
-                Some(module) => self.modules.push(module),
-                None => _ = self.unreadable_pages.insert(address >> 12),
-            }
-        }
-        self.modules.iter().find(|module| module.range.contains(&address))
+        Self { modules: Modules::new(process) }
     }
 
     /// The code before `address`, and that from it on.
     fn code_around(&mut self, address: u64) -> Option<(&'static [u8], &'static [u8])> {
-        let module = self.module(address)?;
-        module.bytes.split_at_checked((address - module.range.start + module.offset) as usize)
+        let module = self.modules.at(address)?;
+        module.bytes.split_at_checked(
+            (address - module.mapping.range.start + module.mapping.offset) as usize,
+        )
     }
 
     /// Whether the call that returns to `address` leads to `function`. None if it is through a pointer.
@@ -239,7 +163,7 @@ impl Unwinder {
         while let Caller::Found(own) = next
             && depths.next().is_some()
             && let Some((frame, caller)) =
-                self.module(own.rip).and_then(|module| module.step(own, state))
+                self.modules.at(own.rip).and_then(|module| module.step(own, state))
             && take(frame, own).is_continue()
         {
             next = caller;
@@ -271,10 +195,10 @@ impl Unwinder {
         state: &State,
     ) -> Option<Vec<(Frame, Registers)>> {
         let lowest = known.rsp.wrapping_add(code::least_frame_bytes(self.code_around(function)?.1));
-        let mappings = mappings(&self.process.to_string());
+        let mappings = self.modules.mappings();
         (0..SEARCHED_WORDS).map(|word| lowest.wrapping_add(8 * word)).find_map(|rbp| {
             let address = state.word_at(rbp.wrapping_add(8))?;
-            let is_code = mappings.iter().any(|(range, ..)| range.contains(&address));
+            let is_code = mappings.iter().any(|it| it.range.contains(&address));
             if !is_code || !self.calls(address, function, state).unwrap_or(rbp == lowest) {
                 return None;
             }

@@ -16,8 +16,8 @@ use crate::{BlameError, Result};
 
 /// A block is long from so many periods of sampling.
 const LONG_PERIODS: i64 = 2;
-/// Samples stand for at most so many times their periods. Any more time is unsampled.
-const MOST_STRETCH: i64 = 4;
+/// By chance, samples may fall short of their time by so many standard deviations.
+const CHANCE: i64 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Place {
@@ -26,20 +26,40 @@ pub struct Place {
     pub line: u32,
 }
 
+/// Some blocks' time, and the periods and the number of the samples that are to divide it.
+#[derive(Debug, Default)]
+struct Pool {
+    ns: i64,
+    periods_ns: i64,
+    samples: u64,
+}
+
+impl Pool {
+    fn add(&mut self, ns: i64, periods_ns: i64, samples: u64) {
+        (self.ns, self.periods_ns) = (self.ns + ns, self.periods_ns + periods_ns);
+        self.samples += samples;
+    }
+
+    fn sampled_ns(&self) -> i64 {
+        sampled_part(self.ns, self.periods_ns, self.samples)
+    }
+}
+
 /// The blocks of one region that are on the critical path, or those that are not.
 #[derive(Debug)]
 pub struct Blocks<P = Place> {
-    /// Of all of them, and of those that are short.
     pub ns: i64,
-    short_ns: i64,
     pub samples: u64,
+    long: Pool,
+    short: Pool,
     /// By place: its time in long blocks, and the periods of its samples in short ones.
     places_ns: BTreeMap<P, [i64; 2]>,
 }
 
 impl<P> Default for Blocks<P> {
     fn default() -> Self {
-        Self { ns: 0, short_ns: 0, samples: 0, places_ns: BTreeMap::new() }
+        let (long, short, places_ns) = Default::default();
+        Self { ns: 0, samples: 0, long, short, places_ns }
     }
 }
 
@@ -47,19 +67,26 @@ fn part_of(ns: i64, part: i64, whole: i64) -> i64 {
     (i128::from(ns) * i128::from(part) / i128::from(whole.max(1))) as i64
 }
 
+/// How much of a time so many samples stand for: all of it, unless they are too few for that to be chance.
+fn sampled_part(ns: i64, periods_ns: i64, samples: u64) -> i64 {
+    let by_chance_ns = CHANCE as f64 * periods_ns as f64 / (samples.max(1) as f64).sqrt();
+    if ns <= periods_ns + by_chance_ns as i64 { ns } else { periods_ns }
+}
+
 impl Blocks<u32> {
     fn add(&mut self, length_ns: i64, samples: &[Sample]) {
         (self.ns, self.samples) = (self.ns + length_ns, self.samples + samples.len() as u64);
         let is_long = samples.first().is_some_and(|it| length_ns >= LONG_PERIODS * it.period_ns);
         let periods_ns = samples.iter().map(|it| it.period_ns).sum::<i64>();
-        self.short_ns += if is_long { 0 } else { length_ns };
+        let sampled_ns = sampled_part(length_ns, periods_ns, samples.len() as u64);
+        match is_long {
+            true => self.long.add(sampled_ns, periods_ns, samples.len() as u64),
+            false => self.short.add(length_ns, periods_ns, samples.len() as u64),
+        }
         for sample in samples {
             let [long_ns, short_ns] = self.places_ns.entry(sample.place).or_default();
             match is_long {
-                true => {
-                    let sampled_ns = length_ns.min(MOST_STRETCH * periods_ns);
-                    *long_ns += part_of(sampled_ns, sample.period_ns, periods_ns);
-                }
+                true => *long_ns += part_of(sampled_ns, sample.period_ns, periods_ns),
                 false => *short_ns += sample.period_ns,
             }
         }
@@ -68,8 +95,10 @@ impl Blocks<u32> {
 
 impl Blocks {
     fn merge<P>(&mut self, other: Blocks<P>, place_of: impl Fn(P) -> Place) {
-        (self.ns, self.short_ns) = (self.ns + other.ns, self.short_ns + other.short_ns);
-        self.samples += other.samples;
+        (self.ns, self.samples) = (self.ns + other.ns, self.samples + other.samples);
+        for (own, pool) in [(&mut self.long, other.long), (&mut self.short, other.short)] {
+            own.add(pool.ns, pool.periods_ns, pool.samples);
+        }
         for (place, [long_ns, short_ns]) in other.places_ns {
             let sums_ns = self.places_ns.entry(place_of(place)).or_default();
             *sums_ns = [sums_ns[0] + long_ns, sums_ns[1] + short_ns];
@@ -78,10 +107,10 @@ impl Blocks {
 
     /// Each place's time. They add up to `ns` less what is unsampled.
     pub fn times_ns(&self) -> impl Iterator<Item = (&Place, i64)> {
-        let periods_ns = self.places_ns.values().map(|sums_ns| sums_ns[1]).sum::<i64>();
-        let sampled_ns = self.short_ns.min(MOST_STRETCH * periods_ns);
-        self.places_ns.iter().map(move |(place, &[long_ns, short_ns])| {
-            (place, long_ns + part_of(sampled_ns, short_ns, periods_ns))
+        let Self { long, short, .. } = self;
+        self.places_ns.iter().map(|(place, &[long_ns, short_ns])| {
+            let of_long_ns = part_of(long.sampled_ns(), long_ns, long.ns);
+            (place, of_long_ns + part_of(short.sampled_ns(), short_ns, short.periods_ns))
         })
     }
 }
@@ -159,7 +188,7 @@ impl Sampled {
             Self { threads: Vec::from_iter(threads.map(|it| (rank, it))), ..Self::default() };
         for (key, mut own) in sums {
             // Other ranks' samples say nothing of one that has none.
-            own.short_ns *= i64::from(!samples.is_empty());
+            own.short.ns *= i64::from(!samples.is_empty());
             all.blocks.entry(key).or_default().merge(own, place_of);
         }
         Ok(all)
@@ -177,4 +206,22 @@ impl Sampled {
         self.threads.truncate(most);
         self
     }
+}
+
+#[test]
+fn samples_are_not_stretched_beyond_chance() {
+    const MS: i64 = 1_000_000;
+    let sampled_ms = |blocks: usize, length_ms: i64, samples: usize| {
+        let samples = Vec::from_iter((0..samples).map(|_| Sample {
+            at: Nanos(0),
+            period_ns: 10 * MS,
+            place: 0,
+        }));
+        let (mut own, mut all) = (Blocks::<u32>::default(), Blocks::default());
+        (0..blocks).for_each(|_| own.add(length_ms * MS, &samples));
+        all.merge(own, |line| Place { code: Arc::default(), activity: Activity::Compute, line });
+        all.times_ns().map(|(_, ns)| ns / MS).sum::<i64>()
+    };
+    assert_eq!([sampled_ms(1, 30, 2), sampled_ms(10, 105, 10)], [30, 1050]);
+    assert_eq!([sampled_ms(1, 2000, 60), sampled_ms(100, 30, 1)], [600, 1000]);
 }

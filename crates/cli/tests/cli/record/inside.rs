@@ -249,3 +249,73 @@ fn a_job_that_is_killed_has_its_threads_and_the_samples_of_its_whole_steps() {
         );
     }
 }
+
+/// The part of a profile's path that is in the functions which are `wanted`.
+fn share(profile: &Value, wanted: impl Fn(&Value) -> bool) -> f64 {
+    let functions = list(&profile["functions"]).iter().filter(|it| wanted(it));
+    functions.map(|it| int(&it["critical_ns"])).sum::<i64>() as f64
+        / int(&profile["path_ns"]) as f64
+}
+
+#[test]
+fn a_plug_in_that_takes_anothers_place_has_its_own_name_and_costs_no_event() {
+    for (mpi, how) in [(MPIS[0], "overwrites"), (MPIS[1], "swaps"), (MPIS[1], "aside")] {
+        let (site, source) = (Site::embedded(), format!("{PROGRAMS}/plugged.c"));
+        let build = |more: &str| {
+            let arguments = Vec::from_iter(["-g", &source].into_iter().chain(more.split(' ')));
+            compile(&site, &format!("/usr/bin/mpicc.{mpi}"), &arguments)
+        };
+        let bytes = if how == "overwrites" { 200_000 } else { 8 };
+        if build(&format!("-shared -fPIC -DNAME=alpha -DTABLE={bytes} -o alpha.so"))
+            && build("-shared -fPIC -DNAME=beta -DTABLE=8 -o beta.so")
+            && build("-pthread -ldl -o job")
+        {
+            super::record(&site, "t", &format!("{} ./job {how}", launcher(mpi, 1)));
+            let recorded = super::Recorded::new(&site, "t", 0);
+            // An agent that comes late to a file which has been overwritten has only its addresses.
+            let regions = recorded.calls.iter().map(|(region, ..)| {
+                if region.starts_with("kernel.so+") { "alpha" } else { region }
+            });
+            let barriers = |name| regions.clone().filter(|&region| region == name).count();
+            assert_eq!(["alpha", "beta"].map(barriers), [6, 24], "{how}");
+            let profile = site.json("profile t --steps 8..30");
+            let [alpha, beta] =
+                ["alpha", "beta"].map(|name| share(&profile, |it| it["function"] == name));
+            assert!(alpha == 0. && beta > 0.5, "{how} {profile}");
+        }
+    }
+}
+
+#[test]
+fn a_function_gets_no_time_of_its_neighbours_and_only_what_is_done_names_an_activity() {
+    let (site, source) = (Site::embedded(), format!("{PROGRAMS}/mixed.cpp"));
+    let build =
+        |more: &[&str]| compile(&site, "/usr/bin/mpicxx.mpich", &[&["-g", &source], more].concat());
+    if !(build(&["-DLIBRARY", "-shared", "-fPIC", "-o", "libpsmile.so"])
+        && build(&["-fopenmp", "./libpsmile.so", "-o", "mca_model"]))
+    {
+        return;
+    }
+    for (how, function, activity) in [
+        ("couples", "couples", "compute"),
+        ("packs", "packs", "compute"),
+        ("maps", "(unknown code", "kernel"),
+        ("formats", "formats", "compute"),
+        ("prints", "formats", "file_io"),
+        ("deals", "deals", "compute"),
+    ] {
+        // As the host shows a user's samples, or hides them.
+        let hides =
+            std::fs::read_to_string("/proc/sys/kernel/perf_event_paranoid").unwrap().trim() == "2";
+        let (function, activity) =
+            if how == "maps" && !hides { (how, "compute") } else { (function, activity) };
+        let job = format!("{}{} ./mca_model {how}", without_privileges(), launcher("mpich", 1));
+        site.text(&format!("record --name {how} -- {job}"));
+        let profile = site.json(&format!("profile {how}"));
+        let physics = share(&profile, |it| it["function"] == "physics");
+        let other = share(&profile, |it| {
+            it["function"].as_str().unwrap().starts_with(function) && it["activity"] == activity
+        });
+        assert!(0. < physics && physics < 0.5 && other > physics, "{how} {profile}");
+    }
+}
