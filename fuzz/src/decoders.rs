@@ -18,7 +18,7 @@ use ripplecast_sim::{Checkpoint, Frame, MemoryGraph, Model, Protocol, Scenario, 
 use ripplecast_store::disk::{Disk, SimDisk};
 use ripplecast_store::{Settings, Store};
 use ripplecast_tile::Tile;
-use ripplecast_trace::{ChunkBody, ChunkHash, MemoryTrace, RankReport, ServerId};
+use ripplecast_trace::{ChunkBody, ChunkHash, MemoryTrace, RankReport, ServerId, TimedPath, Topology};
 use ripplecast_wire::{Interval, Intervals};
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::{Builder, Runtime};
@@ -29,6 +29,11 @@ pub static SCRATCH: LazyLock<PathBuf> = LazyLock::new(|| {
     let scratch = Path::new("artifacts").join(format!("scratch-{}", std::process::id()));
     fs::create_dir_all(scratch.join("job")).unwrap();
     scratch
+});
+
+static GRAPH: LazyLock<MemoryGraph> = LazyLock::new(|| {
+    let built = ripplecast_graph::build_in_memory(&seeds::trace()).unwrap();
+    MemoryGraph::encoded(built.plan, built.tiles)
 });
 
 pub fn runtime() -> Runtime {
@@ -67,6 +72,14 @@ pub fn chunk(bytes: &[u8]) {
     if let Ok(body) = ChunkBody::decode(bytes) {
         assert_eq!(report.unwrap().as_ref(), body.notes.report.as_deref());
         assert_eq!(body.events().count(), body.len());
+    }
+}
+
+/// As the map of `--place`.
+pub fn hosts(bytes: &[u8]) {
+    let Ok(text) = str::from_utf8(bytes) else { return };
+    if let Ok(scenario) = serde_json::from_value(serde_json::json!({"place": {"hosts": text}})) {
+        let _ = GRAPH.run(&scenario, 1, Protocol::Ahead);
     }
 }
 
@@ -137,10 +150,6 @@ pub fn reports(bytes: &[u8]) {
 
 /// As TOML, as JSON, and as the text of each flag.
 pub fn scenario(bytes: &[u8]) {
-    static GRAPH: LazyLock<MemoryGraph> = LazyLock::new(|| {
-        let built = ripplecast_graph::build_in_memory(&seeds::trace()).unwrap();
-        MemoryGraph::encoded(built.plan, built.tiles)
-    });
     let Ok(text) = str::from_utf8(bytes) else { return };
     let flags = Scenario::CLAUSE_FLAGS.iter().copied().chain(["costs", "seed", "seeds", "sweep"]);
     let flags = flags.filter_map(|flag| {
@@ -188,4 +197,16 @@ pub fn text(bytes: &[u8]) {
 
 pub fn tile(bytes: &[u8]) {
     let _ = Tile::decode(&bytes.to_vec().into());
+}
+
+pub fn topology(bytes: &[u8]) {
+    let Some(Ok(topology)) = str::from_utf8(bytes).ok().map(Topology::read) else { return };
+    let hosts = ["n0", "n1.example.org", "n2", "n3"];
+    if let Ok(crossing) = topology.crossing("top", &hosts) {
+        assert_eq!(crossing.is_between(0, 3), crossing.is_between(3, 0));
+    }
+    let paths = [([0, 1], 2_000), ([2, 3], 2_000), ([1, 2], 50_000)].map(|(ends, ns)| {
+        TimedPath { ends, bytes: 8, at_least_ns: ns, at_most_ns: ns, usual_ns: 2_000 }
+    });
+    let _ = topology.fabric(&hosts).map(|fabric| fabric.slow_part(&paths).map(|part| part.in_words()));
 }

@@ -18,6 +18,7 @@ static DECODER: LazyLock<Decoder> = LazyLock::new(|| {
         "batch" => (decoders::batch, seeds::batch()),
         "bundle" => (decoders::bundle, seeds::bundle()),
         "chunk" => (decoders::chunk, seeds::chunk()),
+        "hosts" => (decoders::hosts, seeds::hosts()),
         "otf2" => (decoders::otf2, seeds::otf2()),
         "pack" => (decoders::pack, seeds::pack()),
         "paraver" => (decoders::paraver, seeds::paraver()),
@@ -31,6 +32,7 @@ static DECODER: LazyLock<Decoder> = LazyLock::new(|| {
         "tallies" => (stored::tallies, seeds::tallies()),
         "text" => (decoders::text, seeds::text()),
         "tile" => (decoders::tile, seeds::tile()),
+        "topology" => (decoders::topology, seeds::topology()),
         _ => panic!("there is no decoder {name:?}"),
     };
     for (number, seed) in seeds.iter().enumerate() {

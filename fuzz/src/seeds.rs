@@ -68,6 +68,11 @@ pub fn archive() -> Vec<(PathBuf, Vec<u8>)> {
     names.map(read).collect::<io::Result<_>>().unwrap()
 }
 
+pub fn hosts() -> Vec<Vec<u8>> {
+    let map = (0..trace().header().ranks).map(|rank| format!("n{} # rank {rank}\n", rank % 3));
+    vec![String::from_iter(map).into()]
+}
+
 pub fn otf2() -> Vec<Vec<u8>> {
     (0u8..).zip(archive()).map(|(at, (_, bytes))| [vec![at], bytes].concat()).collect()
 }
@@ -220,4 +225,10 @@ pub fn text() -> Vec<Vec<u8>> {
 pub fn tile() -> Vec<Vec<u8>> {
     let built = ripplecast_graph::build_in_memory(&trace()).unwrap();
     built.tiles.concat().into_iter().take(8).map(Vec::from).collect()
+}
+
+pub fn topology() -> Vec<Vec<u8>> {
+    let text = "SwitchName=s0 Nodes=n[0-1],r[1-2]n[08-10] # a rack\nSwitchName=s1 \\\n Nodes=\"n2, n3\"\n\
+        SwitchName=top Switches=s[0-1] LinkSpeed=100\n";
+    vec![text.into()]
 }

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use itertools::Itertools;
 use ripplecast_trace::{Nanos, SlowPart, TimedPath, Topology};
@@ -17,12 +18,11 @@ use crate::{NEW, OLD, SIDES, TraceSummary};
 pub struct SlowerParts([Option<SlowPart>; 2]);
 
 /// A run's topology, with its hosts.
-pub type Cabling = Option<(Topology, Vec<String>)>;
+pub type Cabling = Option<(Arc<Topology>, Vec<String>)>;
 
 impl TraceSummary {
-    /// `None` unless it is given a topology that can be read.
-    pub fn cabling(&self, topology: Option<&str>) -> Cabling {
-        Some((Topology::read(topology?).ok()?, self.nodes.iter().map(|it| it.1.clone()).collect()))
+    pub fn cabling(&self, topology: Option<Arc<Topology>>) -> Cabling {
+        Some((topology?, self.nodes.iter().map(|it| it.1.clone()).collect()))
     }
 }
 
@@ -32,7 +32,10 @@ impl SlowerParts {
             let (topology, hosts) = cablings[side].as_ref()?;
             let paths: Vec<TimedPath> =
                 Flights::new([&networks[side], &networks[1 - side]]).timed_paths().collect();
-            topology.slow_part(&Vec::from_iter(hosts.iter().map(String::as_str)), &paths)
+            topology
+                .fabric(&Vec::from_iter(hosts.iter().map(String::as_str)))
+                .ok()?
+                .slow_part(&paths)
         }))
     }
 

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use clap::Args;
+use encoding_rs::{UTF_8, WINDOWS_1252};
 use ripplecast_api::{Scenario, StallAt};
 use ripplecast_sim::{Clause, Variants};
 
@@ -124,13 +125,16 @@ impl ScenarioFlags {
     }
 }
 
+/// In the encoding that its byte order mark gives, or else UTF-8, or else Latin-1.
 pub fn read_text(path: &Path) -> anyhow::Result<String> {
-    let mut text = String::new();
+    let mut bytes = Vec::new();
     let read =
-        File::open(path).and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_string(&mut text));
-    let length =
-        read.with_context(|| format!("{} cannot be read as UTF-8 text", path.display()))?;
+        File::open(path).and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes));
+    let length = read.with_context(|| format!("{} cannot be read", path.display()))?;
     ensure!(length as u64 <= MAX_FILE_BYTES, "{} is past the limit of 1 MiB", path.display());
+    let encoding = if str::from_utf8(&bytes).is_ok() { UTF_8 } else { WINDOWS_1252 };
+    let text = encoding.decode(&bytes).0.into_owned();
+    ensure!(!text.contains('\0'), "{} is not text; save it as UTF-8", path.display());
     ensure!(!text.trim().is_empty(), "{} is empty", path.display());
     Ok(text)
 }

@@ -94,6 +94,25 @@ fn a_switch_is_found_in_the_traces_topology_or_in_the_flags() {
 }
 
 #[test]
+fn a_host_map_or_a_topology_is_the_same_in_any_encoding() {
+    let site = sea(Site::embedded());
+    let map = String::from_iter((0..128).map(|rank| format!("{}\n", rank / 32)));
+    let flags = "--place file=map --network switch=top,latency=+50us,file=tree";
+    let encodings: [fn(&str) -> Vec<u8>; 4] = [
+        |text| text.into(),
+        |text| format!("\u{feff}{text}").into(),
+        |text| format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect(),
+        |text| [b"# S\xfcdhalle\n", text.as_bytes()].concat(),
+    ];
+    let digests = encodings.map(|encode| {
+        std::fs::write(site.path("map"), encode(&map)).unwrap();
+        std::fs::write(site.path("tree"), encode(TOPOLOGY)).unwrap();
+        site.json(&format!("run sea {flags}"))["digest"].clone()
+    });
+    assert!(digests.iter().all(|digest| *digest == digests[0]), "{digests:?}");
+}
+
+#[test]
 fn a_change_that_cannot_be_made_is_refused_with_the_cause() {
     let site = sea(Site::embedded());
     for (flags, cause) in [

@@ -7,7 +7,7 @@ use axum::extract::{Query, State};
 use ripplecast_api::queries::{Diff, DiffQuery, GateVerdict, Network};
 use ripplecast_api::{ApiError, Label, RunId};
 use ripplecast_diff::{Comparison, Replays, SlowerParts, Source, TraceSummary};
-use ripplecast_trace::StepChoice;
+use ripplecast_trace::{StepChoice, Topology};
 use tokio::try_join;
 
 use super::questions::{Price, ReadNetwork, Summarise, ask};
@@ -28,7 +28,7 @@ pub(super) struct Side {
     pub run: Option<RunId>,
     pub source: Source,
     pub summary: TraceSummary,
-    topology: Option<Arc<str>>,
+    topology: Option<Arc<Topology>>,
 }
 
 /// The trace's name, given that or the id of its recording.
@@ -85,7 +85,8 @@ pub(super) async fn side(server: &Arc<Server>, by: &Caller, name: &str) -> Resul
     }
     let step_length = trace.step_length();
     let source = Source { trace: name, run: run.map(|run| run.to_string()), partial, step_length };
-    Ok(Side { run, source, summary, topology: catalogue.topology_of(trace) })
+    let topology = crate::topology::load(server, trace).await.and_then(Result::ok);
+    Ok(Side { run, source, summary, topology })
 }
 
 /// Why one recording's steps are slower than another's.
@@ -143,7 +144,7 @@ async fn compare(
     let memory = memory::reserve_within(&server, User::Other, bytes, QUESTION_WAIT).await?;
     let has_events = runs.map(|run| run.is_some());
     let compare = move || {
-        let cablings = [0, 1].map(|side| summaries[side].cabling(topologies[side].as_deref()));
+        let cablings = [0, 1].map(|side| summaries[side].cabling(topologies[side].clone()));
         Comparison::new(summaries).map(|it| (it.needs_networks(), it, cablings))
     };
     let (needs_networks, comparison, cablings) = server.compute(compare).await.map_err(|unlike| {

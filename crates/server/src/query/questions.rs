@@ -88,7 +88,7 @@ impl Question for DiagnosisQuery {
                 let mut diagnosis = run.diagnose_steps(steps)?;
                 run.add_shared_cores(opened, (&mut diagnosis, steps))?;
                 if let Some(topology) = crate::topology::of(&opened.server, &opened.trace) {
-                    run.name_switches(&mut diagnosis, &topology)?;
+                    run.name_switches(&mut diagnosis, topology.as_deref())?;
                 }
                 super::hang::lead(opened, diagnosis)
             }

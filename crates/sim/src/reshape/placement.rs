@@ -38,9 +38,13 @@ fn read_hosts(text: &str, plan: &GraphPlan) -> Result<(Vec<u32>, Vec<String>), S
     let mut known =
         BTreeMap::from_iter(short.chain((0..).zip(&plan.nodes).map(|(at, it)| (&*it.host, at))));
     let (mut rank_node, mut new) = (Vec::new(), Vec::new());
-    let lines = text.lines().map(|line| line.split('#').next().unwrap_or_default().trim());
+    // Each of several files that were joined may begin with a byte order mark.
+    let lines = text.lines().map(|line| line.trim_start_matches('\u{feff}'));
+    let lines = lines.map(|line| line.split('#').next().unwrap_or_default().trim());
     for name in lines.flat_map(|line| line.split(',')).map(str::trim).filter(|it| !it.is_empty()) {
-        if name.len() > 255 || name.contains(|it: char| it.is_whitespace() || "[*".contains(it)) {
+        if name.len() > 255
+            || name.contains(|it: char| it.is_whitespace() || it.is_control() || "[*".contains(it))
+        {
             let name = words::shorten(name);
             return refuse(format!(
                 "--place: {name:?} is no host; give one name for each rank, on a line of its own"

@@ -86,7 +86,8 @@ impl Spread {
             for branch in nodes.iter().filter_map(|&node| switch.crossing.branches[node as usize]) {
                 *sizes.entry(branch).or_default() += 1;
             }
-            match sizes.into_values().min().filter(|&size| size < nodes.len()) {
+            let is_crossed = nodes.iter().any(|&node| switch.crossing.is_between(nodes[0], node));
+            match sizes.into_values().min().filter(|_| is_crossed) {
                 Some(size) => 1. - libm::log(size as f64) / libm::log(nodes.len() as f64),
                 None => 0.,
             }
@@ -390,14 +391,15 @@ impl<'a> Priced<'a> {
         for edge in edges.iter_mut().filter(|edge| edge.link.off_node) {
             let path = links.path(rank, (comm, edge), nodes);
             for (at, switch) in links.switches.iter().enumerate() {
-                let branch = |node: u32| switch.crossing.branches[node as usize];
-                let rank_branch =
-                    |rank: RankId| links.rank_node.get(rank.index()).map(|&node| branch(node));
+                let node = |rank: RankId| links.rank_node.get(rank.index());
                 let (share, is_sure) = match (path, edge.link.kind) {
                     (Path::Among(spread), kind) if spread.crossing[at] > 0. => match kind {
                         // A member waits for the root alone, and the root for whoever comes last.
                         LinkKind::Collective(Group { kind: Bcast | Scatter, .. }) => {
-                            let is_apart = rank_branch(rank) != rank_branch(edge.peer);
+                            let is_apart =
+                                node(rank).zip(node(edge.peer)).is_none_or(|(&own, &other)| {
+                                    switch.crossing.is_between(own, other)
+                                });
                             (if is_apart { spread.crossing[at] } else { 0. }, is_apart)
                         }
                         LinkKind::Collective(Group { kind: Reduce | Gather | Scan, .. }) => {
@@ -405,7 +407,7 @@ impl<'a> Priced<'a> {
                         }
                         _ => (spread.crossing[at], true),
                     },
-                    (Path::Between([own, other]), _) if branch(own) != branch(other) => {
+                    (Path::Between([own, other]), _) if switch.crossing.is_between(own, other) => {
                         (f64::INFINITY, true)
                     }
                     _ => continue,

@@ -1,8 +1,9 @@
 //! Finds the switch or link that slow messages have in common, and quick ones avoid.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
-use super::Topology;
+use super::SwitchId;
+use super::fabric::{Fabric, reach};
 use crate::{Nanos, host, words};
 
 /// A message is slow only if it took so much longer than usual, and a quarter.
@@ -11,6 +12,8 @@ const SCATTER_NS: i64 = 1_000;
 const MOST: f64 = 0.9;
 /// And of the paths that it lies on, no more than this share may be quick.
 const FEW: f64 = 0.1;
+/// So many are named of the parts that fit equally well.
+const NAMED: usize = 4;
 
 /// Like messages from one host to another.
 #[derive(Clone, Copy, Debug)]
@@ -26,7 +29,7 @@ pub struct TimedPath {
 }
 
 /// A switch, or one of its links.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 struct Part {
     /// The host or switch below it that the link goes to.
     link_to: Option<String>,
@@ -59,7 +62,7 @@ impl SlowPart {
             Some(other) => format!("the link between {other} and the switch {switch}"),
             None => format!("the switch {switch}"),
         };
-        let others = Vec::from_iter(self.parts[1..].iter().take(3).map(name)).join(" or ");
+        let others = Vec::from_iter(self.parts[1..].iter().map(name)).join(" or ");
         let doubt = if others.is_empty() {
             others
         } else {
@@ -80,9 +83,9 @@ impl TimedPath {
     }
 }
 
-impl Topology {
+impl Fabric<'_> {
     /// `None` unless one part explains the slow paths, and quick ones show that the rest of the network is sound.
-    pub fn slow_part(&self, hosts: &[&str], paths: &[TimedPath]) -> Option<SlowPart> {
+    pub fn slow_part(&self, paths: &[TimedPath]) -> Option<SlowPart> {
         let worst = paths.iter().max_by_key(|it| it.added_ns()).filter(|it| it.added_ns() > 0)?;
         let mut slow =
             Vec::from_iter(paths.iter().filter(|it| 4 * it.added_ns() > worst.added_ns()));
@@ -100,66 +103,89 @@ impl Topology {
             paths.iter().filter(is_quick).map(pair).filter(|it| !slow_pairs.contains(it));
         let quick_pairs = Some(BTreeSet::from_iter(quick_pairs)).filter(|all| !all.is_empty())?;
 
-        let mut found = Vec::new();
-        for (part, sides) in self.parts_near(hosts, pair(slow[slow.len() / 2]))? {
-            let on = |pairs: &BTreeSet<[usize; 2]>| {
-                pairs.iter().filter(|it| sides[it[0]] != sides[it[1]]).count()
-            };
-            let (slow, quick) = (on(&slow_pairs), on(&quick_pairs));
-            if slow as f64 >= MOST * slow_pairs.len() as f64
-                && quick as f64 <= FEW * (slow + quick) as f64
-            {
-                found.push((slow_pairs.len() - slow + quick, part));
-            }
+        let is_of_the_job = |ends: &[usize; 2]| ends[1] < self.hosts.len();
+        if !slow_pairs.iter().chain(&quick_pairs).all(is_of_the_job) {
+            return None;
         }
-        found.sort();
-        let (misfits, median) = (found.first()?.0, slow[slow.len() / 2]);
-        let parts = found.into_iter().take_while(|it| it.0 == misfits).map(|it| it.1).collect();
-        Some(SlowPart { parts, added_ns: median.added_ns(), usual_ns: median.usual_ns })
+
+        // The slow paths that a part is not on and the quick ones that it is on, unless they rule it out.
+        let misfits = |is_on: &dyn Fn([usize; 2]) -> bool| {
+            let on =
+                |pairs: &BTreeSet<[usize; 2]>| pairs.iter().filter(|&&ends| is_on(ends)).count();
+            let slow = Some(on(&slow_pairs))
+                .filter(|&slow| slow as f64 >= MOST * slow_pairs.len() as f64)?;
+            let quick = on(&quick_pairs);
+            (quick as f64 <= FEW * (slow + quick) as f64).then_some(slow_pairs.len() - slow + quick)
+        };
+        let median = slow[slow.len() / 2];
+        let found = self.best_parts_near(pair(median), misfits);
+        let least = found.first()?.0;
+        let parts =
+            found.into_iter().take_while(|found| found.0 == least).map(|(_, link_to, switch)| {
+                Part { link_to: link_to.map(Into::into), switch: switch.into() }
+            });
+        Some(SlowPart {
+            parts: parts.collect(),
+            added_ns: median.added_ns(),
+            usual_ns: median.usual_ns,
+        })
     }
 
-    /// The switches above two hosts, and the links down to those. Each has a side for every host: a path goes through
-    /// it if its ends have different ones.
-    fn parts_near(
+    /// Of the switches above two hosts and the links down to those, the few with the least `misfits`: each with that
+    /// count, a link's lower end, and the switch.
+    pub(super) fn best_parts_near(
         &self,
-        hosts: &[&str],
         ends: [usize; 2],
-    ) -> Option<Vec<(Part, Vec<Option<u32>>)>> {
-        let (mut all, mut seen) = (Vec::new(), BTreeSet::new());
-        let mut add = |switch: &str, link_to: Option<&str>, sides| {
-            all.push((Part { switch: switch.into(), link_to: link_to.map(Into::into) }, sides));
+        misfits: impl Fn(&dyn Fn([usize; 2]) -> bool) -> Option<usize>,
+    ) -> BTreeSet<(usize, Option<&str>, &str)> {
+        let (paths, mut best) = (&self.paths, BTreeSet::new());
+        let name = |id: SwitchId| self.topology.switches[usize::from(id)].name.as_str();
+        let mut add = |misfits: Option<usize>, link_to, switch| {
+            best.extend(misfits.map(|misfits| (misfits, link_to, name(switch))));
+            if best.len() > NAMED {
+                best.pop_last();
+            }
         };
-        let mut above = Vec::new();
+        let (mut leaves, mut of_hosts) = (Vec::new(), HashMap::new());
         for end in ends {
-            let name = host::split(hosts.get(end)?).0;
-            for (switch, _) in
-                self.switches.iter().filter(|it| it.1.hosts.iter().any(|own| own == name))
-            {
-                add(
-                    switch,
-                    Some(name),
-                    (0..hosts.len()).map(|at| (at == end).then_some(0)).collect(),
-                );
-                above.push(switch);
+            let has_it =
+                |(_, hosts): &(_, &Vec<u32>)| hosts.binary_search(&paths.first_of[end]).is_ok();
+            for (leaf, _) in (0..).zip(&self.hosts_on).filter(has_it) {
+                let misfits =
+                    of_hosts.entry((end, self.ascent(leaf))).or_insert_with_key(|(_, ascent)| {
+                        let position = self.position(ascent);
+                        misfits(&|ends| ends.contains(&end) && paths.pass(&position, ends))
+                    });
+                add(*misfits, Some(host::split(self.hosts[end]).0), leaf);
+                leaves.push(leaf);
             }
         }
-        while let Some(name) = above.pop() {
-            if seen.insert(name) {
-                let branches = self.crossing(name, hosts).ok()?.branches;
-                for (parent, _) in self.switches.iter().filter(|it| it.1.switches.contains(name)) {
-                    add(parent, Some(name), branches.iter().map(|it| it.map(|_| 0)).collect());
-                    above.push(parent);
-                }
-                add(name, None, branches);
-            }
+        let mut of_switches = HashMap::new();
+        for switch in reach(&leaves, |id| &self.parents[id]) {
+            let &mut [own, upwards] =
+                of_switches.entry(self.ascent(switch)).or_insert_with_key(|ascent| {
+                    let position = self.position(ascent);
+                    let leaves_it = |[one, other]: [usize; 2]| {
+                        paths.is_below(&position, one) != paths.is_below(&position, other)
+                    };
+                    [
+                        misfits(&|ends| paths.pass(&position, ends)),
+                        misfits(&|ends| leaves_it(ends) && paths.pass(&position, ends)),
+                    ]
+                });
+            add(own, None, switch);
+            self.parents[usize::from(switch)]
+                .iter()
+                .for_each(|&parent| add(upwards, Some(name(switch)), parent));
         }
-        Some(all)
+        best
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Topology;
 
     const TREE: &str = "SwitchName=s0 Nodes=n[0-2]\nSwitchName=s1 Nodes=n[3-5]\nSwitchName=s2 Nodes=n[6-8]\nSwitchName=top Switches=s[0-2]";
 
@@ -173,7 +199,8 @@ mod tests {
         });
         let hosts = Vec::from_iter((0..9).map(|at| format!("n{at}.example.org")));
         let hosts = Vec::from_iter(hosts.iter().map(String::as_str));
-        let part = Topology::read(TREE).unwrap().slow_part(&hosts, &Vec::from_iter(paths))?;
+        let topology = Topology::read(TREE).unwrap();
+        let part = topology.fabric(&hosts).unwrap().slow_part(&Vec::from_iter(paths))?;
         Some((part.switch().into(), part.link_to().map(Into::into)))
     }
 
