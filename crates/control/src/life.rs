@@ -149,11 +149,8 @@ impl Node {
             let number = self.unix_ms().max(last.map_or(0, |(number, _)| number + 1));
             let aside = format!("{}.until-{occasion}-{number}", raft::LOG_FILE);
             tracing::warn!(file = aside, "setting this server's log aside");
-            let set_aside = self.write(move |disk| match disk.rename(raft::LOG_FILE, &aside) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-                renamed => renamed.and_then(|()| disk.sync_names()),
-            });
-            set_aside.await.map_err(cannot)?;
+            let log = self.log.clone();
+            self.write(move |disk| log.set_aside(disk, &aside)).await.map_err(cannot)?;
         }
         self.log.clear().await;
         while let Err(error) = self.save(identity.clone()).await {

@@ -66,6 +66,11 @@ impl InPlace {
         Ok((own, Some(record)))
     }
 
+    /// The log's one record, if it is here.
+    pub fn record(&self, disk: &dyn Disk) -> io::Result<Option<Vec<u8>>> {
+        Ok(if self.may_hold_log { Self::read(disk)?.1 } else { None })
+    }
+
     fn quarter_bytes(&self) -> u64 {
         self.size_bytes / 4 / BLOCK_BYTES * BLOCK_BYTES
     }
@@ -169,6 +174,22 @@ mod tests {
                 None => assert!(is_confirmed, "{writes}, {changes}"),
             }
         }
+    }
+
+    #[test]
+    fn a_log_that_is_set_aside_has_what_was_written_in_place() {
+        use crate::raft::{Edit, LOG_FILE, Log, Vote};
+
+        let (disk, mut room) = with_room(0);
+        let record = |term| records::encode(&vec![Edit::Vote(Vote::new(term, Default::default()))]);
+        disk.set_capacity(1 << 30);
+        records::RecordFile::replace(&disk, LOG_FILE, &record(1)).unwrap();
+        assert!(room.write(&disk, &record(2)).unwrap());
+        Log::open(&disk).unwrap().set_aside(&disk, "aside").unwrap();
+        assert_eq!(
+            records::read(&disk.power_loss(), "aside").unwrap().unwrap().records[0],
+            record(2)
+        );
     }
 
     #[test]

@@ -269,6 +269,18 @@ impl Log {
         offload(disk, move || in_place.lock().grow(&*target, file_bytes)).await.ok();
     }
 
+    /// Durably keeps all that has been written under another name, wherever that is now. The log must then be cleared.
+    pub fn set_aside(&self, disk: &dyn Disk, name: &str) -> io::Result<()> {
+        let in_place = self.in_place.lock();
+        if let Some(record) = in_place.record(disk)? {
+            return RecordFile::replace(disk, name, &record).map(drop);
+        }
+        match disk.rename(FILE, name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            renamed => renamed.and_then(|()| disk.sync_names()),
+        }
+    }
+
     pub(super) fn edit(&self, edit: Edit) {
         let mut state = self.state.lock();
         state.image.apply(edit.clone());
