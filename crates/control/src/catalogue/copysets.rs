@@ -36,7 +36,9 @@ impl Catalogue {
     pub(super) fn choose_block(&mut self, placement: Placement, ranks: u32) -> Option<Block> {
         let sets = self.eras.last().map_or(0, |era| era.sets.len());
         if self.rules < Rules::V7 || sets == 0 {
-            return None;
+            // Once ids say it, every later one is read so.
+            let is_read = self.rules >= Rules::V8 && self.additions.v7.blocks_after.is_some();
+            return is_read.then(Block::default);
         }
         if self.additions.v7.blocks_after.is_none() {
             Arc::make_mut(&mut self.additions).v7.blocks_after = Some(self.last_trace.0);

@@ -82,3 +82,17 @@ fn few_servers_and_few_machines_get_no_sets() {
         assert_eq!(sets_of_new_trace(&mut catalogue).len(), sets);
     }
 }
+
+#[test]
+fn an_import_into_a_cluster_that_has_shrunk_is_no_running_job() {
+    let mut catalogue = Catalogue::default();
+    join(&mut catalogue, 0..24, 1);
+    assert!(!sets_of_new_trace(&mut catalogue).is_empty());
+    for server in (4..24).map(ServerId) {
+        apply(&mut catalogue, Command::Drain { by: Caller::admin(), server, draining: true });
+    }
+    for name in ["a", "b", "c", "d"] {
+        let trace = apply(&mut catalogue, create(name)).trace();
+        assert!(!catalogue.has_crew(trace), "{name}");
+    }
+}
