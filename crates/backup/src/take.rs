@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use ripplecast_api::backup::Holding;
 use ripplecast_api::{ApiError, Client, ErrorKind};
+use ripplecast_control::Catalogue;
 use ripplecast_schedule::Backoff;
 use ripplecast_store::backup::{Bundle, Item};
 use ripplecast_trace::ChunkHash;
@@ -46,6 +47,9 @@ pub struct Taken {
     pub copied_bytes: u64,
     /// Objects of earlier backups that were missing or damaged, and have been copied again.
     pub mended_objects: u64,
+    /// Whether the server that listed it may have left the topologies out.
+    #[serde(skip)]
+    pub lacks_topologies: bool,
     /// The hash of its manifest.
     #[serde(skip)]
     pub(crate) id: ChunkHash,
@@ -154,6 +158,7 @@ fn try_to_take(
     Ok(Some(Taken {
         id: turn.publish(client, &manifest)?,
         summary,
+        lacks_topologies: Catalogue::backup_lacks_topologies(&first.catalogue),
         copied_bytes: copied.iter().filter(|it| left.contains_key(&**it.0)).map(|it| it.1).sum(),
         mended_objects: copier.mended_objects.load(Relaxed),
     }))

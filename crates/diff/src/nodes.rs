@@ -89,6 +89,12 @@ impl<'a> HostTally<'a> {
         }
     }
 
+    /// Takes the switches that were named in the trace that was added last from another of the same events.
+    pub fn replace_switches(&mut self, added: &str, (trace, hosts): (&'a str, &JobHosts<'a>)) {
+        while self.switches.pop_if(|hurt| hurt.1 == added).is_some() {}
+        self.switches.extend(hosts.switches.iter().map(|&hurt| (self.jobs - 1, trace, hurt)));
+    }
+
     /// Gives each host of each family, with the number of jobs that have it and a bit for each.
     fn sweep(&self, mut visit: impl FnMut(String, Traits<'a>, u32, &[u64])) {
         let (mut bits, mut jobs) = (vec![0u64; self.jobs as usize / 64 + 1], 0);

@@ -24,13 +24,16 @@ struct Part {
     /// By the catalogue.
     counted_bytes: u64,
     is_open: bool,
+    ranks: u32,
 }
 
 type Parts = BTreeMap<Owner, Part>;
 
 /// All hosts of a job open its trace at once, and share one count.
 #[derive(Default)]
-struct Counts(Mutex<BTreeMap<String, Arc<Coalescer<u64>>>>);
+struct Counts(Mutex<BTreeMap<String, Arc<Count>>>);
+
+type Count = Coalescer<Result<u64, ApiError>>;
 
 fn parts(catalogue: &Catalogue, only: Option<&str>) -> BTreeMap<String, Parts> {
     let mut users = BTreeMap::<String, Parts>::new();
@@ -41,7 +44,7 @@ fn parts(catalogue: &Catalogue, only: Option<&str>) -> BTreeMap<String, Parts> {
             let parts = users.entry(trace.owner.clone()).or_default();
             let part = parts.entry(Owner::Trace(trace.chunks_of.0)).or_default();
             part.counted_bytes = part.counted_bytes.max(trace.stored_bytes);
-            part.is_open = job.is_some();
+            (part.is_open, part.ranks) = (job.is_some(), trace.header.ranks);
         }
     }
     users.retain(|_, parts| parts.len() > 1 || parts.values().any(|part| !part.is_open));
@@ -61,14 +64,14 @@ pub(crate) async fn uncounted_bytes(
     server: &Server,
     catalogue: &Catalogue,
     only: Option<&str>,
-) -> BTreeMap<String, u64> {
+) -> Result<BTreeMap<String, u64>, ApiError> {
     let users = parts(catalogue, only);
     if users.is_empty() || catalogue.protocol < MEASURING_PROTOCOL {
-        return BTreeMap::new();
+        return Ok(BTreeMap::new());
     }
-    let owners = users.values().flat_map(Parts::keys).copied().collect();
-    let sizes_bytes = server.store.chunk_bytes(owners).await;
-    users.into_iter().map(|(user, parts)| (user, excess_bytes(&parts, &sizes_bytes))).collect()
+    let uploads = users.values().flatten().map(|(&owner, part)| (owner, part.ranks)).collect();
+    let sizes_bytes = server.store.chunk_bytes(uploads).await?;
+    Ok(users.into_iter().map(|(user, parts)| (user, excess_bytes(&parts, &sizes_bytes))).collect())
 }
 
 /// Refuses a new upload of a user who has reached their quota.
@@ -79,9 +82,9 @@ pub(crate) async fn check(server: &Server, user: &str) -> Result<(), ApiError> {
     let counts = server.state::<Counts>().0.lock().entry(user.into()).or_default().clone();
     let count = async {
         let catalogue = server.control.catalogue();
-        let uncounted = uncounted_bytes(server, &catalogue, Some(user)).await;
-        catalogue.traces.used_bytes(user) + uncounted.values().sum::<u64>()
+        let uncounted = uncounted_bytes(server, &catalogue, Some(user)).await?;
+        Ok(catalogue.used_bytes(user) + uncounted.values().sum::<u64>())
     };
-    let used_bytes = counts.run(count).await;
+    let used_bytes = counts.run(count).await?;
     server.control.catalogue().check_below_quota(user, used_bytes)
 }

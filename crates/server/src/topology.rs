@@ -1,10 +1,10 @@
-//! Gives a trace the topology that a request brings along.
+//! Gives a trace the topology that a request brings along, and reads it for questions and runs.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use ripplecast_api::{ApiError, TraceId};
-use ripplecast_control::{Caller, Command, Trace};
+use ripplecast_api::{ApiError, Scenario, TraceId};
+use ripplecast_control::{Caller, Catalogue, Command, Trace};
 use ripplecast_memo::Bounded;
 use ripplecast_trace::{ChunkHash, Topology};
 
@@ -12,6 +12,8 @@ use crate::Server;
 use crate::memory::{self, User};
 
 const FIRST_PROTOCOL: u8 = 7;
+/// The first with [`Command::WithTopology`].
+const ONE_COMMAND_PROTOCOL: u8 = 8;
 const KEPT_BYTES: usize = 8 << 20;
 
 /// A topology, or why its text is none. An earlier release may have taken such a text.
@@ -68,16 +70,50 @@ pub(crate) async fn check(server: &Arc<Server>, text: Option<&String>) -> Result
     parse_once(server, text.as_str().into()).await.map(drop).map_err(ApiError::invalid)
 }
 
-pub(crate) async fn set(
+/// Commits a command that makes or joins a trace, and gives that its topology.
+pub(crate) async fn propose(
     server: &Server,
     by: &Caller,
-    trace: TraceId,
+    command: Command,
     text: Option<String>,
-) -> Result<(), ApiError> {
-    let catalogue = server.control.catalogue();
-    let known = catalogue.trace(trace).ok().and_then(|own| catalogue.topology_of(own));
-    if let Some(text) = text.filter(|text| known.as_deref() != Some(text)) {
-        server.control.propose(Command::SetTopology { by: by.clone(), trace, text }).await?;
+) -> Result<TraceId, ApiError> {
+    let propose = async |command| server.control.propose(command).await;
+    let Some(text) = text else { return Ok(propose(command).await?.trace()) };
+    let both = Command::WithTopology { text: text.clone(), command: Box::new(command.clone()) };
+    let catalogue = server.control.read().await?;
+    if catalogue.protocol >= ONE_COMMAND_PROTOCOL {
+        return Ok(propose(both).await?.trace());
     }
-    Ok(())
+    // Servers of 0.7.0 only know them one by one, and refuse less.
+    catalogue.try_out_call(both)?;
+    let trace = propose(command).await?.trace();
+    propose(Command::SetTopology { by: by.clone(), trace, text }).await.map(|_| trace)
+}
+
+/// Goes into the key of all that rests on a trace's topology.
+pub(crate) fn hash(catalogue: &Catalogue, trace: &Trace) -> Option<ChunkHash> {
+    catalogue.topology_of(trace).map(|text| ChunkHash::of(text.as_bytes()))
+}
+
+/// Whether it names a switch, and brings no topology of its own.
+pub(crate) fn is_needed_by(scenario: &Scenario) -> bool {
+    let sweeps_switches =
+        scenario.sweep.as_ref().is_some_and(|sweep| sweep.setting.ends_with("switch"));
+    scenario.network.iter().any(|clause| {
+        (sweeps_switches || clause.0.contains_key("switch")) && !clause.0.contains_key("topology")
+    })
+}
+
+/// A scenario's `identity`, with the trace's topology if it rests on that.
+pub(crate) fn add_to_identity(
+    catalogue: &Catalogue,
+    trace: TraceId,
+    scenario: &Scenario,
+    identity: String,
+) -> String {
+    let trace = catalogue.traces.get(&trace).filter(|_| is_needed_by(scenario));
+    match trace.and_then(|trace| hash(catalogue, trace)) {
+        Some(hash) => format!("{identity} on {hash}"),
+        None => identity,
+    }
 }

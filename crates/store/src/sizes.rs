@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::record::{Group, Key};
 use crate::spread::Spread;
 use crate::store::ASK_TIMEOUT;
-use crate::{Owner, Store};
+use crate::{GROUP_RANKS, Owner, Store, StoreError};
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Measure(Vec<Owner>);
@@ -45,9 +45,27 @@ impl Store {
         })
     }
 
-    /// The bytes of one copy of each owner's chunks, as far as the servers that answer have them.
-    pub async fn chunk_bytes(&self, owners: Vec<Owner>) -> BTreeMap<Owner, u64> {
-        let replies = self.ask_all(self.layout().live(), &Measure(owners), ASK_TIMEOUT).await;
+    /// The bytes of one copy of the chunks of each upload, which comes with its number of ranks.
+    ///
+    /// An acknowledged chunk may be on only two of its holders, so it fails if two of those that are up do not answer.
+    pub async fn chunk_bytes(
+        &self,
+        uploads: BTreeMap<Owner, u32>,
+    ) -> Result<BTreeMap<Owner, u64>, StoreError> {
+        let (layout, request) = (self.layout(), Measure(uploads.keys().copied().collect()));
+        let replies = self.ask_all(layout.live(), &request, ASK_TIMEOUT).await;
+        let silent =
+            Vec::from_iter(replies.iter().filter(|reply| reply.1.is_err()).map(|reply| reply.0));
+        let is_hidden =
+            |group| layout.holders(group).iter().filter(|id| silent.contains(id)).count() > 1;
+        let groups = |(owner, ranks): (Owner, u32)| {
+            (0..ranks.div_ceil(GROUP_RANKS)).map(move |number| Group { owner, number })
+        };
+        if silent.len() > 1 && uploads.into_iter().flat_map(groups).any(is_hidden) {
+            return Err(StoreError::Unavailable(
+                "open traces cannot be measured, since their servers do not answer".into(),
+            ));
+        }
         let (mut groups, mut sums) = (BTreeMap::new(), BTreeMap::new());
         for (group, bytes) in replies.into_iter().flat_map(|it| it.1).flatten() {
             let most = groups.entry(group).or_insert(0);
@@ -56,6 +74,6 @@ impl Store {
         groups
             .into_iter()
             .for_each(|(group, bytes)| *sums.entry(group.owner).or_insert(0) += bytes);
-        sums
+        Ok(sums)
     }
 }

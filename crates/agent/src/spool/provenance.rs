@@ -4,6 +4,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use ripplecast_api::{Provenance, Timestamp};
+use serde::{Deserialize, Serialize};
 
 use super::{SpoolError, if_present};
 use crate::process::warn;
@@ -11,7 +12,7 @@ use crate::process::warn;
 pub(super) const FILE: &str = "ripplecast-labels.json";
 pub(super) const DRAFT: &str = "ripplecast-labels.json.new";
 
-#[derive(Default, serde::Serialize, serde::Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Stored {
     #[serde(flatten)]
     provenance: Provenance,
@@ -19,25 +20,43 @@ struct Stored {
     topology: Option<std::sync::Arc<str>>,
 }
 
+/// For `#[serde(with)]`, where the topology must not be left out.
+pub fn serialize<S: serde::Serializer>(
+    provenance: &Provenance,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    Stored::from(provenance).serialize(serializer)
+}
+
+pub fn deserialize<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Provenance, D::Error> {
+    Stored::deserialize(deserializer).map(Into::into)
+}
+
+impl From<&Provenance> for Stored {
+    fn from(provenance: &Provenance) -> Self {
+        Self { provenance: provenance.clone(), topology: provenance.topology.clone() }
+    }
+}
+
+impl From<Stored> for Provenance {
+    fn from(Stored { provenance, topology }: Stored) -> Self {
+        Self { topology, ..provenance }
+    }
+}
+
 /// Nothing if the folder has no such file, as those of earlier releases do not.
 pub fn read(folder: &Path) -> Result<Provenance, SpoolError> {
     let bytes = if_present(fs::read(folder.join(FILE)));
     let bytes = bytes.map_err(|error| SpoolError::Read(folder.join(FILE), error))?;
     // A host that lost power may have left it empty.
-    let Stored { provenance, topology } =
-        serde_json::from_slice(&bytes.unwrap_or_default()).unwrap_or_default();
-    Ok(Provenance { topology, ..provenance })
+    Ok(serde_json::from_slice::<Stored>(&bytes.unwrap_or_default()).unwrap_or_default().into())
 }
 
 pub fn write(folder: &Path, provenance: &Provenance) -> io::Result<()> {
     let draft = folder.join(DRAFT);
-    fs::write(
-        &draft,
-        serde_json::to_vec(&Stored {
-            provenance: provenance.clone(),
-            topology: provenance.topology.clone(),
-        })?,
-    )?;
+    fs::write(&draft, serde_json::to_vec(&Stored::from(provenance))?)?;
     fs::rename(draft, folder.join(FILE))
 }
 

@@ -60,10 +60,13 @@ impl Backup {
         if self.check {
             let backup = find(&repository, self.backup.as_deref())?;
             metered(|progress| backup.check(progress))?;
-            let BackupContents { holdings, needs } = due(&backup)?;
-            backup.check_has(&holdings, &needs)?;
+            let due = due(&backup)?;
+            backup.check_has(&due.holdings, &due.needs)?;
+            warn_of_topologies(&due);
+            let state =
+                if due.lacks_topologies { "undamaged, but has no topologies" } else { "whole" };
             return output.show(backup.summary(), |text, summary| {
-                text.line(format!("Backup {} at {repository} is whole.", summary.backup));
+                text.line(format!("Backup {} at {repository} is {state}.", summary.backup));
                 text.line(format!("It has {}.", contents(summary)));
             });
         }
@@ -76,6 +79,11 @@ impl Backup {
             note(format!(
                 "warning: copied {objects} again that had been lost or damaged at {repository}"
             ));
+        }
+        if taken.lacks_topologies {
+            note(
+                "warning: a server of 0.7.0 leaves traces' topologies out of a backup; take another once all are upgraded",
+            );
         }
         let number = taken.summary.backup;
         let pruned = self.keep.map(|keep| backup::prune(&repository, &taken, keep)).transpose();
@@ -124,6 +132,24 @@ fn find<'a>(
 
 fn due(backup: &backup::Backup<'_>) -> Result<BackupContents, ApiError> {
     BackupContents::of(&backup.catalogue()?, backup.deleted())
+}
+
+fn warn_of_topologies(contents: &BackupContents) {
+    let cure = |trace: &str| format!("`ripplecast restep {trace} --name {trace} --topology FILE`");
+    if contents.lacks_topologies {
+        note(format!(
+            "warning: a backup of 0.7.0 has no topologies, so no switch is named after its restore. \
+             If a trace had one, give it the same file again with {}",
+            cure("TRACE")
+        ));
+    }
+    for (trace, runs) in &contents.runs_without_topology {
+        let runs = Vec::from_iter(runs.iter().map(ToString::to_string)).join(", ");
+        note(format!(
+            "warning: the trace {trace:?} needs its topology for {runs}. After the restore, give it the same file again with {}",
+            cure(trace)
+        ));
+    }
 }
 
 /// Servers that were not named may still be joining.
@@ -176,7 +202,7 @@ impl Source {
         let backup = find(&repository, self.backup.as_deref())?;
         let check = || {
             metered(|progress| backup.check(progress))?;
-            let BackupContents { holdings, needs } = due(&backup)?;
+            let BackupContents { holdings, needs, .. } = due(&backup)?;
             // Nothing can mend a gap in what a backup lists, so that withholds none of the rest.
             match backup.check_has(&holdings, &needs) {
                 Err(gap) if gap.kind == ErrorKind::Invalid => {
@@ -214,6 +240,7 @@ impl Source {
             }
         }
         let restored = metered(|progress| backup::restore(&session.client, &backup, progress))?;
+        warn_of_topologies(&due(&backup)?);
         // As shell code, like the output of any founding.
         output.show(
             &Restoration { founded, restored },

@@ -35,7 +35,8 @@ impl StepFlags {
 ///
 /// Nothing is uploaded or copied, and the first trace and its runs stay as they are. With neither
 /// flag, any marks are ignored and the steps are found from the repeating pattern. With only
-/// --topology or --step-length, the steps stay as they are.
+/// --topology or --step-length, the steps stay as they are. A trace that has no topology gets its first
+/// if --name is its own.
 #[derive(Debug, Args)]
 #[command(after_help = "Examples:
   ripplecast restep heat --name heat-60 --step-count 60

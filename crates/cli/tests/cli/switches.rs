@@ -99,6 +99,43 @@ fn a_topology_that_comes_after_the_first_answers_renews_them() {
 }
 
 #[test]
+fn nodes_goes_by_the_topology_that_a_job_was_given_last() {
+    let site = Site::embedded();
+    write(&site, "bare", STEPS, |one, _| one / 4 == 1);
+    site.json("import t.csv --name bare");
+    write(&site, "miswired", STEPS, |one, _| one / 4 == 1);
+    let wrong = TOPOLOGY.replace("=s1 ", "=x ").replace("=s2 ", "=s1 ").replace("=x ", "=s2 ");
+    std::fs::write(site.path("wrong.conf"), wrong).unwrap();
+    site.json("import t.csv --name miswired --topology wrong.conf");
+    site.json("restep bare --name bare-cabled --topology topology.conf");
+    site.json("import t.csv --name rewired --topology topology.conf");
+    site.json("restep miswired --name timed --step-length 1s");
+    let nodes = site.json("nodes");
+    let switches = nodes["switches"].as_array().unwrap().iter();
+    let harms = Vec::from_iter(switches.map(|it| json!([it["switch"], it["jobs_hurt"]])));
+    assert_eq!((harms, int(&nodes["jobs"])), (vec![json!(["s1", 2])], 2), "{nodes}");
+
+    let error =
+        site.error("restep miswired --name timed --step-length 1s --topology topology.conf");
+    assert!(error.contains("has another topology"), "{error}");
+}
+
+#[test]
+fn a_trace_with_no_topology_gets_its_first_under_its_own_name_and_from_no_refused_import() {
+    let site = Site::embedded();
+    write(&site, "leaf", STEPS, |one, _| one / 4 == 1);
+    std::fs::write(site.path("short.conf"), "SwitchName=s0 Nodes=n0").unwrap();
+    site.json("import t.csv --name leaf");
+    site.error("import t.csv --name leaf --label new=label --topology short.conf");
+    assert!(named(&site.json("diagnose leaf")).is_empty());
+    site.json("restep leaf --name leaf --topology topology.conf");
+    assert_eq!(named(&site.json("diagnose leaf")), [json!(["s1", null])]);
+
+    site.json("restep leaf --name short --topology short.conf");
+    assert!(site.json("diagnose short")["notes"].to_string().contains("No switch was looked at"));
+}
+
+#[test]
 fn a_slower_network_names_no_switch() {
     let site = Site::embedded();
     import(&site, "sound", 0..0, |_, _| false);

@@ -38,7 +38,10 @@ pub(crate) struct AdditionsV7 {
 
 /// What it has beyond that of release 0.7.0. It is encoded last, and stays empty before [`Rules::V8`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct AdditionsV8 {}
+pub(crate) struct AdditionsV8 {
+    /// The jobs whose last attempt found the disks full. Some may have been removed since.
+    pub jobs_without_room: std::collections::BTreeSet<super::JobId>,
+}
 
 impl Catalogue {
     /// None while some member could not keep them.

@@ -87,6 +87,11 @@ impl Catalogue {
         self.clone().apply_as_agreed(&Change { unix_ms: 0, command }).map(drop)
     }
 
+    /// The same for a client's command, with its token and its age.
+    pub fn try_out_call(&self, command: Command) -> Result<(), ApiError> {
+        self.try_out(command.tied_to_call().0)
+    }
+
     /// The true time may be up to `doubt_ms` before the change's.
     pub(super) fn apply_by_present_rules(
         &mut self,
@@ -234,6 +239,15 @@ impl Catalogue {
                 self.trace_mut(trace).closed = true;
             }
             Command::SetTopology { by, trace, text } => self.set_topology(&by, trace, &text)?,
+            Command::WithTopology { text, command } => {
+                let mut after = self.clone();
+                let Outcome::Trace(trace) = after.execute(*command, unix_ms, now)? else {
+                    return Err(ApiError::internal("a topology came with no trace"));
+                };
+                after.give_topology(trace, &text, !self.traces.contains_key(&trace))?;
+                *self = after;
+                return Ok(Outcome::Trace(trace));
+            }
             Command::LabelTrace { by, trace, provenance } => {
                 self.label_trace(&by, trace, &provenance)?
             }
@@ -372,7 +386,9 @@ impl Catalogue {
     pub(super) fn remove_trace(&mut self, trace: TraceId) {
         self.note_deleted_name(trace);
         self.give_back_number(trace);
-        self.traces.remove(trace);
+        if let Some(removed) = self.traces.remove(trace) {
+            self.release_topology(&removed);
+        }
         self.remove_jobs_of(trace);
         self.remove_runs(&self.runs.of_trace(trace));
         let temporary = self.snapshots_of(trace).filter(|snapshot| snapshot.is_temporary());
@@ -503,6 +519,7 @@ impl Catalogue {
         let trace = self.fenced(fence)?.trace;
         let earlier = self.traces[&trace].build_attempts;
         let is_first = self.rules >= super::Rules::V4 && self.traces[&trace].generation() == 0;
+        self.note_room(fence.job, ending.as_ref().is_err_and(ApiError::waits_for_room));
         let job = self.fenced(fence)?;
         let ending = ending.and_then(|finished| {
             check_size("the job's result", finished.result.len()).map(|()| finished)

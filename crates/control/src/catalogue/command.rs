@@ -300,7 +300,7 @@ pub enum Command {
         by: Caller,
         opening: Opening,
     },
-    /// Gives a trace the text of a `topology.conf`. From protocol 7 on.
+    /// Gives a trace the text of a `topology.conf`, in protocol 7.
     SetTopology {
         by: Caller,
         trace: TraceId,
@@ -313,6 +313,12 @@ pub enum Command {
         step_length: Option<String>,
         /// Whether it has its source's steps, and not those of the derivation.
         keeps_steps: bool,
+    },
+    /// A command that makes or joins a trace, and gives that the text of a `topology.conf`. Either both are done,
+    /// or neither. From protocol 8 on.
+    WithTopology {
+        text: String,
+        command: Box<Command>,
     },
 }
 
@@ -372,6 +378,7 @@ impl Command {
             | Self::AddToken { by, .. }
             | Self::Restore { by, .. }
             | Self::RevokeTokens { by, .. } => Some(by),
+            Self::WithTopology { command, .. } => command.caller(),
             // No catch-all, so that a new command must be put on one side.
             Self::Save { .. }
             | Self::Restate { .. }

@@ -90,6 +90,20 @@ impl Catalogue {
                 .filter(|it| it.steps.as_ref() != Some(steps))
                 .map(|it| &it.name),
             Command::LabelTrace { trace, .. } => self.traces.get(trace).map(|it| &it.name),
+            Command::WithTopology { command, .. } => {
+                self.check_is_no_repeat(command)?;
+                let lacks_one = |name: &&String| {
+                    self.trace_named(name).is_some_and(|trace| self.topology_of(trace).is_none())
+                };
+                match &**command {
+                    Command::OpenTrace { opening, .. }
+                    | Command::OpenRunningTrace { opening, .. } => Some(&opening.name),
+                    Command::DeriveTrace { derivation, .. }
+                    | Command::DeriveTimedTrace { derivation, .. } => Some(&derivation.name),
+                    _ => None,
+                }
+                .filter(lacks_one)
+            }
             Command::PinTrace { .. } | Command::SetRetention { .. } => {
                 let undated = |_| ApiError::undated("undo a later change of what is kept", None);
                 return self.check_timely(command, 0).map_err(undated);
@@ -172,6 +186,7 @@ impl Catalogue {
                 None => [Some(Event::SnapshotDeleted(order.source)), deleted(&order.source)],
             },
             Command::PinTrace { trace, .. } => [deleted(trace), Some(Event::TracePinned(*trace))],
+            Command::WithTopology { command, .. } => self.undone_by(command),
             Command::SetRetention { .. } => [Some(Event::RetentionSet), None],
             Command::DeleteTrace { trace, .. } => [name(trace).map(Event::TraceMade), None],
             // A key already ties a repeat to its run, until keys begin to be forgotten.
@@ -262,6 +277,7 @@ impl Catalogue {
             Command::SetAlive { server, .. } => Event::ServerChanged(*server),
             Command::DeclareLost { server, .. } => Event::ServerDeclaredLost(*server),
             Command::WithToken { command, .. }
+            | Command::WithTopology { command, .. }
             | Command::AsOf { command, .. }
             | Command::Undated { command, .. } => {
                 return self.slot_of(command);

@@ -5,6 +5,7 @@
 //! since seals, graphs and results refer to their data by those. Servers and tokens are not kept.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use ripplecast_common::{ApiError, RunId, RunState, TraceId};
@@ -13,7 +14,10 @@ use ripplecast_trace::ChunkHash;
 use serde::{Deserialize, Serialize};
 
 use super::apply::check_room;
-use super::{Caller, Catalogue, JobId, MAX_CATALOGUE_BYTES, MAX_VALUE_BYTES};
+use super::{
+    Additions, AdditionsV7, AdditionsV8, Caller, Catalogue, JobId, MAX_CATALOGUE_BYTES,
+    MAX_VALUE_BYTES, Rules,
+};
 
 /// A backup is named by the hash of its manifest.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,8 +45,11 @@ pub enum RestoreStep {
 impl Catalogue {
     /// What a backup keeps, in the format of a snapshot, so that every later release reads it.
     pub fn for_backup(&self) -> Vec<u8> {
-        let mut kept = Self { rules: self.rules, jobs: self.jobs.clone(), ..Self::default() };
+        let mut kept = Self { jobs: self.jobs.clone(), ..Self::default() };
         kept.adopt_history(self);
+        // Release 0.7.0 must refuse one with topologies, since it would restore it without them.
+        let has_topologies = !kept.additions.v7.topologies.is_empty();
+        kept.rules = if has_topologies { Rules::V8 } else { self.rules.max(self.agreed_rules()) };
         kept.snapshot(&(), &())
     }
 
@@ -66,14 +73,64 @@ impl Catalogue {
         }
     }
 
+    /// Takes all that a backup keeps but the jobs, which a restore queues anew.
+    ///
+    /// No pattern here has a `..`, so that a new field does not compile until it is put on one side.
     fn adopt_history(&mut self, other: &Self) {
-        (self.traces, self.runs) = (other.traces.clone(), other.runs.clone());
-        (self.last_trace, self.last_run) = (other.last_trace, other.last_run);
-        (self.trace_tags, self.run_tags) = (other.trace_tags.clone(), other.run_tags.clone());
-        self.deleted_names = other.deleted_names.clone();
-        self.forgotten_keys = other.forgotten_keys.clone();
-        self.spent_keys = other.spent_keys.clone();
-        self.reusing_keys = other.reusing_keys.clone();
+        let Self {
+            traces,
+            runs,
+            last_trace,
+            last_run,
+            trace_tags,
+            run_tags,
+            deleted_names,
+            forgotten_keys,
+            spent_keys,
+            reusing_keys,
+            additions,
+            // Of the servers, and of where and when they do what.
+            protocol: _,
+            working_release: _,
+            members: _,
+            eras: _,
+            members_version: _,
+            voters: _,
+            retired: _,
+            custody: _,
+            relabelled: _,
+            jobs: _,
+            lines: _,
+            turns: _,
+            // Of one log, whose versions mean nothing in another.
+            version: _,
+            tag: _,
+            happened: _,
+            restore: _,
+            rules: _,
+            origin: _,
+            // A restore must bring back no revoked token, and nothing may expire before it has been looked at.
+            tokens: _,
+            retention: _,
+        } = other;
+        let Additions {
+            // A restore places the data anew, and its jobs start over.
+            v7: AdditionsV7 { topologies, blocks_after: _ },
+            v8: AdditionsV8 { jobs_without_room: _ },
+            // Of that log, its servers and its tokens.
+            skipped_versions: _,
+            deletions: _,
+            forebears: _,
+            audit: _,
+            expired_tokens: _,
+            has_started_cold: _,
+        } = &**additions;
+        Arc::make_mut(&mut self.additions).v7.topologies = topologies.clone();
+        (self.traces, self.runs) = (traces.clone(), runs.clone());
+        (self.last_trace, self.last_run) = (*last_trace, *last_run);
+        (self.trace_tags, self.run_tags) = (trace_tags.clone(), run_tags.clone());
+        (self.deleted_names, self.forgotten_keys) = (deleted_names.clone(), forgotten_keys.clone());
+        (self.spent_keys, self.reusing_keys) = (spent_keys.clone(), reusing_keys.clone());
     }
 
     /// The latest ids that were given out. Only a catalogue that continues this one has issued them.
@@ -190,7 +247,7 @@ fn decode(bytes: &[u8]) -> Result<Catalogue, ApiError> {
 
 #[test]
 fn a_backup_of_this_release_is_refused_under_the_rules_of_the_last_as_that_one_did() {
-    use super::{Change, Command, Rules};
+    use super::{Change, Command};
     let bytes = Bytes::from(Catalogue { rules: Rules::V6, ..Catalogue::default() }.for_backup());
     let backup = ChunkHash::of(&bytes);
     for protocol in [5, 6] {

@@ -12,7 +12,7 @@ use ripplecast_store::BlobRef;
 use serde::{Deserialize, Serialize};
 
 use super::apply::check_room;
-use super::{Caller, Catalogue, Rules, RunHead, Trace};
+use super::{Caller, Catalogue, JobId, Rules, RunHead, Trace};
 
 /// Expiries are gathered to one moment a day, since each makes a running backup start over.
 const LONGEST_PERIOD: Duration = Duration::from_secs(24 * 3600);
@@ -79,9 +79,22 @@ impl Catalogue {
         Some(end_of(first.submitted_unix_ms, lifetime))
     }
 
+    /// They wait for the trace's jobs, but not for one that waits for the room which they take.
     pub fn events_are_due(&self, trace: &Trace, now: Timestamp) -> bool {
+        let without_room = &self.additions.v8.jobs_without_room;
         self.events_expire_at(trace).is_some_and(|end| end <= now)
-            && self.jobs.values().all(|job| job.trace != trace.id)
+            && self.jobs.values().all(|job| job.trace != trace.id || without_room.contains(&job.id))
+    }
+
+    /// Notes how an attempt has ended.
+    pub(super) fn note_room(&mut self, job: JobId, found_none: bool) {
+        if self.rules >= Rules::V8
+            && self.additions.v8.jobs_without_room.contains(&job) != found_none
+        {
+            let without_room = &mut Arc::make_mut(&mut self.additions).v8.jobs_without_room;
+            without_room.retain(|&other| other != job && self.jobs.contains_key(&other));
+            without_room.extend(found_none.then_some(job));
+        }
     }
 
     pub fn what_if_is_due(&self, run: &RunHead, now: Timestamp) -> bool {
@@ -95,11 +108,20 @@ impl Catalogue {
 
     /// Only a new trace is refused. One that has begun may be a job's only record, so it may finish.
     pub(super) fn check_quota(&self, user: &str) -> Result<(), ApiError> {
+        if self.retention.quota_bytes_of(user).is_none() {
+            return Ok(());
+        }
         let used_bytes = match self.rules >= Rules::V6 {
-            true => self.traces.used_bytes(user),
+            true => self.used_bytes(user),
             false => self.traces.used_bytes_with_temporary(user),
         };
         self.check_below_quota(user, used_bytes)
+    }
+
+    /// One copy of the events of a user's sealed traces, and of the topologies of all.
+    pub fn used_bytes(&self, user: &str) -> u64 {
+        let topology_bytes = if self.rules >= Rules::V8 { self.topology_bytes(user) } else { 0 };
+        self.traces.used_bytes(user) + topology_bytes
     }
 
     pub fn check_below_quota(&self, user: &str, used_bytes: u64) -> Result<(), ApiError> {
@@ -171,11 +193,14 @@ impl Catalogue {
         if !self.traces.get(&id).is_some_and(is_due) {
             return;
         }
+        self.remove_jobs_of(id);
         self.remove_runs(&self.runs.of_trace(id));
         // Of its graph, only the health report is read from now on.
         let mut trace = self.trace_mut(id);
         (trace.state, trace.seal, trace.stored_bytes) = (TraceState::Expired, Bytes::new(), 0);
         (trace.recorded_run, trace.former, trace.maker) = (None, Vec::new(), None);
+        drop(trace);
+        self.release_topology(&self.traces[&id].clone());
     }
 
     pub(super) fn expire_what_ifs(&mut self, mut runs: Vec<RunId>, now: Timestamp) {

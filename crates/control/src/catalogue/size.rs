@@ -10,14 +10,16 @@ pub const MAX_CATALOGUE_BYTES: u64 = 2 << 30;
 /// The limit of releases up to 0.4, and of servers with little memory.
 const LEAST_LIMIT_BYTES: u64 = 96 << 20;
 /// What a trace takes beside its opaque values. Releases up to 0.4 counted as much for a run.
-const ENTRY_BYTES: u64 = 1024;
+pub(super) const ENTRY_BYTES: u64 = 1024;
 /// What is kept free for the result of a job that has not ended. That of 256 variants fits.
 const RESULT_BYTES: u64 = 64 << 10;
 
 impl Catalogue {
     /// About what its traces and runs take on each server.
     pub fn memory_bytes(&self) -> u64 {
-        self.trace_bytes() + self.runs.counts().memory_bytes
+        let topologies = (self.rules >= Rules::V8).then_some(&self.additions.v7.topologies);
+        let topology_bytes = topologies.map_or(0, |all| all.memory_bytes());
+        self.trace_bytes() + self.runs.counts().memory_bytes + topology_bytes
     }
 
     fn trace_bytes(&self) -> u64 {

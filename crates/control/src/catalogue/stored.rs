@@ -105,6 +105,11 @@ impl Catalogue {
             .cure("upgrade all servers, and run this command again"))
     }
 
+    /// Whether a backup's catalogue may be from a server of release 0.7.0, which left the topologies out.
+    pub fn backup_lacks_topologies(snapshot: &[u8]) -> bool {
+        snapshot.starts_with(&[SNAPSHOT_MARK, Rules::V7 as u8])
+    }
+
     pub(crate) fn is_from_later_release(snapshot: &[u8]) -> bool {
         matches!(snapshot, [SNAPSHOT_MARK, version, ..] if *version > VERSION)
     }

@@ -112,7 +112,7 @@ impl Traces {
     }
 
     /// One copy of the events of a user's sealed traces. Those that share them count once.
-    pub fn used_bytes(&self, user: &str) -> u64 {
+    pub(super) fn used_bytes(&self, user: &str) -> u64 {
         self.usage.get(user).map_or(0, |(_, [kept, _])| *kept)
     }
 

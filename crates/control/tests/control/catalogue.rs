@@ -560,3 +560,44 @@ fn admission_from_the_heads_of_the_lines_leaves_out_no_job_that_could_start() {
         }
     }
 }
+
+#[test]
+fn events_expire_under_a_run_that_waits_for_room_and_under_no_other() {
+    use ripplecast_store::{BlobRef, Owner};
+
+    let mut all = catalogue();
+    let trace = apply(&mut all, create("old")).unwrap().trace();
+    apply(&mut all, seal(trace)).unwrap();
+    let end = |all: &mut Catalogue, job, ending| {
+        apply(all, Command::End { fence: all.jobs[&job].fence(), ending }).unwrap();
+    };
+    end(
+        &mut all,
+        JobId::Build(trace),
+        Ok(Finished { then: Some(Submission::default()), ..Finished::default() }),
+    );
+    let recording = all.traces[&trace].recorded_run.unwrap();
+    end(&mut all, JobId::Run(recording), Ok(Finished { result: "result".into(), then: None }));
+    let blob = BlobRef {
+        owner: Owner::Summary(trace.0),
+        hash: ripplecast_trace::ChunkHash::of(b""),
+        bytes: 0,
+    };
+    let summary = KeptSummary { blob, hosts: Default::default(), fingerprint: Default::default() };
+    let (by, rules) = (Caller::admin, vec![RetentionRule::Events(Some(Default::default()))]);
+    apply(&mut all, Command::KeepSummary { trace, generation: 0, summary }).unwrap();
+    apply(&mut all, Command::SetRetention { by: by(), rules }).unwrap();
+    let submit = Command::Submit { by: by(), trace, submission: fresh(Needs::default()) };
+    let job = JobId::Run(apply(&mut all, submit).unwrap().run());
+
+    let expires = |all: &Catalogue| {
+        let mut all = all.clone();
+        apply(&mut all, Command::ExpireEvents { trace, summary: blob }).unwrap();
+        !all.traces[&trace].has_events() && all.jobs.is_empty()
+    };
+    assert!(!expires(&all));
+    end(&mut all, job, Err(ApiError::new(ErrorKind::Full, "the disks are full")));
+    assert!(all.jobs.contains_key(&job) && expires(&all));
+    end(&mut all, job, Err(ApiError::unavailable("a server has stopped")));
+    assert!(!expires(&all));
+}

@@ -9,4 +9,5 @@ mod members;
 mod outages;
 mod scenarios;
 mod simulation;
+mod topologies;
 mod world;

@@ -1,7 +1,7 @@
 //! `nodes` reads the catalogue, once every job has its summary. It opens summaries only to see whether one
 //! trace was cut from another.
 
-use std::collections::{BTreeMap, btree_map};
+use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::sync::Arc;
 
 use axum::Json;
@@ -118,6 +118,20 @@ fn note(lead: &str, link: &str, pairs: &[[&Trace; 2]]) -> Option<String> {
     (!pairs.is_empty()).then(|| format!("{lead}: {list}."))
 }
 
+/// The first of a trace's `copies` with the topology that came last, unless the trace has that too. A later one
+/// corrects an earlier, but a copy that only takes over its source's brings none.
+fn with_later_topology(
+    traces: &[Summarised],
+    own: usize,
+    copies: impl Iterator<Item = usize>,
+) -> Option<usize> {
+    let (topology, mut seen) = (|at: usize| traces[at].1.topology(), BTreeSet::new());
+    copies
+        .filter(|&copy| seen.insert(topology(copy)))
+        .last()
+        .filter(|&copy| topology(copy) != topology(own))
+}
+
 fn tally(traces: &[Summarised], jobs: &Jobs, since: Timestamp) -> Result<Nodes, ApiError> {
     let hosts =
         |at: usize| JobHosts::decode(&traces[at].1.hosts).map_err(unreadable(&traces[at].0));
@@ -131,19 +145,37 @@ fn tally(traces: &[Summarised], jobs: &Jobs, since: Timestamp) -> Result<Nodes, 
     let mut in_order = Vec::from_iter(times.iter().map(|(&at, &time)| (time, at)));
     in_order.sort_unstable();
     let (mut tally, mut left_out) = (HostTally::default(), Vec::new());
-    let parts = jobs.beyond_gaps(|a, b| {
+    let are_parts = |a: usize, b: usize| {
         let [a, b] = [a, b].map(|at| &traces[at].0.header);
         a.source != b.source && a.launch() == b.launch()
-    });
+    };
+    let parts = jobs.beyond_gaps(are_parts);
+    let mut cabled = BTreeMap::<usize, Vec<usize>>::new();
+    for at in (0..traces.len()).filter(|&at| traces[at].1.topology().is_some()) {
+        cabled.entry(jobs.job_of(at)).or_default().push(at);
+    }
     for (_, at) in in_order {
         let (trace, own) = (&*traces[at].0, hosts(at)?);
-        match jobs.possible_sources(at).find(|&it| hosts(it).is_ok_and(|it| it.covers(&own))) {
-            Some(source) => left_out.push([trace, &*traces[source].0]),
-            None => {
-                tally.add(&trace.name, own);
-                for &part in parts.get(&at).into_iter().flatten() {
-                    tally.add_part(&traces[part].0.name, &hosts(part)?);
-                }
+        if let Some(source) =
+            jobs.possible_sources(at).find(|&it| hosts(it).is_ok_and(|it| it.covers(&own)))
+        {
+            left_out.push([trace, &*traces[source].0]);
+            continue;
+        }
+        for &part in [at].iter().chain(parts.get(&at).into_iter().flatten()) {
+            let name = &traces[part].0.name;
+            match part == at {
+                true => tally.add(name, own.clone()),
+                false => tally.add_part(name, &hosts(part)?),
+            }
+            let copies = cabled
+                .get(&at)
+                .into_iter()
+                .flatten()
+                .copied()
+                .filter(|&copy| trace.header.launch().is_none() || !are_parts(part, copy));
+            if let Some(copy) = with_later_topology(traces, part, copies) {
+                tally.replace_switches(name, (&traces[copy].0.name, &hosts(copy)?));
             }
         }
     }

@@ -19,6 +19,8 @@ const LARGE_EVENTS: u64 = 1_000_000;
 /// The memory that an open summary takes for each of its stored bytes, which are compressed.
 pub(super) const BYTES_PER_STORED_BYTE: u64 = 32;
 
+const WITH_TOPOLOGY: &str = " with a topology";
+
 /// Waits for the memory to open a summary of this size in.
 pub(super) async fn room_to_open(server: &Arc<Server>, stored_bytes: u64) -> Reservation {
     let bytes = memory::guess_bytes(server, stored_bytes * BYTES_PER_STORED_BYTE);
@@ -26,9 +28,10 @@ pub(super) async fn room_to_open(server: &Arc<Server>, stored_bytes: u64) -> Res
 }
 
 /// Follows the fingerprint in a summary, and tells which of the trace's graphs that was made from, and
-/// whether it had its topology yet.
+/// with which topology.
 fn stamp(catalogue: &Catalogue, trace: &Trace) -> Vec<u8> {
-    let topology = catalogue.topology_of(trace).map_or("", |_| " with a topology");
+    let topology = crate::topology::hash(catalogue, trace)
+        .map_or_else(String::new, |hash| format!("{WITH_TOPOLOGY}{hash}"));
     format!(" of graph {}{topology}", trace.generation()).into_bytes()
 }
 
@@ -86,6 +89,15 @@ impl From<KeptSummary> for JobSummary {
 }
 
 impl JobSummary {
+    /// The hash of the topology that it was made with. Release 0.7.0 left that empty.
+    pub fn topology(&self) -> Option<&[u8]> {
+        let mut words = self.fingerprint.windows(WITH_TOPOLOGY.len());
+        Some(
+            &self.fingerprint
+                [words.rposition(|own| own == WITH_TOPOLOGY.as_bytes())? + WITH_TOPOLOGY.len()..],
+        )
+    }
+
     /// The encoded [`TraceSummary`].
     pub async fn bytes(&self, server: &Arc<Server>) -> Result<Bytes, ApiError> {
         match &self.source {

@@ -1,13 +1,15 @@
 //! The blobs that traces and runs need. A page's mark, its listing and `--check` all go by these.
 
+use std::collections::BTreeMap;
+
 use ripplecast_api::backup::Holding;
-use ripplecast_api::{ApiError, RunId, TraceId};
+use ripplecast_api::{ApiError, RunId, RunState, TraceId};
 use ripplecast_control::{Catalogue, Trace};
 use ripplecast_store::Owner;
 use ripplecast_store::backup::{Expected, Need};
 
 use super::{parse_owner, plan};
-use crate::{Server, build, collect, run};
+use crate::{Server, build, collect, run, topology};
 
 /// The traces that keep `owner` from being freed. No other can rely on anything under it.
 pub(super) fn keepers(catalogue: &Catalogue, owner: Owner) -> impl Iterator<Item = &Trace> {
@@ -88,12 +90,17 @@ pub struct BackupContents {
     pub holdings: Vec<Holding>,
     /// Each with what users know its trace or run by.
     pub needs: Vec<(String, Need)>,
+    /// By the name of a trace that has no topology in it, the runs that rest on one.
+    pub runs_without_topology: BTreeMap<String, Vec<RunId>>,
+    /// Whether any that traces had may have been left out.
+    pub lacks_topologies: bool,
 }
 
 impl BackupContents {
     /// From its catalogue, and the owners that were deleted while it was taken.
     pub fn of(catalogue: &[u8], deleted: &[String]) -> Result<Self, ApiError> {
         let deleted = deleted.iter().map(|it| parse_owner(it)).collect::<Result<Vec<_>, _>>()?;
+        let lacks_topologies = Catalogue::backup_lacks_topologies(catalogue);
         let catalogue = Catalogue::of_backup(catalogue, &deleted)?;
         let (holdings, mut needs) = (plan::holdings(&catalogue), Vec::new());
         for Holding { owner, name, .. } in &holdings {
@@ -101,6 +108,16 @@ impl BackupContents {
                 needs.push((name.clone(), need?));
             }
         }
-        Ok(Self { holdings, needs })
+        let mut runs_without_topology = BTreeMap::<_, Vec<_>>::new();
+        for run in catalogue.runs.values().filter(|run| run.submission.spec.contains("switch")) {
+            let trace = &catalogue.traces[&run.trace];
+            if (run.state == RunState::Published || !run.state.is_final())
+                && run::Spec::of(&run).is_ok_and(|spec| topology::is_needed_by(&spec.scenario))
+                && catalogue.topology_of(trace).is_none()
+            {
+                runs_without_topology.entry(trace.name.clone()).or_default().push(run.id);
+            }
+        }
+        Ok(Self { holdings, needs, runs_without_topology, lacks_topologies })
     }
 }

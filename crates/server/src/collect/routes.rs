@@ -94,8 +94,22 @@ async fn create_upload(
     }
     let (maker, forgets_steps) = (key.as_deref().map(Maker::of), forget_steps && steps.is_none());
     // All ranks of a job ask at once, and only the first needs an entry in the log.
+    let has_topology = |trace: &Trace| {
+        topology.as_deref().is_none_or(|text| catalogue.topology_of(trace).as_deref() == Some(text))
+    };
+    let label =
+        |trace| Command::LabelTrace { by: by.clone(), trace, provenance: provenance.clone() };
+    let choose = |trace, steps| Command::ChooseSteps { by: by.clone(), trace, steps };
+    // A topology is for good, so a call that is refused for anything else must not give one.
+    if let Some(trace) = catalogue.find_trace(&by, &name).ok().filter(|trace| !has_topology(trace))
+    {
+        check_forgets_steps(trace, forgets_steps)?;
+        catalogue.try_out(label(trace.id))?;
+        steps.iter().try_for_each(|steps| catalogue.try_out(choose(trace.id, steps.clone())))?;
+    }
     let changes_nothing = |trace: &Arc<Trace>| {
         trace.header == header
+            && has_topology(trace)
             && trace.has_events()
             && trace.maker.is_none_or(|it| Some(it) == maker)
             && !(forgets_steps && trace.steps.is_some())
@@ -108,24 +122,16 @@ async fn create_upload(
                 true => Command::OpenRunningTrace { by: by.clone(), opening },
                 false => Command::OpenTrace { by: by.clone(), opening },
             };
-            let id = server.control.propose(command).await?.trace();
+            let id = crate::topology::propose(&server, &by, command, topology).await?;
             server.control.catalogue().trace(id)?.clone()
         }
     };
-    if forgets_steps && trace.steps.is_some() && trace.state != TraceState::Uploading {
-        let cause =
-            format!("the trace {:?} is sealed with steps that were chosen for it", trace.name);
-        return Err(ApiError::conflict(cause)
-            .cure("choose the same steps, or give another name")
-            .into());
-    }
+    check_forgets_steps(&trace, forgets_steps)?;
     if trace.provenance.merged(&provenance) != trace.provenance {
-        let command = Command::LabelTrace { by: by.clone(), trace: trace.id, provenance };
-        server.control.propose(command).await?;
+        server.control.propose(label(trace.id)).await?;
     }
-    crate::topology::set(&server, &by, trace.id, topology).await?;
     if let Some(steps) = steps.filter(|steps| trace.steps.as_ref() != Some(steps)) {
-        server.control.propose(Command::ChooseSteps { by, trace: trace.id, steps }).await?;
+        server.control.propose(choose(trace.id, steps)).await?;
     }
     server.store.reach(server.control.catalogue().members_version).await;
     let mut chosen = fastrand::choose_multiple(catalogue.bulk_keepers(), COLLECTORS);
@@ -141,6 +147,15 @@ async fn create_upload(
         copysets: server.store.copysets(Owner::Trace(trace.id.0)),
         group_ranks: server.store.block_ranks(Owner::Trace(trace.id.0)),
     }))
+}
+
+fn check_forgets_steps(trace: &Trace, forgets_steps: bool) -> Result<(), ApiError> {
+    if forgets_steps && trace.steps.is_some() && trace.state != TraceState::Uploading {
+        let cause =
+            format!("the trace {:?} is sealed with steps that were chosen for it", trace.name);
+        return Err(ApiError::conflict(cause).cure("choose the same steps, or give another name"));
+    }
+    Ok(())
 }
 
 /// Lists the URLs of a rank's holders, in random order. A batch costs least if it is sent to one.

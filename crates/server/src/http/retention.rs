@@ -30,7 +30,7 @@ pub(super) fn routes() -> Routes {
 async fn get_retention(State(server): State<Arc<Server>>, Auth(by): Auth) -> Answer<RetentionInfo> {
     by.may_read()?;
     let catalogue = server.control.read().await?;
-    Ok(Json(measured_info(&server, catalogue, by).await))
+    Ok(Json(measured_info(&server, catalogue, by).await?))
 }
 
 /// Sets what expires, and quotas. They also hold for what is stored already.
@@ -77,13 +77,17 @@ async fn set_retention(
     let rules = rules.into_iter().flatten().collect();
     server.control.propose(Command::SetRetention { by: by.clone(), rules }).await?;
     let catalogue = server.control.catalogue();
-    Ok(Json(measured_info(&server, catalogue, by).await))
+    Ok(Json(measured_info(&server, catalogue, by).await?))
 }
 
-async fn measured_info(server: &Server, catalogue: Arc<Catalogue>, by: Caller) -> RetentionInfo {
+async fn measured_info(
+    server: &Server,
+    catalogue: Arc<Catalogue>,
+    by: Caller,
+) -> Result<RetentionInfo, ApiError> {
     let only = by.may_administer().is_err().then_some(by.user.as_str());
-    let uncounted_bytes = crate::quota::uncounted_bytes(server, &catalogue, only).await;
-    server.compute(move || info(&catalogue, &by, &uncounted_bytes)).await
+    let uncounted_bytes = crate::quota::uncounted_bytes(server, &catalogue, only).await?;
+    Ok(server.compute(move || info(&catalogue, &by, &uncounted_bytes)).await)
 }
 
 fn info(
@@ -98,7 +102,7 @@ fn info(
     }
     let usage = |user: &str| UserUsage {
         user: user.to_owned(),
-        used_bytes: catalogue.traces.used_bytes(user) + uncounted_bytes.get(user).unwrap_or(&0),
+        used_bytes: catalogue.used_bytes(user) + uncounted_bytes.get(user).unwrap_or(&0),
         quota_bytes: retention.quota_bytes_of(user),
     };
     let nanos = |span: Duration| Nanos(span.as_nanos().try_into().unwrap_or(i64::MAX));

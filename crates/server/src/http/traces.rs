@@ -8,7 +8,7 @@ use ripplecast_api::{
     ApiError, Deleted, ErrorKind, RestepRequest, SnapshotRequest, TraceId, TraceInfo, TraceState,
     Wait,
 };
-use ripplecast_control::{Command, Deletable, Derivation, JobId};
+use ripplecast_control::{Command, Deletable, Derivation, JobId, Opening};
 use ripplecast_trace::StepLength;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -83,21 +83,35 @@ async fn restep(
     let catalogue = server.control.read().await?;
     let source = catalogue.find_trace(&by, &source)?;
     crate::topology::check(&server, topology.as_ref()).await?;
+    let command =
+        if name == source.name && keeps_steps && step_length.is_none() && topology.is_some() {
+            // It only joins the trace, so that one with no topology gets its first.
+            let opening = Opening {
+                name,
+                header: source.header.clone(),
+                maker: source.maker,
+                forgets_steps: false,
+            };
+            Command::OpenTrace { by: by.clone(), opening }
+        } else {
+            let needs = build_needs(&server, &seal_of(source)?);
+            let derivation = Derivation { from: source.id, name, steps, first_step, needs };
+            let step_length = step_length.map(|text| text.parse::<StepLength>()).transpose();
+            let kept_length = source.step_length().filter(|_| keeps_steps);
+            let step_length = step_length
+                .map_err(ApiError::invalid)?
+                .or(kept_length)
+                .map(|length| length.to_string());
+            if keeps_steps || step_length.is_some() || source.step_length().is_some() {
+                crate::topology::check_protocol(&server, "keep steps or change their length")
+                    .await?;
+                Command::DeriveTimedTrace { by: by.clone(), derivation, step_length, keeps_steps }
+            } else {
+                Command::DeriveTrace { by: by.clone(), derivation }
+            }
+        };
     let topology = topology.or_else(|| catalogue.topology_of(source).as_deref().map(str::to_owned));
-    let needs = build_needs(&server, &seal_of(source)?);
-    let derivation = Derivation { from: source.id, name, steps, first_step, needs };
-    let step_length = step_length.map(|text| text.parse::<StepLength>()).transpose();
-    let kept_length = source.step_length().filter(|_| keeps_steps);
-    let step_length =
-        step_length.map_err(ApiError::invalid)?.or(kept_length).map(|length| length.to_string());
-    let command = if keeps_steps || step_length.is_some() || source.step_length().is_some() {
-        crate::topology::check_protocol(&server, "keep steps or change their length").await?;
-        Command::DeriveTimedTrace { by: by.clone(), derivation, step_length, keeps_steps }
-    } else {
-        Command::DeriveTrace { by: by.clone(), derivation }
-    };
-    let id = server.control.propose(command).await?.trace();
-    crate::topology::set(&server, &by, id, topology).await?;
+    let id = crate::topology::propose(&server, &by, command, topology).await?;
     let catalogue = server.control.catalogue();
     Ok(Json(describe::trace(&server, &catalogue, catalogue.trace(id)?).await))
 }

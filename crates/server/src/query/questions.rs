@@ -273,9 +273,9 @@ impl Question for TimelinesQuery {
 impl Opened {
     /// What tells a question from all others about its run. A trace may get its one topology after it has answered.
     pub(super) fn answer_key<Q: Question>(&self, question: &Q) -> blake3::Hash {
-        let has_topology =
-            Q::READS_TOPOLOGY && self.server.control.catalogue().topology_of(&self.trace).is_some();
-        let key = postcard::to_stdvec(&(Q::NAME, question, has_topology));
+        let hash = || crate::topology::hash(&self.server.control.catalogue(), &self.trace);
+        let topology = Q::READS_TOPOLOGY.then(hash).flatten();
+        let key = postcard::to_stdvec(&(Q::NAME, question, topology));
         blake3::hash(&key.expect("a question is plain data"))
     }
 

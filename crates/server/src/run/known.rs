@@ -14,6 +14,7 @@ pub(crate) fn published(
     scenario: &Scenario,
 ) -> Result<Option<RunId>, ApiError> {
     let identity = scenario.identity().map_err(failure)?;
+    let identity = crate::topology::add_to_identity(catalogue, trace, scenario, identity);
     // Only the graph tells which ends the range has.
     let [one, other] = End::ALL;
     for ends in [vec![], vec![one], vec![other], vec![one, other]] {

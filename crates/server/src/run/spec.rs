@@ -251,6 +251,12 @@ pub(super) async fn submission_for(
         (Scenario::reading_bytes(spec.text_bytes()?), spec.scenario.clone());
     let identity =
         within(server, reading_bytes, move || scenario.identity()).await?.map_err(failure)?;
+    let identity = crate::topology::add_to_identity(
+        &server.control.catalogue(),
+        trace.id,
+        &spec.scenario,
+        identity,
+    );
     let graph = build::graph(server, trace.id).await?;
     let (scenario, plan) = (spec.scenario.clone(), graph.plan.clone());
     spec.omits_range = gives == Gives::Figures;

@@ -236,7 +236,7 @@ impl Reshaper {
     fn switch(&self, change: &SwitchChange, placed: &GraphPlan) -> Result<Switch, ScenarioError> {
         let Some(text) = change.topology.as_deref().or(self.topology.as_deref()) else {
             return refuse(
-                "--network switch=: the trace has no topology; import it with --topology FILE, or add file=topology.conf",
+                "--network switch=: the trace has no topology; give it one with `ripplecast restep TRACE --name TRACE --topology FILE`, or add file=topology.conf",
             );
         };
         let hosts = Vec::from_iter(placed.nodes.iter().map(|node| node.host.as_str()));

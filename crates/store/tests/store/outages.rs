@@ -164,6 +164,21 @@ fn a_refusal_for_lack_of_room_has_figures_though_each_write_alone_would_fit() {
 }
 
 #[test]
+fn an_upload_is_measured_with_one_holder_silent_and_not_with_two() {
+    simulate(async {
+        let world = World::start(1, &[1, 2, 3]).await;
+        world.upload(TRACE, RANKS, whole(TRACE, 0..RANKS)).await.unwrap();
+        world.repaired().await;
+        let measure = async || world.store(1).chunk_bytes([(TRACE, RANKS)].into()).await;
+        let sizes_bytes = measure().await.unwrap();
+        world.crash(2, SimDisk::clone);
+        assert_eq!(measure().await, Ok(sizes_bytes));
+        world.crash(3, SimDisk::clone);
+        assert!(ApiError::from(measure().await.unwrap_err()).is_transient());
+    });
+}
+
+#[test]
 fn a_chunk_of_no_bytes_hides_no_other_after_a_restart() {
     simulate(async {
         let (disk, mut upload) = (SimDisk::new(0), whole(TRACE, 3..4));

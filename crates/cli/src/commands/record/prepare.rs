@@ -34,7 +34,12 @@ pub const RESERVATION: &str = "ripplecast-reserved";
 pub enum Task {
     /// One job's spool, which stays reserved after the command if `is_lasting`. The reply is the folder of
     /// this host's copy of its library, if there can be one.
-    Spool { name: String, provenance: Provenance, is_lasting: bool },
+    Spool {
+        name: String,
+        #[serde(with = "spool::provenance")]
+        provenance: Provenance,
+        is_lasting: bool,
+    },
     /// A user's root for the spools of `slurm prolog`.
     Root,
     /// The job's entry in the home.

@@ -4,6 +4,7 @@ mod keep;
 mod load;
 mod meddling;
 mod odd_bucket;
+mod random_use;
 mod released;
 mod s3;
 

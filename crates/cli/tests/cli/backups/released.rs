@@ -83,6 +83,32 @@ fn a_released_backup_is_restored_whole() {
     }
 }
 
+#[test]
+fn a_backup_without_topologies_names_the_runs_that_need_one_and_a_cure_that_works() {
+    let site = Site::embedded();
+    let said = restore_released(&site, "0.7.0");
+    let is_of_a_switch = |run: &&Value| run["scenario"].to_string().contains("switch");
+    let then = said["runs"].as_array().unwrap().iter().find(is_of_a_switch).unwrap();
+    let (run, cure) = (then["run"].as_str().unwrap(), "restep wired --name wired --topology FILE");
+    for line in ["cluster init --from backup", "backup backup --check"] {
+        let output = site.command(line).output().unwrap();
+        let warnings = String::from_utf8_lossy(&output.stderr).into_owned();
+        assert!(warnings.contains(&format!("for {run}.")) && warnings.contains(cure), "{warnings}");
+        assert!(!succeeded(line, output).contains("whole"));
+    }
+    site.error(&format!("waits {run}"));
+    assert!(site.error("run wired --network switch=top,latency=+50us").contains("restep"));
+
+    let tree = "SwitchName=s0 Nodes=0\nSwitchName=s1 Nodes=1\nSwitchName=top Switches=s[0-1]\n";
+    std::fs::write(site.path("FILE"), tree).unwrap();
+    site.json(cure);
+    let waits = site.json(&format!("waits {run}"));
+    site.json("backup backup");
+    let next = Site::embedded();
+    restore(&next, &site.path("backup"));
+    assert_eq!(next.json(&format!("waits {run}")), waits);
+}
+
 /// Passes one call on, and cuts off of a plan what release 0.5.0 does not send.
 fn pass_on_as_last_release(client: &TcpStream, server: &str, cluster: &str) -> Option<()> {
     let mut reader = BufReader::new(client);

@@ -22,3 +22,20 @@ fn the_ranks_uploads_and_a_later_import_give_the_same_labels_and_time() {
         .unwrap();
     assert_eq!([&live["recorded_at"], &later["recorded_at"]], [&json!(noted); 2]);
 }
+
+#[test]
+fn a_recording_has_its_topology() {
+    let site = Site::embedded();
+    if !build(&site, "mpich", "steps") {
+        return;
+    }
+    std::fs::write(site.path("topology.conf"), "SwitchName=only Nodes=n[0-1]").unwrap();
+    let job = format!("--topology topology.conf -- {} ./steps 4", launcher("mpich", 2));
+    site.json(&format!("record --name live {job}"));
+    site.text(&format!("record --name later --offline --spool spool {job}"));
+    site.json("import spool --name later");
+    std::fs::write(site.path("map"), "n0\nn1\n").unwrap();
+    for name in ["live", "later"] {
+        site.json(&format!("run {name} --place file=map --network switch=only,latency=+1us"));
+    }
+}
