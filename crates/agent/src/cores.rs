@@ -47,10 +47,17 @@ fn launcher(rank: u32) -> Option<u32> {
     }
 }
 
+/// How many cores the job has on this host. Slurm may have given it more than it lets a rank see.
+pub fn allocation() -> usize {
+    let given = std::env::var("SLURM_CPUS_ON_NODE").ok().and_then(|cores| cores.parse().ok());
+    affinity(0).len().max(given.unwrap_or(0))
+}
+
 /// Lets this process use all of its job's cores on this host, as far as they can be told.
 pub fn widen_to_allocation(rank: u32) {
     // Where Slurm confines a job, the kernel leaves out the cores that are not the job's.
-    let is_confined = fs::read_to_string("/proc/self/cpuset").is_ok_and(|it| it.contains("/job_"));
+    let is_confined = fs::read_to_string("/proc/self/cpuset")
+        .is_ok_and(|path| ["/job_", "/step_"].iter().any(|folder| path.contains(folder)));
     match launcher(rank) {
         Some(launcher) => set_affinity(0, &affinity(launcher)),
         None if is_confined => set_affinity(0, &idle_ticks().into_keys().collect::<Vec<_>>()),

@@ -34,6 +34,7 @@ mod planted;
 mod posts;
 mod process;
 mod profiler;
+mod quota;
 #[cfg(test)]
 mod races;
 mod rank;

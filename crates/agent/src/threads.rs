@@ -7,7 +7,8 @@ use std::path::PathBuf;
 use ripplecast_trace::Nanos;
 use ripplecast_trace::inside::{CoreSet, MainThread, ThreadTotals, ThreadUse};
 
-use crate::cores::{affinity, idle_ticks};
+use crate::cores::{affinity, allocation, idle_ticks};
+use crate::quota::Quotas;
 use crate::watch;
 
 /// A program that keeps making threads has only its first ones counted.
@@ -45,6 +46,7 @@ pub struct Threads {
     main_thread: u32,
     began: Nanos,
     allocation: u16,
+    quotas: Quotas,
     all: BTreeMap<u32, Thread>,
     idle_ticks: BTreeMap<usize, u64>,
     idle_ms: f64,
@@ -58,7 +60,8 @@ impl Threads {
             folder: format!("/proc/{process}/task").into(),
             main_thread,
             began: now,
-            allocation: affinity(0).len() as u16,
+            allocation: allocation() as u16,
+            quotas: Quotas::of(process),
             all: BTreeMap::new(),
             idle_ticks: idle_ticks(),
             idle_ms: 0.,
@@ -98,7 +101,7 @@ impl Threads {
         Some(ThreadTotals {
             over_ms: ((now - self.began).0 / 1_000_000) as u32,
             each: [main.used()].into_iter().chain(others).collect(),
-            allocation: self.allocation,
+            allocation: if self.quotas.hold_back() { 0 } else { self.allocation },
             idle_ms: self.idle_ms as u32,
             sampled,
         })

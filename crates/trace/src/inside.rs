@@ -102,7 +102,7 @@ pub struct ThreadTotals {
     pub over_ms: u32,
     /// The main thread, and then the others that have run for a millisecond.
     pub each: Vec<ThreadUse>,
-    /// How many cores the job may use on the rank's host.
+    /// How many cores the job may use on the rank's host, or 0 if a CPU quota has held it back.
     pub allocation: u16,
     /// How long the main thread's cores were idle, in the mean.
     pub idle_ms: u32,

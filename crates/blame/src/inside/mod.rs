@@ -4,6 +4,7 @@ mod profile;
 mod sampled;
 mod shared_cores;
 mod start_up;
+mod stretch;
 
 use std::ops::RangeInclusive;
 
@@ -30,6 +31,8 @@ pub trait Recording: Sync {
     fn starts(&self) -> Result<Vec<Option<ProcessStart>>>;
     /// By rank, the latest.
     fn threads(&self) -> Result<Vec<Option<ThreadTotals>>>;
+    /// By rank, the last before its time in `over_ms`, and the first from then on.
+    fn threads_around(&self, over_ms: &[u32]) -> Result<Vec<[Option<ThreadTotals>; 2]>>;
     /// Gives `take` a rank's chunks in order.
     fn each_chunk(&self, rank: RankId, take: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()>;
 }

@@ -4,15 +4,17 @@
 //! threads outnumber the cores that they may use, and queue. Waits for other jobs' processes are no part of it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use itertools::Itertools;
 use ripplecast_sim::Costs;
-use ripplecast_sim::loss::TimeKind;
+use ripplecast_sim::loss::{Stage, TimeKind};
 use ripplecast_trace::inside::{CoreSet, MainThread, ThreadTotals, ThreadUse};
 use ripplecast_trace::setup::SHORT_OF_CORES;
 use ripplecast_trace::words::{self, counted, time};
 use ripplecast_trace::{Nanos, RankId};
 
+use super::stretch::Stretch;
 use super::{Recording, of_ms, with_share};
 use crate::answer::{Diagnosis, Finding, FindingKind, Interval, OffCpuCause, SharedCores};
 use crate::{Mend, Result, Run};
@@ -30,18 +32,28 @@ const OF_CALLS_BETWEEN_RANKS: f64 = 0.95;
 /// show what that costs, so the least gain lets their work take so many times as long.
 const SIDE_BY_SIDE: f64 = 1.5;
 const MOST_LISTED: usize = 64;
+const COMPUTE: [TimeKind; 2] = [TimeKind::Compute, TimeKind::Polling];
+const CALLS: [TimeKind; 3] = [TimeKind::Calls, TimeKind::Transfers, TimeKind::OffCpu];
 
 type Ranked<'a> = (RankId, &'a ThreadTotals);
 
 /// Some cores of a host, with all the busy threads that may run only there.
 struct Crowd<'a> {
-    cores: &'a CoreSet,
+    cores: CoreSet,
+    /// Whether a CPU quota has let them use fewer.
+    is_throttled: bool,
     threads: Vec<(RankId, &'a ThreadUse)>,
 }
 
 fn busy((rank, totals): Ranked<'_>) -> impl Iterator<Item = (RankId, &ThreadUse)> {
     let is_busy = |it: &&ThreadUse| BUSY_PARTS * u64::from(it.cpu_ms) > totals.over_ms.into();
     totals.each.iter().filter(is_busy).map(move |thread| (rank, thread))
+}
+
+/// All on which some ranks' busy threads may run.
+fn cores_of(ranks: &[Ranked]) -> CoreSet {
+    let runs = ranks.iter().copied().flat_map(busy).flat_map(|(_, thread)| &thread.cores.0);
+    CoreSet::of_ascending(runs.unique().flat_map(|&[first, last]| first..=last).sorted().dedup())
 }
 
 impl<'a> Crowd<'a> {
@@ -64,10 +76,13 @@ impl<'a> Crowd<'a> {
     /// Those of one host's ranks, narrowest first. Each has a rank that no narrower one has.
     fn all_among(ranks: &[Ranked<'a>]) -> Vec<Self> {
         let threads = Vec::from_iter(ranks.iter().copied().flat_map(busy));
+        if !threads.is_empty() && ranks.iter().any(|(_, totals)| totals.allocation == 0) {
+            return vec![Self { cores: cores_of(ranks), is_throttled: true, threads }];
+        }
         let sets = BTreeSet::from_iter(threads.iter().map(|(_, it)| (it.cores.count(), &it.cores)));
         let crowds = sets.into_iter().filter(|(count, _)| *count > 0).map(|(_, cores)| {
             let confined = threads.iter().filter(|(_, thread)| cores.covers(&thread.cores));
-            Self { cores, threads: confined.copied().collect() }
+            Self { cores: cores.clone(), is_throttled: false, threads: confined.copied().collect() }
         });
         let mut seen = BTreeSet::new();
         crowds
@@ -81,7 +96,7 @@ impl<'a> Crowd<'a> {
     fn stretch(&self, totals: &ThreadTotals) -> f64 {
         let used_ms =
             f64::from(totals.over_ms.saturating_sub(totals.idle_ms)) * self.cores.count() as f64;
-        let is_known = totals.each[0].cores == *self.cores;
+        let is_known = totals.each[0].cores == self.cores && !self.is_throttled;
         if is_known { (used_ms / self.sum_ms(|it| it.cpu_ms) as f64).max(1.) } else { 1. }
     }
 
@@ -91,20 +106,21 @@ impl<'a> Crowd<'a> {
             (f64::from(totals.each[0].cpu_ms), computing * f64::from(totals.over_ms));
         let on_core_ms =
             |it: &MainThread| [it.working_ms, it.spinning_ms, it.in_mpi_ms].map(f64::from);
-        let needed_ms = match totals.sampled.filter(|it| on_core_ms(it).iter().sum::<f64>() > 0.) {
+        let other_ms = f64::from(totals.each[1..].iter().map(|it| it.cpu_ms).max().unwrap_or(0));
+        let has_any = |it: &MainThread| *it != MainThread::default();
+        let needed_ms = match totals.sampled.filter(has_any) {
             Some(sampled) => {
                 let parts_ms = on_core_ms(&sampled);
                 let [work_ms, spin_ms, mpi_ms] =
-                    parts_ms.map(|ms| main_ms * ms / parts_ms.iter().sum::<f64>());
+                    parts_ms.map(|ms| main_ms * ms / parts_ms.iter().sum::<f64>().max(1.));
                 // A thread with more work than the main one holds it up. If the main one spins, so does that,
                 // also while the main one is in MPI.
-                let other_ms = totals.each[1..].iter().map(|it| it.cpu_ms).max().unwrap_or(0);
                 let spun_ms = 2. * spin_ms + mpi_ms.min(4. * spin_ms);
                 let waited_ms = spin_ms + f64::from(sampled.joining_ms);
-                let held_ms = (f64::from(other_ms) - spun_ms - work_ms).clamp(0., waited_ms);
+                let held_ms = (other_ms - spun_ms - work_ms).clamp(0., waited_ms);
                 self.stretch(totals) * (work_ms + held_ms) + f64::from(sampled.blocked_ms)
             }
-            None => self.stretch(totals) * main_ms * computing,
+            None => self.stretch(totals) * main_ms.max(other_ms) * computing,
         };
         (1. - needed_ms / compute_ms.max(1.)).max(0.)
     }
@@ -126,11 +142,13 @@ impl<'a> Crowd<'a> {
             format!("{threads} threads of {ranks}")
         };
         let cores = if self.cores.count() == 1 { "core" } else { "cores" };
-        format!("{who} on {cores} {} of {host}", self.cores)
+        let quota = if self.is_throttled { ", under a CPU quota" } else { "" };
+        format!("{who} on {cores} {} of {host}{quota}", self.cores)
     }
 }
 
-fn text(crowds: &[(&str, Crowd)], ranks: &[RankId]) -> String {
+fn text(crowds: &[(&str, Crowd)]) -> String {
+    let ranks = crowds.iter().flat_map(|(_, crowd)| crowd.ranks()).sorted().dedup();
     let sum_ms = |of| crowds.iter().map(|(_, crowd)| crowd.sum_ms(of)).sum::<i64>();
     let [cpu_ms, queued_ms] = [sum_ms(|it| it.cpu_ms), sum_ms(|it| it.queued_ms)];
     let are_threads = crowds.iter().any(|(_, crowd)| crowd.threads.len() > crowd.ranks().count());
@@ -139,17 +157,25 @@ fn text(crowds: &[(&str, Crowd)], ranks: &[RankId]) -> String {
     format!(
         "{}{} took turns on too few cores, and waited for one for {}% of the time that they could run: {}",
         if are_threads { "threads of " } else { "" },
-        words::ranks(ranks.iter().map(|rank| rank.0)),
+        words::ranks(ranks.map(|rank| rank.0)),
         100 * queued_ms / (cpu_ms + queued_ms).max(1),
         bindings.chain(more).join("; ")
     )
 }
 
 /// What to do about it, given each host's ranks.
-fn cure(hosts: &BTreeMap<&str, Vec<Ranked>>, crowds: &[(&str, Crowd)]) -> String {
+fn cure(hosts: &Hosts, crowds: &[(&str, Crowd)]) -> String {
+    if let Some((host, _)) = crowds.iter().find(|(_, crowd)| crowd.is_throttled) {
+        return format!(
+            "A CPU quota throttled the job on {host}. Raise it to {}, as by `docker --cpus` or a Kubernetes \
+             limit, or run fewer threads or ranks.",
+            counted(hosts[host].iter().copied().flat_map(busy).count() as u64, "core")
+        );
+    }
     let needs = crowds.iter().map(|(host, _)| *host).dedup().map(|host| {
         let cores = hosts[host].iter().map(|(_, totals)| totals.allocation).max().unwrap_or(0);
-        (host, hosts[host].iter().copied().flat_map(busy).count() as u64, u64::from(cores))
+        let cores = usize::from(cores).max(cores_of(&hosts[host]).count());
+        (host, hosts[host].iter().copied().flat_map(busy).count() as u64, cores as u64)
     });
     let threads = hosts.values().flatten().map(|&rank| busy(rank).count()).max().unwrap_or(1);
     match needs
@@ -157,8 +183,8 @@ fn cure(hosts: &BTreeMap<&str, Vec<Ranked>>, crowds: &[(&str, Crowd)]) -> String
         .max_by_key(|(_, threads, cores)| threads - cores)
     {
         Some((host, threads, cores)) => format!(
-            "The job has {} on {host}, and was seen to have only {} there. The gain needs more cores, and fewer \
-             threads or ranks would gain less.",
+            "The job has {} on {host}, and was seen to have only {} there. Give it more cores, or run fewer \
+             threads or ranks, which gains the time that they now spin for each other.",
             counted(threads, "busy thread"),
             counted(cores, "core")
         ),
@@ -170,61 +196,117 @@ fn cure(hosts: &BTreeMap<&str, Vec<Ranked>>, crowds: &[(&str, Crowd)]) -> String
     }
 }
 
+type Hosts<'a> = BTreeMap<&'a str, Vec<Ranked<'a>>>;
+
+fn crowds_of<'a>(hosts: &Hosts<'a>) -> Vec<(&'a str, Crowd<'a>)> {
+    let of_host = |(&host, ranks): (_, &Vec<_>)| {
+        Crowd::all_among(ranks).into_iter().map(move |it| (host, it))
+    };
+    hosts.iter().flat_map(of_host).collect()
+}
+
+/// The parts of a run that are judged by themselves, since a program may set up with other threads than it steps with.
+#[derive(Clone, Copy)]
+enum Scope {
+    Whole,
+    StartUp,
+    AfterStartUp,
+    Steps(Interval),
+}
+
+struct Part<'a> {
+    scope: Scope,
+    span_ns: Range<i64>,
+    stretches: &'a [Option<Stretch>],
+    hosts: Hosts<'a>,
+    crowds: Vec<(&'a str, Crowd<'a>)>,
+}
+
 impl Run {
     /// One clause for each group of ranks with about the same share.
     fn mends_by_share(
         &self,
         shares: impl Iterator<Item = (RankId, f64)>,
-        (kinds, steps): (&[TimeKind], Option<Interval>),
+        (kinds, scope): (&[TimeKind], Scope),
     ) -> Result<Vec<Mend>> {
-        let (plan, phases) = (&self.summary.plan, self.summary.phases_in_all_groups(steps)?);
+        let plan = &self.summary.plan;
         let step = |(_, share): &(RankId, f64)| (share / SHARE_STEP).round() as i64;
         let groups = shares.filter(|it| step(it) > 0).into_group_map_by(step).into_iter();
-        let mend = |(_, own): (i64, Vec<(RankId, f64)>)| {
+        let mends = |(_, own): (i64, Vec<(RankId, f64)>)| {
             let share = own.iter().map(|it| it.1).sum::<f64>() / own.len() as f64;
             let ranks = Vec::from_iter(own.iter().map(|it| it.0));
-            let mend = Mend::by((1000. * share).round() / 1000.).ranks(plan, &ranks).kinds(kinds);
-            if steps.is_some() { mend.steps(plan, phases.clone()) } else { mend }
+            let mend =
+                || Mend::by((1000. * share).round() / 1000.).ranks(plan, &ranks).kinds(kinds);
+            Ok(match scope {
+                Scope::Whole => vec![mend()],
+                Scope::StartUp => vec![mend().stage(Stage::StartUp)],
+                Scope::AfterStartUp => {
+                    vec![mend().stage(Stage::Steps), mend().stage(Stage::ShutDown)]
+                }
+                Scope::Steps(steps) => {
+                    vec![mend().steps(plan, self.summary.phases_in_all_groups(Some(steps))?)]
+                }
+            })
         };
-        Ok(groups.sorted_by_key(|group| group.0).map(mend).collect())
+        groups.sorted_by_key(|group| group.0).map(mends).flatten_ok().collect()
     }
 
-    fn shared_core_finding(
-        &self,
-        (crowds, threads): (&[(&str, Crowd)], &[Option<ThreadTotals>]),
-        steps: Option<Interval>,
-    ) -> Result<Finding> {
-        const COMPUTE: [TimeKind; 2] = [TimeKind::Compute, TimeKind::Polling];
-        const CALLS: [TimeKind; 3] = [TimeKind::Calls, TimeKind::Transfers, TimeKind::OffCpu];
-        let (plan, table, total_ns) =
-            (&self.summary.plan, self.losses()?, self.summary.outline.total());
-        let (mut shares, mut longest_ns) = (BTreeMap::new(), 0f64);
-        for (crowd, rank) in
-            crowds.iter().flat_map(|(_, crowd)| crowd.ranks().map(move |rank| (crowd, rank)))
-        {
-            let Some(totals) = &threads[rank.index()] else { continue };
-            let columns =
-                table.totals_of(rank).iter().filter(|(column, _)| COMPUTE.contains(&column.kind));
-            let span_ns = (total_ns - plan.rank_start[rank.index()]).0.max(1);
-            let computing =
-                columns.map(|(_, amount)| amount.ns).sum::<i64>() as f64 / span_ns as f64;
-            let own = [crowd.compute_share(totals, computing), crowd.call_share(totals)];
-            let [share, _] = *shares.entry(rank).or_insert(own);
-            longest_ns = longest_ns.max((1. - share) * computing * span_ns as f64);
-        }
-        let mends = |share: fn(&[f64; 2]) -> f64, kinds: &[TimeKind]| {
-            self.mends_by_share(
-                shares.iter().map(|(&rank, own)| (rank, share(own))),
-                (kinds, steps),
-            )
+    /// The part of a rank's time in a scope that was compute. All steps stand for any of them.
+    fn computing(&self, rank: RankId, scope: Scope) -> Result<f64> {
+        let (table, summary) = (self.losses()?, &self.summary);
+        let columns = table.totals_of(rank).iter().zip(table.in_steps_of(rank));
+        let compute = columns.filter(|((column, _), _)| COMPUTE.contains(&column.kind));
+        let (all_ns, in_steps_ns) = compute
+            .fold((0, 0), |sums, (all, steps)| (sums.0 + all.1.ns, sums.1 + steps.amount.ns));
+        let span_ns = (summary.outline.total() - summary.plan.rank_start[rank.index()]).0;
+        let [first, last] =
+            [summary.group().start_up.index(), summary.group().shut_down().index() - 1];
+        let steps_ns = (summary.outline.phases[last].end - summary.outline.phases[first].end).0;
+        let (compute_ns, of_ns) = match scope {
+            Scope::Whole => (all_ns, span_ns),
+            Scope::StartUp => (all_ns - in_steps_ns, span_ns - steps_ns),
+            Scope::AfterStartUp | Scope::Steps(_) => (in_steps_ns, steps_ns),
         };
-        let least = mends(|own| (1. - SIDE_BY_SIDE * (1. - own[0])).max(0.), &COMPUTE)?;
-        let likely = [mends(|own| own[0], &COMPUTE)?, mends(|own| own[1], &CALLS)?].concat();
+        Ok((compute_ns as f64 / of_ns.max(1) as f64).min(1.))
+    }
+
+    /// `crowds` are those that it tells of.
+    fn shared_core_finding(&self, parts: &[Part], crowds: &[(&str, Crowd)]) -> Result<Finding> {
+        let (plan, total_ns) = (&self.summary.plan, self.summary.outline.total());
+        let (mut least, mut likely, mut ranks, mut unhindered_ns) =
+            (vec![], vec![], BTreeSet::new(), 0);
+        for part in parts.iter().filter(|part| !part.crowds.is_empty()) {
+            let (mut shares, mut longest_ns) = (BTreeMap::new(), 0f64);
+            let members =
+                part.crowds.iter().flat_map(|(_, it)| it.ranks().map(move |rank| (it, rank)));
+            for (crowd, rank) in members {
+                let Some(stretch @ Stretch { totals, .. }) = &part.stretches[rank.index()] else {
+                    continue;
+                };
+                let computing = self.computing(rank, part.scope)?;
+                let share = crowd.compute_share(totals, computing);
+                let sure = stretch.sure_part_of((1. - SIDE_BY_SIDE * (1. - share)).max(0.));
+                let [share, ..] =
+                    *shares.entry(rank).or_insert([share, crowd.call_share(totals), sure]);
+                let span_ns =
+                    part.span_ns.end - part.span_ns.start.max(plan.rank_start[rank.index()].0);
+                longest_ns = longest_ns.max((1. - share) * computing * span_ns as f64);
+            }
+            let mends = |at: usize, kinds: &[TimeKind]| {
+                self.mends_by_share(
+                    shares.iter().map(|(&rank, own)| (rank, own[at])),
+                    (kinds, part.scope),
+                )
+            };
+            likely.extend([mends(0, &COMPUTE)?, mends(1, &CALLS)?].concat());
+            least.extend(mends(2, &COMPUTE)?);
+            ranks.extend(shares.into_keys());
+            unhindered_ns += part.span_ns.end - part.span_ns.start - longest_ns as i64;
+        }
         let cuts = [&least, &likely].map(|mends| self.cuts(mends));
         let gains_ns = self.gains_of_cuts(cuts.into_iter().try_collect()?)?;
         let node_of = |rank| (plan.node_of(rank).id, plan.node_of(rank).host.clone());
-        let finding =
-            Finding::of_ranks(FindingKind::Binding, shares.into_keys().collect(), node_of);
+        let finding = Finding::of_ranks(FindingKind::Binding, ranks.into_iter().collect(), node_of);
         let binding = crowds.iter().take(MOST_LISTED).map(|(host, crowd)| SharedCores {
             host: (*host).to_owned(),
             cores: crowd.cores.to_string(),
@@ -234,10 +316,10 @@ impl Run {
             queued_ns: of_ms(crowd.sum_ms(|it| it.queued_ms)),
         });
         // The replay shortens all blocks alike, though turns fell on only some. At best, no rank would wait.
-        let most_ns = (gains_ns[1] / 100 * 115).max(total_ns.0 - longest_ns as i64);
+        let most_ns = (gains_ns[1] / 100 * 115).max(unhindered_ns);
         let range_ns = [gains_ns[0], most_ns.min(total_ns.0)];
         Ok(Finding {
-            text: text(crowds, &finding.ranks),
+            text: text(crowds),
             cause: Some(OffCpuCause::SharedCore),
             binding: binding.collect(),
             gain_ns: Nanos(gains_ns[1]),
@@ -259,27 +341,45 @@ impl Run {
         if is_what_if || recording.counted(SHORT_OF_CORES) == 0 {
             return Ok(());
         }
-        let (plan, threads) = (&self.summary.plan, recording.threads()?);
-        let mut hosts = BTreeMap::<&str, Vec<Ranked>>::new();
-        for (rank, totals) in (0..).map(RankId).zip(&threads) {
-            hosts
-                .entry(&plan.node_of(rank).host)
-                .or_default()
-                .extend(totals.as_ref().map(|it| (rank, it)));
-        }
-        let of_host = |(&host, ranks): (_, &Vec<_>)| {
-            Crowd::all_among(ranks).into_iter().map(move |it| (host, it))
+        let (plan, total_ns) = (&self.summary.plan, self.summary.outline.total().0);
+        let start_up_ns = self.summary.span_ns(&self.start_up_phases()).end;
+        let has_both = LEAST_PARTS * start_up_ns.min(total_ns - start_up_ns) > total_ns;
+        let (scopes, times_ns) = match steps {
+            Some(steps) => {
+                let span_ns = self.summary.span_ns(&self.summary.phases(Some(steps))?);
+                (vec![Scope::Steps(steps)], vec![span_ns.start, span_ns.end])
+            }
+            None if has_both => {
+                (vec![Scope::StartUp, Scope::AfterStartUp], vec![0, start_up_ns, total_ns])
+            }
+            None => (vec![Scope::Whole], vec![0, total_ns]),
         };
-        let crowds = Vec::from_iter(hosts.iter().flat_map(of_host));
-        if crowds.is_empty() {
-            return Ok(());
-        }
-        let mut finding = self.shared_core_finding((&crowds, &threads), steps)?;
+        let stretches = self.stretches(recording, &times_ns)?;
+        let each = itertools::izip!(scopes, times_ns.windows(2), &stretches);
+        let parts = Vec::from_iter(each.map(|(scope, ends_ns, stretches)| {
+            let mut hosts = Hosts::new();
+            for (rank, stretch) in (0..).map(RankId).zip(stretches) {
+                let own = stretch.as_ref().map(|it| (rank, &it.totals));
+                hosts.entry(&plan.node_of(rank).host).or_default().extend(own);
+            }
+            Part {
+                scope,
+                span_ns: ends_ns[0]..ends_ns[1],
+                stretches,
+                crowds: crowds_of(&hosts),
+                hosts,
+            }
+        }));
+        let queued_ms =
+            |part: &&Part| part.crowds.iter().map(|it| it.1.sum_ms(|it| it.queued_ms)).sum::<i64>();
+        let worst = parts.iter().filter(|part| !part.crowds.is_empty()).max_by_key(queued_ms);
+        let Some(Part { hosts, crowds, .. }) = worst else { return Ok(()) };
+        let mut finding = self.shared_core_finding(&parts, crowds)?;
         if let Some([_, most_ns]) = &mut finding.gain_range_ns {
             *most_ns = diagnosis.judged_ns.min(*most_ns).max(finding.gain_ns);
         }
         if LEAST_PARTS * finding.gain_ns.0 >= diagnosis.judged_ns.0.max(1) {
-            diagnosis.notes.insert(0, cure(&hosts, &crowds));
+            diagnosis.notes.insert(0, cure(hosts, crowds));
             insert(finding, diagnosis);
         }
         Ok(())
@@ -338,7 +438,12 @@ mod tests {
             cpu_ms,
             queued_ms,
         });
-        ThreadTotals { over_ms: 3000, each: each.collect(), ..ThreadTotals::default() }
+        ThreadTotals {
+            over_ms: 3000,
+            each: each.collect(),
+            allocation: 8,
+            ..ThreadTotals::default()
+        }
     }
 
     fn crowds(ranks: &[ThreadTotals]) -> Vec<String> {
@@ -360,6 +465,22 @@ mod tests {
     }
 
     #[test]
+    fn a_quota_is_shared_by_all_of_a_hosts_threads_and_a_job_has_the_cores_that_it_ran_on() {
+        let throttled = |core| ThreadTotals { allocation: 0, ..rank(&[([core; 2], 750, 2250)]) };
+        assert_eq!(
+            crowds(&[0, 1, 2, 3].map(throttled)),
+            ["ranks 0..3 on cores 0-3 of h, under a CPU quota"]
+        );
+        let bound = [0, 1]
+            .map(|core| ThreadTotals { allocation: 1, ..rank(&[([core; 2], 1500, 1500); 2]) });
+        let hosts = BTreeMap::from([("h", Vec::from_iter((0..).map(RankId).zip(&bound)))]);
+        assert!(
+            cure(&hosts, &crowds_of(&hosts))
+                .contains("4 busy threads on h, and was seen to have only 2 cores")
+        );
+    }
+
+    #[test]
     fn the_gain_leaves_the_longest_threads_work_and_what_strangers_took() {
         let share = |threads: &[_], sampled| {
             let totals = ThreadTotals { sampled: Some(sampled), ..rank(threads) };
@@ -372,6 +493,9 @@ mod tests {
             share(&[([0, 0], 1000, 2000); 3], MainThread { spinning_ms: 1000, ..working }),
             83.
         );
+        let pool =
+            [([0, 0], 2, 5), ([0, 0], 1000, 2000), ([0, 0], 1000, 2000), ([0, 0], 1000, 2000)];
+        assert_eq!(share(&pool, MainThread { joining_ms: 2990, ..MainThread::default() }), 67.);
         let uneven = [([0, 0], 1000, 1000), ([0, 0], 2000, 1000)];
         assert_eq!(share(&uneven, MainThread { joining_ms: 1000, ..working }), 33.);
     }

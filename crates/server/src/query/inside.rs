@@ -88,6 +88,25 @@ impl Recording for Opened {
         })
     }
 
+    fn threads_around(
+        &self,
+        over_ms: &[u32],
+    ) -> Result<Vec<[Option<ThreadTotals>; 2]>, BlameError> {
+        self.by_rank(async |trace, rank| {
+            let (mut numbers, mut around) = (0..trace.count(rank).await?.0, [None, None]);
+            while !numbers.is_empty() {
+                let middle = numbers.start.midpoint(numbers.end);
+                match first_in((trace, rank), middle..numbers.end, |it| it.threads).await? {
+                    Some(own) if own.over_ms < over_ms[rank.index()] => {
+                        (numbers.start, around[0]) = (middle + 1, Some(own));
+                    }
+                    own => (numbers.end, around[1]) = (middle, own.or(around[1].take())),
+                }
+            }
+            Ok(around)
+        })
+    }
+
     fn each_chunk(
         &self,
         rank: RankId,

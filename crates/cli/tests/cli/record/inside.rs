@@ -73,6 +73,21 @@ fn threads_on_one_core_are_found_with_their_binding_and_priced_by_their_flags() 
     }
 }
 
+#[test]
+fn threads_that_share_a_core_only_in_start_up_promise_no_quicker_steps() {
+    let site = Site::embedded();
+    if record(&site, ("mpich", ""), "hybrid", &[]) {
+        site.text(&format!("record --name t -- {} ./hybrid bound-early", launcher("mpich", 1)));
+        let binding = |line: &str| {
+            let diagnosis = site.json(line);
+            list(&diagnosis["findings"]).iter().find(|it| it["kind"] == "binding").cloned()
+        };
+        assert_eq!(binding("diagnose t --steps 15..30"), None);
+        let whole = binding("diagnose t").unwrap();
+        assert!(whole["scenario"].to_string().contains("in=start-up"), "{whole}");
+    }
+}
+
 /// Hosts hide the kernel's own time from a user, but not from root.
 fn without_privileges() -> &'static str {
     match rustix::process::geteuid().is_root() && Path::new("/usr/bin/setpriv").exists() {
