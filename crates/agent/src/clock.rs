@@ -17,6 +17,12 @@ use crate::variable;
 
 /// Pauses double up to this, so that drift is never extrapolated further than it was measured.
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// A host's first line has its time of day, which counts only if a rank is saved before any comparison.
+const FALLBACK: char = '~';
+/// That is dated so far back that comparisons which come later all but override it.
+const FALLBACK_AGE: Nanos = Nanos(30 * 86_400 * 1_000_000_000);
+/// How long a host may take to reach the reference before the health report says so.
+const PATIENCE: Nanos = Nanos(2_000_000_000);
 const PINGS: u64 = 32;
 const SPIN: Duration = Duration::from_micros(100);
 
@@ -25,6 +31,9 @@ pub struct Clock {
     reported: usize,
     /// By the last comparison.
     offset: Option<Nanos>,
+    began: Nanos,
+    has_fallen_back: bool,
+    has_said_so: bool,
 }
 
 impl Clock {
@@ -43,7 +52,14 @@ impl Clock {
             // Without it, `report` falls back on the time of day and says so.
             let _ = std::thread::Builder::new().spawn(work);
         }
-        Self { samples, reported: 0, offset: None }
+        Self {
+            samples,
+            reported: 0,
+            offset: None,
+            began: now(),
+            has_fallen_back: false,
+            has_said_so: false,
+        }
     }
 
     /// Whether it compares with the job in `folder`. Another job's comparisons end with that job.
@@ -56,24 +72,34 @@ impl Clock {
         self.offset.unwrap_or_else(|| time_of_day().offset)
     }
 
-    /// Gives `writer` the comparisons that are new.
+    /// Gives `writer` the comparisons that are new. Any save may be the last, or be in a snapshot.
     pub fn report(&mut self, writer: &mut RankWriter, last: bool) {
         let text = fs::read_to_string(&self.samples).unwrap_or_default();
-        let samples = text.split_inclusive('\n').map_while(|line| {
-            let (local, offset) = line.strip_suffix('\n')?.split_once(' ')?;
-            Some(ClockSample {
-                local: Nanos(local.parse().ok()?),
-                offset: Nanos(offset.parse().ok()?),
-            })
-        });
+        let mut lines = text.split_inclusive('\n').peekable();
+        let hosts_own =
+            lines.next_if(|line| line.starts_with(FALLBACK)).and_then(|it| sample_of(&it[1..]));
+        let samples = lines.map_while(sample_of);
         for sample in samples.skip(self.reported) {
             writer.clock_sample(sample);
             self.reported += 1;
             self.offset = Some(sample.offset);
         }
-        if last && self.reported == 0 {
-            writer.clock_sample(time_of_day());
-            writer.count("ranks whose clock could only be set by the time of day", 1);
+        if self.reported > 0 {
+            return;
+        }
+        if !std::mem::replace(&mut self.has_fallen_back, true) {
+            writer.clock_sample(hosts_own.unwrap_or_else(fallback));
+        }
+        if (last || now() - self.began > PATIENCE)
+            && !std::mem::replace(&mut self.has_said_so, true)
+        {
+            let counter = match last {
+                true => "ranks whose clock could only be set by the time of day",
+                false => {
+                    "ranks whose clock could only be set by the time of day, at least at first"
+                }
+            };
+            writer.count(counter, 1);
         }
     }
 }
@@ -83,8 +109,22 @@ fn time_of_day() -> ClockSample {
     ClockSample { local, offset: Nanos(day.as_nanos() as i64) - local }
 }
 
+fn fallback() -> ClockSample {
+    let own = time_of_day();
+    ClockSample { local: own.local - FALLBACK_AGE, ..own }
+}
+
+fn line_of(sample: ClockSample) -> String {
+    format!("{} {}\n", sample.local, sample.offset)
+}
+
+fn sample_of(line: &str) -> Option<ClockSample> {
+    let (local, offset) = line.strip_suffix('\n')?.split_once(' ')?;
+    Some(ClockSample { local: Nanos(local.parse().ok()?), offset: Nanos(offset.parse().ok()?) })
+}
+
 fn append(file: &mut File, sample: ClockSample) -> io::Result<()> {
-    file.write_all(format!("{} {}\n", sample.local, sample.offset).as_bytes())
+    file.write_all(line_of(sample).as_bytes())
 }
 
 /// Returns once `look` finds something.
@@ -151,6 +191,7 @@ fn answer(folder: &Path, mut samples: File, host: &str) -> io::Result<()> {
 
 fn measure(folder: &Path, mut samples: File) -> io::Result<()> {
     let mut pings = 0;
+    samples.write_all(format!("{FALLBACK}{}", line_of(fallback())).as_bytes())?;
     let (socket, key, first) = wait_for(|| {
         let text = fs::read_to_string(folder.join("reference")).ok()?;
         let [host, port, key] = text.strip_suffix('\n')?.split(' ').collect::<Vec<_>>()[..] else {
@@ -190,4 +231,21 @@ fn compare(socket: &UdpSocket, key: u64, pings: &mut u64) -> Option<ClockSample>
         Some((trip, ClockSample { local, offset }))
     };
     (0..PINGS).map_while(ping).min_by_key(|&(trip, _)| trip).map(|(_, sample)| sample)
+}
+
+#[test]
+fn a_host_that_reaches_no_reference_is_on_the_time_of_day_from_its_first_save() {
+    use ripplecast_trace::{ChunkBody, MemoryTrace, RankId};
+    let (spool, trace) = (tempfile::tempdir().unwrap(), MemoryTrace::default());
+    fs::create_dir(spool.path().join(crate::CLOCKS_FOLDER)).unwrap();
+    File::create(spool.path().join(crate::CLOCKS_FOLDER).join("reference")).unwrap();
+    let (mut clock, mut writer) =
+        (Clock::start(spool.path(), "host"), RankWriter::new(RankId(0), "host"));
+    clock.began = now() - PATIENCE - PATIENCE;
+    (0..2).for_each(|_| clock.report(&mut writer, false));
+    writer.finish(&trace).unwrap();
+    let notes = ChunkBody::decode(&trace.chunks(RankId(0))[0].bytes).unwrap().notes;
+    let [sample] = notes.clock[..] else { panic!("{:?}", notes.clock) };
+    assert!((sample.offset - time_of_day().offset).0.abs() < 60_000_000_000);
+    assert!(matches!(&notes.counters[..], [(name, 1)] if name.contains("time of day")));
 }
