@@ -41,6 +41,8 @@ A search path with a local folder first does not help, since the linker then loo
 
 **Cost.** 1.7 MB in `/var/tmp` while `record` runs. After `--env` the copy stays until it is a day old and 16 newer ones exist. A longer job then falls back on the spool's, with the linker's error.
 
+A tester (a model) found that this also took the copy of a `record` that was still running. That now holds a lock on it (`a_running_jobs_copy_stays_however_old_it_is`).
+
 ## Open: a host without a copy
 
 A process still hangs if it has only the spool's copy to load: a rank that starts after its launcher's check or under another launcher, a lone rank's command, and any process where `/var/tmp` runs no programs, or where the spool's path has a space or over 170 bytes.

@@ -20,8 +20,17 @@ impl Flag {
     pub const UNSENT: Self = Self("ripplecast-unsent");
     /// A rank has warned that it cannot send dropped chunks again.
     pub const GAP: Self = Self("ripplecast-gap");
-    pub const ALL: [Self; 6] =
-        [Self::MIXED, Self::RENAMED, Self::UNLOCKED, Self::OFFLINE, Self::UNSENT, Self::GAP];
+    /// A rank has warned that its trace could not be built.
+    pub const UNBUILT: Self = Self("ripplecast-unbuilt");
+    pub const ALL: [Self; 7] = [
+        Self::MIXED,
+        Self::RENAMED,
+        Self::UNLOCKED,
+        Self::OFFLINE,
+        Self::UNSENT,
+        Self::GAP,
+        Self::UNBUILT,
+    ];
 
     pub fn is_set(self, folder: &Path) -> io::Result<bool> {
         folder.join(self.0).try_exists()

@@ -1,4 +1,4 @@
-//! Removes a spool that its job made for itself, once the job's trace is sealed.
+//! Removes a spool that its job made for itself, once the job's trace is sealed and has not failed.
 //!
 //! An agent that has declared ranks, for itself or as its host's leader, asks for the seal when it ends.
 //! So the last of them finds the trace whole. Each removes the files that it declared, which spreads
@@ -11,7 +11,7 @@ use ripplecast_api::upload::Uploader;
 use ripplecast_trace::{RankId, TraceHeader};
 
 use super::Tail;
-use crate::spool::{Spool, ranks_in, remove_remains};
+use crate::spool::{Flag, Spool, ranks_in, remove_remains};
 
 /// So many files of other agents go before the folder is listed again.
 const SWEEP_RANKS: usize = 1024;
@@ -45,7 +45,13 @@ pub fn remove_when_sealed(
 ) -> Result<(), Box<dyn std::error::Error>> {
     let remove =
         |ranks: Vec<RankId>| Spool::of_ended(folder, header, ranks)?.remove_saved(uploader);
-    if !uploader.is_soon_sealed() || !remove(declared)? {
+    if !uploader.is_soon_sealed() {
+        return Ok(());
+    } else if uploader.soon_fails()? {
+        let kept = format!("{} is kept for `ripplecast slurm collect`", folder.display());
+        Flag::UNBUILT.warn_once(folder, &format!("the job's trace could not be built, so {kept}"));
+        return Ok(());
+    } else if !remove(declared)? {
         return Ok(());
     }
     let mut next = RankId(0);

@@ -237,6 +237,18 @@ impl Uploader {
         })
     }
 
+    /// Whether the sealed trace's build fails within a moment, as it does if it cannot read the chunks.
+    pub fn soon_fails(&self) -> Result<bool, ApiError> {
+        for pause_ms in SEAL_PAUSES_MS {
+            std::thread::sleep(Duration::from_millis(pause_ms));
+            match self.client.trace(&self.name)?.state {
+                crate::TraceState::Building => {}
+                state => return Ok(state == crate::TraceState::Failed),
+            }
+        }
+        Ok(false)
+    }
+
     /// Ends one client's part of a trace, and says whether that sealed it.
     pub fn finish_part(&self) -> Result<bool, ApiError> {
         Ok(self.seal(false)?.sealed)

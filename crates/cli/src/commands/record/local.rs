@@ -53,6 +53,20 @@ fn provide_in(own: &Path, name: &Path, bytes: &[u8]) -> anyhow::Result<PathBuf> 
     launch::provide_library(&own.join(name), bytes).map(|()| own.join(name))
 }
 
+fn remove_old_copies(jobs: &Path) -> std::io::Result<()> {
+    let age = |job: fs::DirEntry| {
+        Some((job.metadata().ok()?.modified().ok()?.elapsed().ok()?, job.path()))
+    };
+    let mut earlier = Vec::from_iter(fs::read_dir(jobs)?.flatten().filter_map(age));
+    earlier.sort();
+    for (_, old) in earlier.iter().skip(KEPT_JOBS.0).filter(|(age, _)| *age > KEPT_JOBS.1) {
+        if File::open(old).is_ok_and(|folder| folder.try_lock().is_ok()) {
+            let _ = fs::remove_dir_all(old);
+        }
+    }
+    Ok(())
+}
+
 /// Makes a copy that stands in for the library in a `spool`, and gives its folder.
 ///
 /// Its name is secret, since a launcher that the library does not know passes it on to other hosts.
@@ -61,23 +75,26 @@ pub fn copy_for_job(spool: &Path) -> anyhow::Result<OsString> {
     ensure!(!shared.as_os_str().as_encoded_bytes().contains(&b' '), "LD_PRELOAD splits at spaces");
     let library = library_in_place_of(&shared).context("the library has no room for a path")?;
     let jobs = make_private(own_folder()?.join("jobs"))?;
-    let age = |job: fs::DirEntry| {
-        Some((job.metadata().ok()?.modified().ok()?.elapsed().ok()?, job.path()))
-    };
-    let mut earlier = Vec::from_iter(fs::read_dir(&jobs)?.flatten().filter_map(age));
-    earlier.sort();
-    for (_, old) in earlier.iter().skip(KEPT_JOBS.0).filter(|(age, _)| *age > KEPT_JOBS.1) {
-        let _ = fs::remove_dir_all(old);
-    }
+    remove_old_copies(&jobs)?;
     Ok(provide_in(&jobs, ripplecast_api::request_key().as_ref(), &library)?.into())
 }
 
-/// Removes a [job's copy](copy_for_job) when it is dropped.
-pub struct JobsCopy(pub Option<OsString>);
+/// Keeps a [job's copy](copy_for_job) from later jobs' tidying, and removes it when it is dropped.
+pub struct JobsCopy {
+    pub folder: Option<OsString>,
+    _lock: Option<File>,
+}
+
+impl JobsCopy {
+    pub fn hold(folder: Option<OsString>) -> Self {
+        let opened = folder.as_ref().and_then(|folder| File::open(folder).ok());
+        Self { folder, _lock: opened.filter(|file| file.try_lock_shared().is_ok()) }
+    }
+}
 
 impl Drop for JobsCopy {
     fn drop(&mut self) {
-        let _ = self.0.as_ref().map(fs::remove_dir_all);
+        let _ = self.folder.as_ref().map(fs::remove_dir_all);
     }
 }
 
@@ -106,4 +123,17 @@ pub fn copy_library(shared: &Path) -> anyhow::Result<Copies> {
 pub fn hang_marker(root: &Path) -> anyhow::Result<File> {
     let name = blake3::hash(root.as_os_str().as_encoded_bytes()).to_hex();
     files::open_lock(&own_folder()?.join(format!("hang-{name:.16}")))
+}
+
+#[test]
+fn a_running_jobs_copy_stays_however_old_it_is() {
+    let jobs = tempfile::tempdir().unwrap();
+    let copies = Vec::from_iter((0..KEPT_JOBS.0 + 2).map(|job| jobs.path().join(job.to_string())));
+    copies.iter().for_each(|copy| fs::create_dir(copy).unwrap());
+    for old in &copies[..2] {
+        File::open(old).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
+    let _running = JobsCopy::hold(Some(copies[0].clone().into()));
+    remove_old_copies(jobs.path()).unwrap();
+    assert_eq!([copies[0].exists(), copies[1].exists()], [true, false]);
 }

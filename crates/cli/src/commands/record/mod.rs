@@ -113,8 +113,9 @@ impl Record {
             }
             prepared => prepared?,
         };
-        let mut copy = JobsCopy(copy);
-        let mut variables = launch::variables(&spool, copy.0.as_deref(), live.then_some(name))?;
+        let mut copy = JobsCopy::hold(copy);
+        let mut variables =
+            launch::variables(&spool, copy.folder.as_deref(), live.then_some(name))?;
         let job = Job { name: name.clone(), spool: spool.clone(), steps: self.steps.choice() };
         let warn =
             |error: &anyhow::Error| note(format!("warning: it cannot be watched: {error:#}"));
@@ -137,7 +138,7 @@ impl Record {
             variables.extend(value.map(|value| (name, value)));
         }
         if self.env {
-            copy.0 = None;
+            copy.folder = None;
             return output::print(launch::script(&variables).as_bytes());
         }
         let mut command = launch::command(&self.command, &variables);

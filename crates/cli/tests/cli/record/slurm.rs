@@ -156,6 +156,18 @@ fn each_launch_of_a_script_is_a_trace_and_leaves_no_spool() {
 }
 
 #[test]
+fn a_spool_stays_if_its_trace_cannot_be_built() {
+    let Some(centre) = Centre::start() else { return };
+    // On a busy host a build may take longer to fail than the job's end waits for.
+    centre.submit(
+        "for try in $(seq 20); do RIPPLECAST_STEP_REGION=absent srun ./steps 11 2> said\n\
+         if grep 'could not be built' said; then break; fi; done",
+    );
+    assert!(centre.finished().contains("is kept for `ripplecast slurm collect`"));
+    assert_ne!(centre.shell("find spools -name '*.spool'"), "");
+}
+
+#[test]
 fn both_attempts_of_a_requeued_job_are_recorded() {
     let Some(centre) = Centre::start() else { return };
     centre.submit("srun ./steps $((${SLURM_RESTART_COUNT:-0} ? 12 : 1000000))");

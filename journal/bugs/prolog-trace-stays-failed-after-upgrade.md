@@ -1,0 +1,15 @@
+# A spool was removed though its trace had failed (partly open)
+
+**Found by** a tester (a model) that had not written the code. A new prolog recorded to servers of 0.6.0, which could not read its chunks. The trace failed, the spool was removed, and the job heard nothing. After the upgrade the trace still said to import it again.
+
+**Cause.** Agents asked only for the seal.
+
+**Fix.** They follow the build for up to 0.6 s. If it fails, the job warns and the spool stays, so that `slurm collect` builds it again.
+
+**Not taken.** Keeping the spool until the build has ended would leave that of every large job, since Slurm ends the agents with their step.
+
+**Left.** A build that fails later loses its spool as before. Its chunks are safe, and `rebuild` mends it.
+
+**Cost.** A job whose build takes longer ends 0.6 s later.
+
+**Test.** `a_spool_stays_if_its_trace_cannot_be_built` in `record::slurm`.
