@@ -1,14 +1,9 @@
-# Questions about a what-if, and a relayed balance, panicked
+# `why` and `stalls` panicked after `--remove-stall` with `--balance`
 
-**Found by** a tester of the engine (a model) that had not written the code.
+**Found by** a tester (a model) that had not written the code. If the removed stall lay in several events, every `why` about a one-event delay of that run failed with "a model is measured before it is used". 0.6.0 had it too. **It is fixed.**
 
-**It showed** as 500 from all five questions after a `--delay` on 4 ranks, and as panics in the log of a relayed `--balance`.
+**Cause.** To price an origin, a walk goes on under the run's scenario plus that removal. This is a new model. `Walk::step_in` measured the cuts of the run's own model, and then balanced the new one, which reads its cuts. Without a balance the engine measured them later, which hid the mistake.
 
-**Causes.** The delay made one rank look like a farm's master, so the what-if had other peers than the recording, and its table was still joined with the recording's totals.
-And a slab asked the model about the window after its last, where the balance had not been measured.
+**Fix.** The walk measures the model that it steps with. The other callers of `balanced_in` were read, and all measure first. It costs nothing, since the engine did the same work a moment later.
 
-**Fix.** Among other peers, nothing of the recording's table is kept. A slab stops at its last window before it asks.
-
-**Tests.** `combined::questions_answer_for_a_what_if_that_looks_like_a_task_farm` and `combined::a_relayed_balance_does_not_panic_over_ranks_that_never_wait`, in `crates/cli`.
-
-**Cost.** No work was added.
+**Test.** `combined::a_second_stall_is_named_after_the_first_is_removed_and_the_load_is_balanced` in `crates/cli`, which fails with 0.7.0.

@@ -263,6 +263,7 @@ impl Walk {
         }
         // The detail needs it later.
         self.run.measure_mends()?;
+        model.measure_mends_from(&*self.run.source)?;
         let model =
             &model.balanced_in(&(window.0..window.0 + 1), &|it| self.run.source.read(it))?;
         let keeps = if detail { Keeps::Detail } else { Keeps::Tallies };

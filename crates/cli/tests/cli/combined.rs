@@ -100,6 +100,26 @@ fn a_job_without_its_stall_answers_further_changes_as_one_that_never_stalled() {
 }
 
 #[test]
+fn a_second_stall_is_named_after_the_first_is_removed_and_the_load_is_balanced() {
+    let (site, mut table) = (Site::embedded(), Table::new(8));
+    for (step, block) in (0..20).flat_map(|step| (0..4).map(move |block| (step, block))) {
+        table.step = step;
+        for rank in 0..8 {
+            let lost_ms = 20 * i64::from((rank, step) == (3, 8))
+                + 50 * i64::from((rank, step, block) == (5, 15, 1));
+            table.spend(rank, "compute,physics,,,,", 1_000_000 + 25_000 * rank as i64);
+            table.compute(rank, 1_000_000 * (2 + lost_ms));
+        }
+        table.end_step();
+    }
+    table.import(&site, "t");
+    let run = site.json("run t --remove-stall step=8 --balance region=physics")["run"].take();
+    let run = run.as_str().unwrap();
+    assert_eq!(site.json(&format!("why {run} --step 15"))["origin"]["rank"], 5);
+    assert_eq!(site.json(&format!("stalls {run}"))["stalls"][0]["origin"]["rank"], 5);
+}
+
+#[test]
 fn questions_answer_for_a_what_if_that_looks_like_a_task_farm() {
     let (site, mut table) = (Site::embedded(), Table::new(4));
     for _ in 0..40 {
