@@ -12,7 +12,7 @@ use ripplecast_blame::answer::{Evidence, Why};
 use ripplecast_judge::{Checker, Mixed};
 use ripplecast_synth::{Pattern, Spec, Stall};
 use ripplecast_tile::GraphPlan;
-use ripplecast_trace::{Nanos, RankId, Step};
+use ripplecast_trace::{Nanos, RankId, Step, TraceBuilder};
 
 use crate::in_memory::InMemory;
 use crate::judged::for_each_seed;
@@ -109,5 +109,43 @@ fn a_what_if_is_read_only_where_its_answer_cites_it() {
         assert!(!evidence(&why).is_empty(), "{}", why.answer);
         assert_eq!((why.verdict, evidence(&why)), (own.verdict, evidence(&own)), "{flag:?}");
         assert_eq!(run.why(Step(step), None).unwrap(), why, "the table that is known has no say");
+    }
+}
+
+/// Ranks below `slow` take so many times 10 ms in a step, and all then sum.
+fn partly_slow(slow: u32, factor: impl Fn(u32) -> f64, rng: &mut Rng) -> Built {
+    let (mut job, mut now_ns) = (TraceBuilder::new(64).ranks_per_node(4), 0);
+    for step in 0..40 {
+        let factor = |rank| if rank < slow { factor(step) } else { 1. };
+        let each_ns =
+            Vec::from_iter((0..64).map(|rank| (factor(rank) * (1e7 + 4e4 * rng.f64())) as i64));
+        now_ns += each_ns.iter().max().unwrap() + 3_000;
+        for (rank, &ns) in (0..).zip(&each_ns) {
+            job.rank(rank).step(step).region("physics").compute(ns).region("sum").allreduce(now_ns);
+        }
+    }
+    Built::new(&job.finish())
+}
+
+#[test]
+fn a_few_ranks_that_move_the_median_get_the_answer_of_the_runs_own_table() {
+    let rng = &mut Rng::with_seed(7);
+    for slow in (20..=44).step_by(4) {
+        let lasting = partly_slow(slow, |_| 1.3, rng);
+        let stalled = partly_slow(slow, |step| if step == 20 { 4. } else { 1. }, rng);
+        for (built, flag) in [
+            (&lasting, ("slow-compute", "node=0..1,by=-23%")),
+            (&lasting, ("slow-compute", "node=14..15,by=30%")),
+            (&lasting, ("slow-compute", "rank=63,by=30%")),
+            (&stalled, ("slow-compute", "node=0..1,step=20,by=-75%")),
+            (&stalled, ("delay", "node=14..15,step=20,for=30ms")),
+            (&stalled, ("trim", "node=0,over=20ms,to=10ms")),
+        ] {
+            let run = built.under(&[flag]).run;
+            let why = run.why(Step(20), None).unwrap();
+            let own = run.why_by_own_table((Step(20), None, None)).unwrap();
+            assert_eq!((why.verdict, place(&why)), (own.verdict, place(&own)), "{slow} {flag:?}");
+            assert_eq!(evidence(&why), evidence(&own), "{slow} {flag:?}");
+        }
     }
 }

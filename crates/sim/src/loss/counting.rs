@@ -13,6 +13,7 @@ use super::column::{Amount, Column, TimeKind};
 use super::references::{Median, Medians};
 use super::runners::Runners;
 use super::stats::{Histogram, bucket};
+use super::thresholds::LEAST_SHARE;
 use crate::vector::in_lanes;
 use crate::work::lanes_where;
 
@@ -135,6 +136,7 @@ impl Counts {
             _ => Visits { ranks: count, runners: Runners::default() },
         };
         let low_ns = histograms[0].quantile(4, ranks - count) as i64;
+        let spare = histograms[0].spare_around_median(LEAST_SHARE / 2., ranks - count);
         let mean_ns = (histograms[0].sum() / u128::from(ranks)) as i64;
         let [ns, pieces, piece_ns] = histograms.map(|values| values.median(ranks - count));
         let (amount, piece_ns) = (Amount { ns: ns as i64, pieces }, piece_ns as i64);
@@ -145,6 +147,7 @@ impl Counts {
             piece_ns,
             mean_ns,
             low_ns,
+            firmness: (spare + 1).ilog2() as u8,
             runners,
             has_cut_pieces: false,
         })

@@ -30,6 +30,9 @@ pub(super) struct Median {
     pub mean_ns: i64,
     /// The lower quartile.
     pub low_ns: i64,
+    /// While fewer than two to this power of the peers change, by whatever, the median time moves by under half of
+    /// the least share that counts.
+    pub firmness: u8,
     /// Of compute, the ranks that were in the region.
     pub runners: Runners,
     /// Whether listening threads' messages cut some peers' blocks in two, so that more pieces are not more work.
@@ -188,7 +191,7 @@ pub(super) mod packed_medians {
     use crate::loss::stats::{bucket, value};
 
     pub fn serialize<S: Serializer>(medians: &Medians, to: S) -> Result<S::Ok, S::Error> {
-        let figures: [fn(&Median) -> i64; 11] = [
+        let figures: [fn(&Median) -> i64; 12] = [
             |it| it.row.into(),
             |it| it.ranks.into(),
             |it| it.mean_ns,
@@ -196,6 +199,7 @@ pub(super) mod packed_medians {
             |it| it.runners.end.into(),
             |it| it.runners.stride.into(),
             |it| it.has_cut_pieces.into(),
+            |it| it.firmness.into(),
             |it| bucket(it.amount.ns).into(),
             |it| bucket(it.amount.pieces as i64).into(),
             |it| bucket(it.piece_ns).into(),
@@ -206,8 +210,8 @@ pub(super) mod packed_medians {
     }
 
     pub fn deserialize<'a, D: Deserializer<'a>, T: From<Medians>>(from: D) -> Result<T, D::Error> {
-        let series = |(key, figures): (SeriesKey, [Packed; 11])| {
-            let [rows, ranks, means_ns, firsts, ends, strides, cuts, buckets @ ..] =
+        let series = |(key, figures): (SeriesKey, [Packed; 12])| {
+            let [rows, ranks, means_ns, firsts, ends, strides, cuts, firmness, buckets @ ..] =
                 figures.map(|figure| figure.values());
             let median = |at: usize| {
                 let [ns, pieces, piece_ns, low_ns] =
@@ -223,6 +227,7 @@ pub(super) mod packed_medians {
                     piece_ns,
                     mean_ns,
                     low_ns,
+                    firmness: firmness[at] as u8,
                     runners,
                     has_cut_pieces: cuts[at] != 0,
                 }

@@ -1,7 +1,7 @@
 //! A *sketch* of a what-if's table, made from the recording's without reading the whole trace.
 //!
 //! A slow-down of all peers scales their entries and medians. Any change to a few of them is judged from those ranks'
-//! own cells, against the medians that the others keep. A sketch tells a question where to look. It may differ from the
+//! own cells, against the recording's medians, if so few are proven not to move those. A sketch tells a question where to look. It may differ from the
 //! table in the entries that only just count, and in its last digits, so what an answer cites is [read](super::citing).
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +12,7 @@ use ripplecast_tile::{GraphPlan, Phase, WorkKind};
 use ripplecast_trace::RankId;
 
 use super::column::{Column, TimeKind};
+use super::delays::CELL_PARTS;
 use super::deriving::Changes;
 use super::entries::Delay;
 use super::layout::{Layout, bundles};
@@ -26,7 +27,7 @@ use crate::effects::effect;
 use crate::model::Rules;
 use crate::scenario::changes::Change;
 
-/// The medians stay about the same while no more than one peer in so many changes.
+/// No more than one peer in so many is judged by itself, since the scatters and quartiles are kept too.
 const FEW_PARTS: usize = 8;
 /// What was too short to be an entry may be one, once it has grown by more than this against its step.
 const MOST_GAIN: f64 = 2.;
@@ -39,7 +40,9 @@ struct Reach<'a> {
     rules: &'a Rules,
     /// By peers: the slow-downs that select all of them.
     slow_downs: Vec<Vec<usize>>,
-    /// Those that any other change selects.
+    /// By peers: the other changes that select any of them, and how many they select together.
+    others: Vec<(Vec<usize>, usize)>,
+    /// All that those select.
     ranks: BTreeSet<RankId>,
 }
 
@@ -47,9 +50,10 @@ impl<'a> Reach<'a> {
     /// `None` if any change but a slow-down selects more than a few of some peers.
     fn new(model: &'a Model, peers: &[PeerGroup]) -> Option<Self> {
         let (plan, rules) = (&**model.plan(), &model.variants[0]);
-        let mut reach = Self { plan, rules, slow_downs: Vec::new(), ranks: BTreeSet::new() };
+        let (slow_downs, others, ranks) = Default::default();
+        let mut reach = Self { plan, rules, slow_downs, others, ranks };
         for peers in peers {
-            let (mut slow_downs, before) = (Vec::new(), reach.ranks.len());
+            let (mut slow_downs, mut others, before) = (Vec::new(), Vec::new(), reach.ranks.len());
             for (index, rule) in rules.rules.iter().enumerate() {
                 let selected = peers.ranks.iter().filter(|&&rank| rule.selection.has_rank(rank));
                 let count = selected.clone().count();
@@ -74,15 +78,39 @@ impl<'a> Reach<'a> {
                     // Its region gets compute that no peer has.
                     Change::Delay { .. } if !rule.has_compute => return None,
                     _ if FEW_PARTS * count > peers.ranks.len() => return None,
-                    _ => reach.ranks.extend(selected),
+                    _ => {
+                        reach.ranks.extend(selected);
+                        others.push(index);
+                    }
                 }
             }
             if FEW_PARTS * (reach.ranks.len() - before) > peers.ranks.len() {
                 return None;
             }
             reach.slow_downs.push(slow_downs);
+            reach.others.push((others, reach.ranks.len() - before));
         }
         Some(reach)
+    }
+
+    /// Whether the few ranks that change cannot move a median by enough to matter, as they can where about half
+    /// of the peers are slow.
+    fn keeps_medians(&self, table: &LossTable, changes: &Changes) -> bool {
+        table.medians.iter().filter(|it| !changes.keep(it.0.1)).all(|(&(peers, column), series)| {
+            let (others, ranks) = &self.others[peers as usize];
+            let peers = &table.peers[peers as usize];
+            let start_up = self.plan.groups[peers.group].start_up;
+            let over_ns = table.most_over_ns.get(&column).copied().unwrap_or(0);
+            let selections = others.iter().map(|&at| &self.rules.rules[at].selection);
+            let selections = Vec::from_iter(selections.filter(|it| it.has_region(column.region)));
+            selections.is_empty()
+                || series.iter().all(|median| {
+                    let phase = Phase(start_up.0 + median.row);
+                    *ranks < 1 << median.firmness
+                        || median.amount.ns.max(over_ns) < peers.least_ns / CELL_PARTS
+                        || !selections.iter().any(|it| it.has_any_phase(phase, phase))
+                })
+        })
     }
 
     /// The most by which the slow-downs of some peers scale a column in a phase.
@@ -211,7 +239,8 @@ impl<E> Maker<'_, E> {
         let reach = Reach::new(model, &recorded.peers)
             .filter(|_| changes.may_be_sketched() && !recorded.shape.has_master);
         let Some(reach) = reach else { return Ok(None) };
-        let Some(mut table) = reach.scaled(recorded, &changes) else { return Ok(None) };
+        let table = reach.scaled(recorded, &changes).filter(|it| reach.keeps_medians(it, &changes));
+        let Some(mut table) = table else { return Ok(None) };
         if !reach.ranks.is_empty() {
             self.judge_again(&mut table, &changes, &reach.ranks)?;
         }

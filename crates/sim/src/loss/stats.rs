@@ -89,6 +89,20 @@ impl Histogram {
         self.quantile(2, zeros)
     }
 
+    /// How many values may change, by whatever, while that median stays within a share of itself.
+    pub fn spare_around_median(&self, share: f64, zeros: u32) -> u32 {
+        let (median, all) = (self.median(zeros), self.count() + zeros);
+        let reach = (median as f64 * share) as u64;
+        let beyond = |is_far: &dyn Fn(u64) -> bool| {
+            let far =
+                self.0.iter().copied().chain([(0, zeros)]).filter(|&(value, _)| is_far(value));
+            far.map(|(_, count)| count).sum::<u32>()
+        };
+        let [below, above] = [beyond(&|it| it < median - reach), beyond(&|it| it > median + reach)];
+        let place = all.saturating_sub(1) / 2;
+        (place - below).min(all.saturating_sub(1) - place - above)
+    }
+
     /// The value that has one part in so many below it.
     pub fn quantile(&self, parts: u32, zeros: u32) -> u64 {
         let (place, mut seen) = ((self.count() + zeros).saturating_sub(1) / parts, zeros);
