@@ -57,6 +57,44 @@ fn late_receives(rank: u32, step: i64) -> Vec<(&'static str, String)> {
 }
 
 #[test]
+fn a_long_loop_that_cancels_its_receives_keeps_the_times_of_its_rows() {
+    for (receives, turns, gap_ns) in [(40, 100, 0), (3, 1500, 50), (300, 20, 50)] {
+        let (site, mut rows, mut now) = (Site::embedded(), String::new(), 0);
+        let mut add = |op: &str, length: i64, cells: String| {
+            if length > 0 {
+                writeln!(rows, "0,0,1,{op},{now},{},{cells}", now + length).unwrap();
+            }
+            now += length;
+            now
+        };
+        add("compute,work", 1_000_000, ",,,,".into());
+        for turn in 0..=turns {
+            for request in 0..receives {
+                add("irecv,poll", 200, format!("1,{request},0,8,{request}"));
+                add("compute,before poll", gap_ns, ",,,,".into());
+            }
+            for request in (0..receives).filter(|_| turn < turns) {
+                add("test,poll", 100, ",,,,".into());
+                add("other,poll", 200, format!(",,,,cancelled:request={request}"));
+            }
+            add("compute,before poll", 100_000 * i64::from(turn < turns), ",,,,".into());
+        }
+        let all = Vec::from_iter((0..receives).map(|request| request.to_string()));
+        let sent = add("wait,poll", 1000, format!(",,,,{}", all.join(" "))) - 50_000;
+        writeln!(rows, "1,0,1,compute,work,0,{sent},,,,,").unwrap();
+        for (tag, start) in (0..receives).map(|tag| (tag, sent + 100 * tag)) {
+            writeln!(rows, "1,0,1,send,poll,{start},{},0,{tag},0,8,", start + 100).unwrap();
+        }
+        import(&site, "t", &rows);
+        let times = |row: &str| Vec::from_iter(row.split(',').skip(5).take(2)).join(",");
+        let back = text(&site, "t", "t.csv");
+        let moved = back.lines().skip(1).map(times).zip(rows.lines().map(times));
+        assert_eq!(moved.filter(|(back, given)| back != given).count(), 0, "{receives} receives");
+        assert_eq!(back.lines().count(), 1 + rows.lines().count());
+    }
+}
+
+#[test]
 fn calls_keep_their_time_off_the_cpu_in_a_polling_loop_and_at_the_end_of_an_excerpt() {
     let lost = "preempted:tag=0:comm=0:bytes=4995000";
     let rows = format!(

@@ -8,6 +8,8 @@
 //! compute, and the loop begins after it. Work that stops as soon as a poll succeeds may have been
 //! waiting all the same, so it is counted. Either choice may be wrong, and a [`Doubt`] says so.
 
+use std::collections::VecDeque;
+
 use ripplecast_tile::Pauses;
 use ripplecast_trace::{Op, RegionKey};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -114,6 +116,8 @@ struct Errand {
 pub(super) struct Polling {
     held: Vec<Call>,
     pauses: Vec<Pause>,
+    /// The first calls of the merged loop that is held, if it posts receives, which may yet have to come out of it.
+    front: VecDeque<Call>,
     /// Whether the held polls have found a message again, and have posted a receive for the last time.
     has_found: bool,
     has_posted: bool,
@@ -215,6 +219,7 @@ impl Polling {
     fn flush(&mut self, out: &mut Vec<Call>) {
         out.append(&mut self.held);
         self.pauses.clear();
+        self.front.clear();
         self.loop_regions.clear();
         (self.errand, self.has_found, self.has_posted) = (None, false, false);
     }
@@ -294,15 +299,22 @@ impl Polling {
         else {
             return false;
         };
-        let mut rest = self.held.split_off(first);
+        let (mut rest, mut front) = (self.held.split_off(first), std::mem::take(&mut self.front));
         self.flush(out);
-        let mut post = Call { kind: last.kind, ..rest[0] };
-        if is_merged {
-            (post.end_ns, rest[0].kind.events) = (post.start_ns, rest[0].kind.events - 1);
+        let post = if !is_merged {
+            rest.remove(0)
+        } else if front.len() > 1 {
+            let place = front.iter().take(front.len() - 1).position(is_first).unwrap_or(0);
+            rest[0].kind.events -= front.range(..=place).map(|call| call.kind.events).sum::<u32>();
+            rest[0].start_ns = front[place + 1].start_ns;
+            out.extend(front.drain(..place));
+            front.pop_front().expect("it has the post")
         } else {
-            rest.remove(0);
-        }
-        out.push(post);
+            rest[0].kind.events -= 1;
+            Call { end_ns: rest[0].start_ns, ..rest[0] }
+        };
+        out.push(Call { kind: last.kind, ..post });
+        self.front = front;
         rest.push(Call { kind: Kind { opens: 0, vain: Vain::Post, ..last.kind }, ..last });
         rest.into_iter().for_each(|call| self.push(call, out));
         self.has_posted = true;
@@ -476,6 +488,11 @@ impl Polling {
         self.long_pauses +=
             self.pauses.drain(..).filter(|it| it.length_ns >= LONG_NS).count() as u64;
         out.extend(self.held.drain(..first));
+        if self.held[0].kind.events == 1 {
+            self.front.clear();
+            let posts = self.held.iter().any(|call| call.kind.vain == Vain::Post);
+            self.front.extend(if posts { &self.held[..] } else { &[] });
+        }
         let (start_ns, last) = (self.held[0].start_ns, self.held[self.held.len() - 1]);
         let events = self.held.drain(..).map(|call| call.kind.events).sum();
         let kind = Kind {
