@@ -15,7 +15,7 @@ That is an edge on the rank itself. The tester's job is now predicted at 160.3 m
 
 In `casita-jacobi-hybrid`, whose kernels are hidden far behind the host's work, halving all compute gives 33.82 s before and after. It has 76,898 events for 64,898.
 
-**Limits.** Launches and waits are known by their names in CUDA, HIP and OpenCL, on the main thread. Other kernels, and `--costs model`, have only the note. A wait is taken to be for all streams, as far as they had come by its end.
+**Limits.** [A later fix](gpu-edges-are-wrong.md) gave each launch and stream its own edges. Launches and waits are known by their names in CUDA, HIP and OpenCL, on the main thread. Other kernels, and `--costs model`, have only the note.
 `--slow-compute` of the wait's own region scales it, as it does any compute. A trace that an earlier release imported has no kernels in its chunks, and gets only the note until it is imported again.
 
 **Tests.** `devices` in `crates/sim`, and `diagnosed::a_stall_of_a_gpu_is_its_ranks` in `crates/blame`.

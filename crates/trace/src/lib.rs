@@ -36,7 +36,7 @@ pub use chunk::{Chunk, ChunkBody, ChunkHash, ClockSample, Notes, RankDeclaration
 pub use codec::times as golomb;
 pub use codec::{DecodeError, MAX_CHUNK_BYTES, MAX_CHUNK_EVENTS, MAX_TIME, outline_bytes};
 pub use cpu::{prefetch, with_newer_instructions};
-pub use devices::DeviceWork;
+pub use devices::{DeviceTie, DeviceWork};
 pub use event::{Collective, Event, OffCpu, Op, Part, PartKind, Shape, Unmodelled};
 pub use function::Function;
 pub use ids::{CommId, MAX_RANKS, Nanos, NodeId, RankId, RegionKey, ServerId, Step};

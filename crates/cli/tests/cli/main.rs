@@ -20,6 +20,7 @@ mod failed_looks;
 mod faults;
 mod founding;
 mod gate;
+mod gpus;
 mod http;
 mod installed;
 mod judged;

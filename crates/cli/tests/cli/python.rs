@@ -7,14 +7,21 @@ use crate::support::{Site, succeeded};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
+/// Takes what Python's `import` takes, such as `pandas, pyarrow`.
+pub fn has_python_packages(names: &str) -> bool {
+    let found = Command::new("python3").args(["-c", &format!("import {names}")]).output();
+    let there = found.is_ok_and(|output| output.status.success());
+    if !there {
+        assert!(std::env::var("CI").as_deref() != Ok("true"), "this needs Python's {names}");
+        eprintln!("skipped: this needs Python's {names}");
+    }
+    there
+}
+
 /// Runs one class of the package's tests on a site, after `install` has put it in `packages`.
 fn test_installed(install: &str, class: &str, start: impl FnOnce() -> Site) {
-    let found =
-        Command::new("python3").args(["-c", "import hatchling, pandas, pip, pyarrow"]).output();
-    if !found.is_ok_and(|output| output.status.success()) {
-        let need = "this needs Python's hatchling, pandas, pip and pyarrow";
-        assert!(std::env::var("CI").as_deref() != Ok("true"), "{need}");
-        return eprintln!("skipped: {need}");
+    if !has_python_packages("hatchling, pandas, pip, pyarrow") {
+        return;
     }
     let site = start();
     let (binary, mut shell) = (site.command(""), Command::new("bash"));

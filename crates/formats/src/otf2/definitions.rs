@@ -14,6 +14,7 @@ use super::file::{ChunkedFile, Damage, Fields};
 use crate::ImportError;
 use crate::import::refuse;
 
+const ROLE_ARTIFICIAL: u8 = 31;
 const PARADIGM_MPI: u8 = 4;
 const UNDEFINED: u32 = u32::MAX;
 /// Template instances have names of many kilobytes, which paths would multiply.
@@ -61,6 +62,8 @@ pub(super) struct Region {
     /// `None` for a region of the program's own.
     pub function: Option<MpiCall>,
     pub device_call: Option<DeviceCall>,
+    /// Whether the tracer made it up, and no code of the program ran in it.
+    pub is_artificial: bool,
     pub is_step: bool,
     /// Whether another has the same name only because it is clipped.
     pub is_confused: bool,
@@ -92,6 +95,7 @@ struct TreeNode {
 struct RawRegion {
     id: u32,
     names: [u32; 2],
+    role: u8,
     paradigm: u8,
 }
 
@@ -185,9 +189,9 @@ impl Raw {
             15 => {
                 let (id, name, _description, _kind) = (f.id()?, f.id()?, f.id()?, f.byte()?);
                 let _source = (f.id()?, f.id()?, f.id()?);
-                let (canonical, _role) = (f.id().unwrap_or(name), f.byte());
+                let (canonical, role) = (f.id().unwrap_or(name), f.byte().unwrap_or(0));
                 let paradigm = f.byte().unwrap_or(0);
-                self.regions.push(RawRegion { id, names: [name, canonical], paradigm });
+                self.regions.push(RawRegion { id, names: [name, canonical], role, paradigm });
             }
             18 => self.add_group(f)?,
             22 => {
@@ -329,6 +333,7 @@ impl Raw {
                 name,
                 function,
                 device_call: DeviceCall::of(names[0]),
+                is_artificial: raw.role == ROLE_ARTIFICIAL,
                 is_step,
                 is_confused: wholes.get(clip(names[0])) == Some(&None),
             }

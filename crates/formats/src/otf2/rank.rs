@@ -86,7 +86,8 @@ pub(super) fn convert(
     };
     workers.iter().for_each(|(number, worker)| line.stream.announce(*number, &worker.call));
 
-    let mut devices = Devices::open(archive, &process.gpu_streams, &mut line.stream)?;
+    let mut devices =
+        Devices::open(archive, (process.main, &process.gpu_streams), &mut line.stream)?;
     let mut reported_bytes = 0;
     loop {
         if item == Item::Call && !workers.is_empty() {

@@ -155,19 +155,20 @@ impl<'a> Stream<'a> {
         flush_after.map_or(Ok(()), |stop| self.flush(thread, end, stop))
     }
 
-    /// Opens the two requests of a GPU's work, in a call of no length.
-    pub fn launch(&mut self, at: Nanos) -> Result<[Request; 2], ImportError> {
-        let requests = [(); 2].map(|()| self.timeline.post(DeviceWork::LAUNCH));
+    /// Opens the requests of a GPU's work, in a call of no length.
+    pub fn launch(&mut self, at: Nanos) -> Result<[Request; 3], ImportError> {
+        let requests = [(); 3].map(|()| self.timeline.post(DeviceWork::LAUNCH));
         self.add(MAIN, Op::Other, at, at).map(|()| requests)
     }
 
+    /// The work is that since the first of the requests.
     pub fn end_device_work(
         &mut self,
-        request: Request,
+        requests: impl IntoIterator<Item = Request>,
         work: DeviceWork,
         at: Nanos,
     ) -> Result<(), ImportError> {
-        self.timeline.end(request, Ending::Complete);
+        requests.into_iter().for_each(|request| _ = self.timeline.end(request, Ending::Complete));
         self.timeline.part(work.part());
         self.add(MAIN, Op::Other, at, at)
     }

@@ -1,6 +1,6 @@
 //! Marks the compute in which a rank waited for its GPU. The low end of a range takes it for waiting.
 
-use ripplecast_trace::Op;
+use ripplecast_trace::{DeviceTie, Op};
 use serde::{Deserialize, Serialize};
 
 use super::Batch;
@@ -22,14 +22,13 @@ impl DeviceWaits {
         for (number, (start, end)) in batch.kind.iter_mut().zip(batch.start.iter().zip(&batch.end))
         {
             let mut kind = batch.kinds.items[*number as usize];
-            let (began_ns, ends_wait) =
-                (self.began_ns.take(), kind.doubt.device.map(|work| work.ends_wait));
-            kind.doubt.idle_ns = match (ends_wait, began_ns) {
-                (Some(false), _) => {
+            let (began_ns, tie) = (self.began_ns.take(), kind.doubt.device.map(|work| work.tie));
+            kind.doubt.idle_ns = match (tie, began_ns) {
+                (Some(DeviceTie::Begins), _) => {
                     self.began_ns = Some(end.0);
                     continue;
                 }
-                (Some(true), Some(began_ns)) => Some(start.0 - began_ns),
+                (Some(DeviceTie::Ends), _) => Some(began_ns.map_or(0, |ns| start.0 - ns)),
                 (None, Some(_)) if kind.op == Op::Compute => {
                     self.began_ns = began_ns;
                     Some(0)

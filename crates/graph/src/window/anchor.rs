@@ -4,7 +4,7 @@
 //! A call is anchored once, which also notes how the [ends](super::ends) of a range differ in it.
 
 use ripplecast_tile::{End, Group, Link, LinkKind};
-use ripplecast_trace::{Collective, DeviceWork, Op};
+use ripplecast_trace::{Collective, DeviceTie, DeviceWork, Op};
 
 use super::Matched;
 use super::actions::Linked;
@@ -266,17 +266,25 @@ impl<'a> Anchor<'a> {
         });
         let (first_edge, length_ns) = (self.current.first_edge, call.end_ns - call.start_ns);
         self.draft.rests_on_times = true;
-        match (edge, kind.idle_ns) {
-            (Some((edge, _)), _) if !work.ends_wait => self.draft.push_edge(edge),
-            (_, Some(idle_ns)) => {
+        let entry = self.first_entry + self.current.index;
+        match (work.tie, edge.filter(|_| work.busy_ns > 0), kind.idle_ns) {
+            (DeviceTie::Begins, Some((edge, _)), _) => self.draft.push_edge(edge),
+            (DeviceTie::Likely, Some((edge, _)), _) => {
+                self.draft.push_edge(edge);
+                let low = &mut self.draft.ends[End::Low as usize];
+                low.dropped.push(first_edge as u32);
+                low.set_entry(entry, 0, length_ns);
+            }
+            (DeviceTie::Possible, Some((edge, _)), _) => {
+                let high = &mut self.draft.ends[End::High as usize];
+                high.add_edge(first_edge, edge);
+                high.set_entry(entry, 1, length_ns);
+            }
+            (_, edge, Some(idle_ns)) => {
                 let low = &mut self.draft.ends[End::Low as usize];
                 edge.inspect(|&(edge, _)| low.add_edge(first_edge, edge));
                 let left_ns = edge.map_or(idle_ns, |(_, left_ns)| left_ns.min(idle_ns));
-                low.set_entry(
-                    self.first_entry + self.current.index,
-                    edge.iter().len(),
-                    length_ns + left_ns,
-                );
+                low.set_entry(entry, edge.iter().len(), length_ns + left_ns);
             }
             _ => {}
         }

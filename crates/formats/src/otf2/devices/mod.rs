@@ -1,14 +1,21 @@
 //! Ties the kernels on a rank's GPU streams to the calls that launch them and wait for them.
 //!
-//! OTF2 does not say which call launched which kernel. So all that a stream does from the first launch after a
-//! wait to the end of the next wait is one piece of [work](DeviceWork), which that wait cannot end before.
+//! A stream does its kernels in order. So a wait for it cannot end before any launch into it, plus the
+//! [work](DeviceWork) that the stream had from that launch's kernel on. OTF2 says neither which call launched a
+//! kernel nor which stream a call waited for. Both are read from the times, and what those leave open is in the range.
+
+mod calls;
+mod kernels;
 
 use ripplecast_timeline::Request;
-use ripplecast_trace::{DeviceWork, Nanos};
+use ripplecast_trace::{DeviceTie, DeviceWork, Nanos};
 
+pub(super) use self::calls::DeviceCall;
+use self::calls::{WaitFor, WaitsAhead};
+use self::kernels::Kernels;
 use super::Archive;
 use super::definitions::Location;
-use super::records::{Record, Records};
+use super::records::Records;
 use super::stream::Stream;
 use crate::ImportError;
 
@@ -16,96 +23,77 @@ pub(super) const GPU_WORK: &str = "not modelled: GPU streams, whose kernels are 
                                    while a wait for them counts as compute";
 const DAMAGED: &str = "defect: GPU streams whose events cannot be read";
 
-/// What a call of a GPU's interface does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum DeviceCall {
-    Launch,
-    Wait,
+/// A kernel begins within this time once it can, and a GPU's clock is off by less.
+const PROMPT_NS: i64 = 50_000;
+/// Several times what a driver queues. Beyond it, every second one of the older launches is let go.
+const MOST_LAUNCHES: usize = 8_192;
+
+fn soon_after(time: Nanos) -> Nanos {
+    Nanos(time.0.saturating_add(PROMPT_NS))
 }
 
-impl DeviceCall {
-    /// By its name in CUDA, HIP or OpenCL.
-    pub fn of(name: &str) -> Option<Self> {
-        let is_prefix = |prefix| {
-            name.strip_prefix(prefix).is_some_and(|rest| rest.starts_with(char::is_uppercase))
-        };
-        let has = |words: &[&str]| words.iter().any(|word| name.contains(word));
-        match () {
-            () if !["cu", "cuda", "hip", "cl"].into_iter().any(is_prefix) => None,
-            () if has(&["Launch", "EnqueueNDRange", "EnqueueTask"]) => Some(Self::Launch),
-            () if has(&["Synchronize", "Finish", "WaitForEvents"]) => Some(Self::Wait),
-            () => (has(&["Memcpy"]) && !has(&["Async"])).then_some(Self::Wait),
-        }
+/// A launch that no wait is certain to have ended yet.
+struct Launch {
+    number: u64,
+    /// When its call began and ended.
+    call: [Nanos; 2],
+    /// For each stream that it has a kernel on, how long that had been busy before.
+    kernels: Vec<(usize, i64)>,
+    /// Its requests for the first wait that is possibly for it, and the first that is likely to be.
+    possible: Option<Request>,
+    likely: Option<Request>,
+    /// And that for the end of the wait that certainly is.
+    certain: Request,
+}
+
+impl Launch {
+    fn requests(self) -> impl Iterator<Item = Request> {
+        [Some(self.certain), self.likely, self.possible].into_iter().flatten()
     }
 }
 
-/// One stream, read as far as its rank has come.
-struct Kernels<'a> {
-    records: Records<'a>,
-    /// The kernel that was read last. It ends with the stream, once there are no more.
-    latest: Option<[Nanos; 2]>,
-}
-
-impl Kernels<'_> {
-    /// For how long it was busy between two times, which follow all that were asked about before.
-    fn busy_ns(&mut self, [from, to]: [Nanos; 2], stream: &mut Stream<'_>) -> i64 {
-        let mut busy_ns = 0;
-        while let Some([start, end]) = self.latest {
-            busy_ns += end.min(to).0.saturating_sub(start.max(from).0).max(0);
-            if end > to {
-                break;
-            }
-            self.latest = self.next(stream);
-        }
-        busy_ns
-    }
-
-    fn next(&mut self, stream: &mut Stream<'_>) -> Option<[Nanos; 2]> {
-        let (mut depth, mut start) = (0u32, Nanos::ZERO);
-        loop {
-            let record = self.records.next().inspect_err(|_| stream.counters().add(DAMAGED));
-            match (record.ok()??, depth) {
-                (Record::Enter(_), 0) => (depth, start) = (1, self.records.time),
-                (Record::Enter(_), _) => depth = depth.saturating_add(1),
-                (Record::Leave(_), 1) => return Some([start, self.records.time]),
-                (Record::Leave(_), _) => depth = depth.saturating_sub(1),
-                _ => {}
-            }
-        }
-    }
-}
-
-/// The work that no wait has ended yet.
-struct Launched {
-    at: Nanos,
-    /// One for the start of the wait, and one for its end.
-    requests: [Request; 2],
+/// What a wait has to do with one stream.
+#[derive(Clone, Copy)]
+struct Awaited {
+    tie: DeviceTie,
+    /// For how long the stream had been busy when the wait began, and when the kernels that it may be for had ended.
+    hidden_ns: i64,
+    done_ns: i64,
 }
 
 pub(super) struct Devices<'a> {
-    streams: Vec<Kernels<'a>>,
-    launched: Option<Launched>,
-    /// The region of the wait that is under way, the work that it ends, and how long each stream was busy before it.
-    waiting: Option<(u32, Request, Nanos, Vec<i64>)>,
+    /// Each with the number of the latest launch into it.
+    streams: Vec<(Kernels<'a>, u64)>,
+    waits: Option<WaitsAhead<'a>>,
+    launches: Vec<Launch>,
+    last_number: u64,
+    /// The outermost call that is under way.
+    inside: Option<(u32, DeviceCall)>,
+    /// If that is a wait: the launches that its end closes, each with its work.
+    closing: Vec<(Launch, i64)>,
+    /// And the streams that it is for, but that still run then.
+    running: Vec<usize>,
 }
 
 impl<'a> Devices<'a> {
     pub fn open(
         archive: &'a Archive,
-        at: &[Location],
+        (main, at): (Location, &[Location]),
         stream: &mut Stream<'_>,
     ) -> Result<Self, ImportError> {
-        let mut streams = Vec::new();
+        let (regions, mut streams) = (&archive.definitions.regions[..], Vec::new());
         for location in at {
             stream.counters().add(GPU_WORK);
             if archive.file_bytes(location.id, "evt")?.is_some() {
-                let mut kernels =
-                    Kernels { records: Records::open(archive, location.id)?, latest: None };
-                kernels.latest = kernels.next(stream);
-                streams.extend(kernels.latest.is_some().then_some(kernels));
+                streams.push((Kernels::new(Records::open(archive, location.id)?, regions), 0));
             }
         }
-        Ok(Self { streams, launched: None, waiting: None })
+        let waits = match streams.iter().any(|(kernels, _)| kernels.next.is_some()) {
+            true => Some(WaitsAhead::new(Records::open(archive, main.id)?, regions)),
+            false => None,
+        };
+        let (launches, last_number, inside, closing, running) = Default::default();
+        Ok(Self { streams, waits, launches, last_number, inside, closing, running })
     }
 
     /// Comes once the main thread has entered the call.
@@ -115,24 +103,22 @@ impl<'a> Devices<'a> {
         now: Nanos,
         stream: &mut Stream<'_>,
     ) -> Result<(), ImportError> {
-        match (call, self.launched.take()) {
-            _ if self.streams.is_empty() => {}
-            (DeviceCall::Launch, None) if self.waiting.is_none() => self.launch(now, stream)?,
-            (DeviceCall::Wait, Some(Launched { at, requests: [start, end] })) => {
-                let each =
-                    self.streams.iter_mut().map(|kernels| kernels.busy_ns([at, now], stream));
-                let busy_ns = Vec::from_iter(each);
-                let hidden_ns = busy_ns.iter().copied().max().unwrap_or(0);
-                stream.end_device_work(
-                    start,
-                    DeviceWork { busy_ns: hidden_ns as u64, ends_wait: false },
-                    now,
-                )?;
-                self.waiting = Some((region, end, now, busy_ns));
+        let (Some(waits), None) = (&mut self.waits, self.inside) else { return Ok(()) };
+        self.inside = Some((region, call));
+        match call {
+            DeviceCall::Launch => {
+                self.take_kernels(Nanos(now.0.saturating_sub(PROMPT_NS)));
+                self.thin_out(now, stream)?;
+                self.launch(now, Vec::new(), stream)
             }
-            (_, launched) => self.launched = launched,
+            DeviceCall::Wait(what) => match waits.at(now) {
+                Some((end, next_wait)) => {
+                    let awaited = self.awaited(what, [now, end], next_wait);
+                    self.begin_wait((what, &awaited), now, stream)
+                }
+                None => Ok(()),
+            },
         }
-        Ok(())
     }
 
     /// Comes before the main thread leaves the region.
@@ -142,33 +128,177 @@ impl<'a> Devices<'a> {
         now: Nanos,
         stream: &mut Stream<'_>,
     ) -> Result<(), ImportError> {
-        let Some((_, request, began, before_ns)) = self.waiting.take_if(|wait| wait.0 == region)
-        else {
+        let Some((_, call)) = self.inside.take_if(|inside| inside.0 == region) else {
             return Ok(());
         };
-        let each = self.streams.iter_mut().zip(before_ns);
-        let busy_ns = each.map(|(kernels, ns)| ns + kernels.busy_ns([began, now], stream)).max();
-        stream.end_device_work(
-            request,
-            DeviceWork { busy_ns: busy_ns.unwrap_or(0) as u64, ends_wait: true },
-            now,
-        )?;
-        // The wait was for other streams, so the next one ends what still runs.
-        if self.streams.iter().any(|kernels| kernels.latest.is_some_and(|[start, _]| start < now)) {
-            self.launch(now, stream)?;
+        if let (DeviceCall::Launch, Some(launch)) = (call, self.launches.last_mut()) {
+            launch.call[1] = now;
         }
-        Ok(())
-    }
-
-    fn launch(&mut self, at: Nanos, stream: &mut Stream<'_>) -> Result<(), ImportError> {
-        self.launched = Some(Launched { at, requests: stream.launch(at)? });
-        Ok(())
+        // The first end keeps what is left of the wait, so it must be that of the work which ended last.
+        self.closing
+            .sort_by_key(|(launch, ns)| std::cmp::Reverse(launch.call[0].0.saturating_add(*ns)));
+        for (launch, busy_ns) in self.closing.drain(..) {
+            stream.end_device_work(launch.requests(), work(DeviceTie::Ends, busy_ns), now)?;
+        }
+        // What still runs was queued behind the awaited kernels, so it goes on from here.
+        let running = self.running.drain(..).map(|at| (at, self.streams[at].0.busy_at(now)));
+        let running = Vec::from_iter(running);
+        if running.is_empty() { Ok(()) } else { self.launch(now, running, stream) }
     }
 
     /// Lets go of work that no wait ends.
     pub fn finish(self, stream: &mut Stream<'_>) {
-        let launched = self.launched.into_iter().flat_map(|launched| launched.requests);
-        let open = launched.chain(self.waiting.map(|wait| wait.1));
-        open.for_each(|request| stream.timeline.forget(request, true));
+        let open =
+            self.launches.into_iter().chain(self.closing.into_iter().map(|(launch, _)| launch));
+        open.flat_map(Launch::requests).for_each(|request| stream.timeline.forget(request, true));
+        let damaged = self.streams.iter().filter(|(kernels, _)| kernels.is_damaged);
+        damaged.for_each(|_| stream.counters().add(DAMAGED));
     }
+
+    fn launch(
+        &mut self,
+        at: Nanos,
+        kernels: Vec<(usize, i64)>,
+        stream: &mut Stream<'_>,
+    ) -> Result<(), ImportError> {
+        let [possible, likely, certain] = stream.launch(at)?;
+        self.last_number += 1;
+        let (number, possible, likely) = (self.last_number, Some(possible), Some(likely));
+        self.launches.push(Launch { number, call: [at; 2], kernels, possible, likely, certain });
+        Ok(())
+    }
+
+    /// The work of a launch that is let go still counts for the one before it.
+    fn thin_out(&mut self, now: Nanos, stream: &mut Stream<'_>) -> Result<(), ImportError> {
+        if self.launches.len() < MOST_LAUNCHES {
+            return Ok(());
+        }
+        let mut is_second = [false, true].into_iter().cycle();
+        for launch in
+            self.launches.extract_if(..MOST_LAUNCHES / 2, |_| is_second.next() == Some(true))
+        {
+            stream.end_device_work(launch.requests(), work(DeviceTie::Possible, 0), now)?;
+        }
+        Ok(())
+    }
+
+    /// Gives the kernels that begin before a time their launches, in the order of their starts.
+    fn take_kernels(&mut self, before: Nanos) {
+        loop {
+            let starts =
+                self.streams.iter().enumerate().filter_map(|(at, own)| Some((own.0.next?[0], at)));
+            let Some((start, at)) = starts.min().filter(|&(start, _)| start < before) else {
+                return;
+            };
+            let (kernels, last_launch) = &mut self.streams[at];
+            let begun = self.launches.partition_point(|it| it.call[0] <= soon_after(start));
+            let first = self.launches[..begun].partition_point(|it| it.number <= *last_launch);
+            let mut unused = (first..begun).filter(|&it| self.launches[it].kernels.is_empty());
+            let is_prompt =
+                |&it: &usize| start <= soon_after(kernels.free_at().max(self.launches[it].call[1]));
+            // A graph's launch has many kernels, which then have none to themselves.
+            let own = (unused.clone().find(is_prompt).or_else(|| unused.next_back()))
+                .or_else(|| (first..begun).next_back());
+            if let Some(launch) = own.map(|it| &mut self.launches[it]) {
+                launch.kernels.push((at, kernels.busy_ns));
+                *last_launch = launch.number;
+            }
+            kernels.take();
+        }
+    }
+
+    /// By stream, what a wait between two times has to do with it.
+    fn awaited(
+        &mut self,
+        what: WaitFor,
+        [start, end]: [Nanos; 2],
+        next_wait: Option<Nanos>,
+    ) -> Vec<Option<Awaited>> {
+        self.take_kernels(start);
+        let hidden_ns = Vec::from_iter(self.streams.iter().map(|own| own.0.busy_at(start)));
+        self.take_kernels(end);
+        let done = Vec::from_iter(self.streams.iter().map(|(kernels, _)| match what {
+            WaitFor::Device => (kernels.free_at(), kernels.busy_ns),
+            _ => kernels.done_by(soon_after(end)),
+        }));
+        let runs_on = |at: usize| done[at].1 < self.streams[at].0.busy_ns;
+        let mut may_be = vec![false; done.len()];
+        for &(at, before_ns) in self.launches.iter().flat_map(|launch| &launch.kernels) {
+            may_be[at] |= before_ns < done[at].1 && (what == WaitFor::Event || !runs_on(at));
+        }
+        // It is for the stream that it was seen to wait for, or at least for the one that was done first.
+        let candidates = (0..done.len()).filter(|&at| may_be[at]);
+        let seen = candidates.clone().filter(|&at| done[at].0 > start).max_by_key(|&at| done[at].0);
+        let likeliest = seen.or_else(|| candidates.min_by_key(|&at| done[at].0));
+        let may_be_for_none = what == WaitFor::StreamOrNothing
+            || (0..done.len()).any(|at| !may_be[at] && !runs_on(at));
+        let of_stream = |at: usize| {
+            // A program is taken to wait for a stream's results before it gives it more to do.
+            let next_kernel = self.streams[at].0.next.map(|[start, _]| start);
+            let is_last_wait = next_wait.is_none_or(|wait| next_kernel.is_some_and(|it| it < wait));
+            let tie = match likeliest == Some(at) {
+                _ if what == WaitFor::Device => DeviceTie::Begins,
+                true if seen.is_some() || is_last_wait || !may_be_for_none => DeviceTie::Begins,
+                false if !is_last_wait => DeviceTie::Possible,
+                _ => DeviceTie::Likely,
+            };
+            let done_ns = done[at].1;
+            may_be[at].then_some(Awaited { tie, hidden_ns: hidden_ns[at].min(done_ns), done_ns })
+        };
+        (0..done.len()).map(of_stream).collect()
+    }
+
+    fn begin_wait(
+        &mut self,
+        (what, awaited): (WaitFor, &[Option<Awaited>]),
+        now: Nanos,
+        stream: &mut Stream<'_>,
+    ) -> Result<(), ImportError> {
+        // The firmest tie of a launch's kernels, and the most of their work before the wait's start and its end.
+        let tie_of = |launch: &Launch| {
+            let each = launch.kernels.iter().filter_map(|&(at, before_ns)| {
+                let own = awaited[at].filter(|own| before_ns < own.done_ns)?;
+                Some((own.tie, own.hidden_ns - before_ns, own.done_ns - before_ns))
+            });
+            each.reduce(|all, own| (all.0.max(own.0), all.1.max(own.1), all.2.max(own.2)))
+        };
+        let mut begins = Vec::new();
+        for mut launch in std::mem::take(&mut self.launches) {
+            let (request, tie, hidden_ns) = match tie_of(&launch) {
+                Some((DeviceTie::Begins, hidden_ns, done_ns)) => {
+                    begins.push((launch.likely.take(), hidden_ns));
+                    self.closing.push((launch, done_ns));
+                    continue;
+                }
+                Some((tie @ DeviceTie::Likely, hidden_ns, _)) => {
+                    (launch.likely.take(), tie, hidden_ns)
+                }
+                Some((tie, hidden_ns, _)) => (launch.possible.take(), tie, hidden_ns),
+                None if what == WaitFor::Device => {
+                    stream.end_device_work(launch.requests(), work(DeviceTie::Possible, 0), now)?;
+                    continue;
+                }
+                None => (None, DeviceTie::Possible, 0),
+            };
+            if request.is_some() {
+                stream.end_device_work(request, work(tie, hidden_ns), now)?;
+            }
+            self.launches.push(launch);
+        }
+        // These come last, since the wait itself begins with them.
+        for (request, hidden_ns) in begins {
+            stream.end_device_work(request, work(DeviceTie::Begins, hidden_ns), now)?;
+        }
+        let runs_on = |&at: &usize| {
+            awaited[at].is_some_and(|it| {
+                it.tie == DeviceTie::Begins && it.done_ns < self.streams[at].0.busy_ns
+            })
+        };
+        self.running = (0..awaited.len()).filter(runs_on).collect();
+        Ok(())
+    }
+}
+
+fn work(tie: DeviceTie, busy_ns: i64) -> DeviceWork {
+    DeviceWork { busy_ns: busy_ns.max(0) as u64, tie }
 }
