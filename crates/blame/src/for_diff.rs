@@ -30,9 +30,11 @@ impl Run {
         Ok(waits.into_inner())
     }
 
-    /// The time that each scenario takes off the run. Either all have only `--mend` clauses, or none has any.
+    /// The time that each scenario takes off the run.
     pub fn gains_of(&self, each: &[Scenario]) -> Result<Vec<i64>> {
-        if each.iter().all(|scenario| scenario.mend.is_empty()) {
+        let only_mends =
+            |own: &Scenario| *own == Scenario { mend: own.mend.clone(), ..Scenario::default() };
+        if each.iter().all(|own| own.mend.is_empty()) || !each.iter().all(only_mends) {
             return self.gains_ns(each);
         }
         let table = self.entries()?;

@@ -54,38 +54,27 @@ fn describe(run: &TraceSummary, source: &Source) -> DiffSide {
 }
 
 impl Plan {
-    /// The readings that make a difference, each with the two mean steps if its opposite holds.
     pub(crate) fn other_readings(&self) -> impl Iterator<Item = (&Reading, [f64; 2])> {
-        let taken_ns = self.mean_steps_ns();
-        self.lengths.readings.iter().filter_map(move |reading| {
-            let other_ns = SIDES.map(|side| taken_ns[side] + reading.otherwise_ns[side]);
-            let [taken, other] =
-                [taken_ns, other_ns].map(|[old_ns, new_ns]| new_ns / old_ns.max(1.));
-            ((taken - other).abs() >= LISTED_SHARE).then_some((reading, other_ns))
-        })
+        self.lengths.other_readings(self.mean_steps_ns())
     }
 
     fn mean_steps_ns(&self) -> [f64; 2] {
         self.runs.each_ref().map(TraceSummary::mean_step_ns)
     }
 
-    /// None if the readings disagree. What NEW lost or gained in steps that OLD lacks may be a change, or the program's.
+    /// None if the readings disagree.
     fn is_over(&self, most_percent: f64) -> Option<bool> {
-        let rest = self.lengths.rest.as_ref().filter(|rest| rest.side == NEW && rest.stands_out);
-        let lost_ns = rest.map_or(0., |rest| rest.extra_ns / self.runs[NEW].step_count());
-        let readings =
-            [self.mean_steps_ns()].into_iter().chain(self.other_readings().map(|other| other.1));
-        let each = readings.cartesian_product([0., lost_ns]).map(|([old_ns, new_ns], lost_ns)| {
-            100. * (new_ns + lost_ns - old_ns) > most_percent * old_ns
-        });
-        each.into_iter().all_equal_value().ok()
+        let is_over = |[old_ns, new_ns]: [f64; 2]| 100. * (new_ns - old_ns) > most_percent * old_ns;
+        self.lengths.possible_steps_ns(&self.runs).into_iter().map(is_over).all_equal_value().ok()
     }
 
     /// Two recordings do not show the scatter between runs, so only a change that has a cause closes the gate.
+    /// A summary without waiting cannot show every cause, and so cannot keep it open.
     fn verdict(&self, most_percent: f64, findings: &[DiffFinding]) -> Option<GateVerdict> {
         let has_cause = findings.iter().any(|finding| finding.step_ns > Nanos::ZERO);
         Some(match self.is_over(most_percent)? {
             true if has_cause => GateVerdict::Slower,
+            true if self.runs.iter().any(|run| run.waiting.is_none()) => return None,
             true => GateVerdict::Inconclusive,
             false => GateVerdict::Ok,
         })
@@ -140,7 +129,12 @@ impl Plan {
         };
         diff.answer = words::answer(self, &diff);
         diff.notes = words::notes(self, &diff, sources);
-        if diff.verdict == Some(GateVerdict::Inconclusive) {
+        if verdict.is_none()
+            && max_slowdown_percent.is_some_and(|most| self.is_over(most).is_some())
+        {
+            diff.answer += " The change is over the limit. It may be chance, or calls that make ranks wait, \
+                            which a summary of release 0.6.0 or earlier cannot show. Compare with a later recording.";
+        } else if diff.verdict == Some(GateVerdict::Inconclusive) {
             diff.answer += " The change is over the limit, but the gate stays open, since no finding \
                             bears that out. A baseline of several recordings can tell.";
         }

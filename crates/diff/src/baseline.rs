@@ -12,19 +12,31 @@ const TAIL: f64 = 0.025;
 const FALSE_ALARMS: f64 = 0.008;
 
 /// One earlier recording's mean step and NEW's, over the steps that the two have in common.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Sample {
     pub trace: String,
     pub mean_steps_ns: [f64; 2],
+    /// The same under each reading of runs that differ in length.
+    pub possible_steps_ns: Vec<[f64; 2]>,
     /// The standard error of their ratio, from the scatter of steps within the two.
     pub error: f64,
 }
 
 impl Sample {
-    /// Runs differ by factors, so all statistics are of logarithms.
     fn slowdown(&self) -> f64 {
-        libm::log(self.mean_steps_ns[NEW].max(1.) / self.mean_steps_ns[OLD].max(1.))
+        logarithm(self.mean_steps_ns)
     }
+
+    /// The least and the most under any reading.
+    fn possible_slowdowns(&self) -> [f64; 2] {
+        let each = self.possible_steps_ns.iter().copied().map(logarithm);
+        each.fold([self.slowdown(); 2], |[least, most], own| [least.min(own), most.max(own)])
+    }
+}
+
+/// Runs differ by factors, so all statistics are of logarithms.
+fn logarithm(steps_ns: [f64; 2]) -> f64 {
+    libm::log(steps_ns[NEW].max(1.) / steps_ns[OLD].max(1.))
 }
 
 fn percent(logarithm: f64) -> f64 {
@@ -69,16 +81,28 @@ impl Slowdown {
         self.margin(TAIL).map(|margin| [self.mean - margin, self.mean + margin].map(percent))
     }
 
-    /// None with only one recording.
+    /// Whether there are enough recordings for a verdict.
+    pub fn shows_scatter(&self) -> bool {
+        self.samples.len() > 1
+    }
+
+    /// The mean slowdown under the readings that make it least and most.
+    fn possible_means(&self) -> [f64; 2] {
+        let sum =
+            |end: usize| self.samples.iter().map(|it| it.possible_slowdowns()[end]).sum::<f64>();
+        [0, 1].map(|end| sum(end) / self.samples.len() as f64)
+    }
+
+    /// None with only one recording, or if the gate closes under only some readings.
     pub fn verdict(&self, most_percent: f64) -> Option<GateVerdict> {
-        let [low, high] = self.interval_percent()?;
-        Some(if low > most_percent && self.mean > self.margin(FALSE_ALARMS)? {
-            GateVerdict::Slower
-        } else if high <= most_percent {
-            GateVerdict::Ok
-        } else {
-            GateVerdict::Inconclusive
-        })
+        let (margin, chance) = (self.margin(TAIL)?, self.margin(FALSE_ALARMS)?);
+        let [least, most] = self.possible_means();
+        match [least, most].map(|mean| percent(mean - margin) > most_percent && mean > chance) {
+            [true, _] => Some(GateVerdict::Slower),
+            [false, true] => None,
+            _ if percent(most + margin) <= most_percent => Some(GateVerdict::Ok),
+            _ => Some(GateVerdict::Inconclusive),
+        }
     }
 
     pub fn told(&self, label: &str) -> Baseline {
@@ -102,14 +126,19 @@ impl Slowdown {
                 "Only one recording has {label}, so the scatter between runs is unknown."
             );
         };
-        let verdict = most_percent.zip(most_percent.and_then(|most| self.verdict(most)));
-        let verdict = verdict.map_or_else(String::new, |(most, verdict)| match verdict {
-            GateVerdict::Slower => format!(" That is slower, by more than the limit of {most}%."),
-            GateVerdict::Ok => format!(" That is within the limit of {most}%."),
-            GateVerdict::Inconclusive => {
-                format!(
-                    " That is inconclusive: the scatter leaves open whether it is over {most}%."
-                )
+        let verdict = most_percent.map_or_else(String::new, |most| match self.verdict(most) {
+            Some(GateVerdict::Slower) => format!(" That is slower, by more than the limit of {most}%."),
+            Some(GateVerdict::Ok) => format!(" That is within the limit of {most}%."),
+            Some(GateVerdict::Inconclusive) if low > most => format!(
+                " That is over {most}%, but inconclusive: with this scatter, about 1 in 100 like runs or more \
+                 would be as slow. More recordings can tell."
+            ),
+            Some(GateVerdict::Inconclusive) if high > most => {
+                format!(" That is inconclusive: the scatter leaves open whether it is over {most}%.")
+            }
+            _ => {
+                let [least, most] = self.possible_means().map(percent);
+                format!(" By how the runs' other steps are read, it changed by {least:+.1}% to {most:+.1}%.")
             }
         });
         format!(
@@ -134,8 +163,7 @@ mod tests {
             || 1e7 * (scatter * ((0..12).map(|_| random.f64()).sum::<f64>() - 6.)).exp();
         let failed = (0..20_000).filter(|_| {
             let new_ns = step_ns() * (1. + slowdown);
-            let sample =
-                |_| Sample { trace: "".into(), mean_steps_ns: [step_ns(), new_ns], error: 0. };
+            let sample = |_| Sample { mean_steps_ns: [step_ns(), new_ns], ..Sample::default() };
             let verdict = Slowdown::new((0..count).map(sample).collect()).verdict(most_percent);
             verdict == Some(GateVerdict::Slower)
         });
@@ -159,12 +187,21 @@ mod tests {
     #[test]
     fn runs_that_agree_by_luck_prove_no_more_than_their_steps() {
         let verdict = |error| {
-            let sample = Sample { trace: "".into(), mean_steps_ns: [100., 105.], error };
+            let sample = Sample { mean_steps_ns: [100., 105.], error, ..Sample::default() };
             Slowdown::new(vec![sample; 4]).verdict(3.)
         };
         assert_eq!(
             [0., 0.02].map(verdict),
             [Some(GateVerdict::Slower), Some(GateVerdict::Inconclusive)]
         );
+    }
+
+    #[test]
+    fn an_interval_that_is_over_the_limit_is_not_called_open() {
+        let sample = |old_ns| Sample { mean_steps_ns: [old_ns, 172.], ..Sample::default() };
+        let slowdown = Slowdown::new([100., 99., 100., 124., 119.].map(sample).into());
+        assert!(slowdown.interval_percent().unwrap()[0] > 3.);
+        assert_eq!(slowdown.verdict(3.), Some(GateVerdict::Inconclusive));
+        assert!(slowdown.words("", "", Some(3.)).contains("That is over 3%"));
     }
 }

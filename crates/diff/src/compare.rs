@@ -18,8 +18,8 @@ use crate::thresholds::{LISTED_PART_SHARE, NAMED_PARTS, RANK_ERRORS};
 use crate::uncovered::Uncovered;
 use crate::waiting::AddedWaits;
 use crate::{
-    NEW, OLD, Plan, SIDES, Sample, UnlikeSteps, calls, common_steps, like_steps, overlap, own_work,
-    renames, words,
+    NEW, OLD, Plan, SIDES, Sample, UnlikeSteps, calls, common_steps, divided, like_steps, overlap,
+    own_work, renames, words,
 };
 
 /// What differs between two runs.
@@ -37,6 +37,7 @@ type Ranks = [Option<u32>; 2];
 impl Comparison {
     pub fn new(mut runs: [TraceSummary; 2]) -> Result<Self, UnlikeSteps> {
         renames::align(&mut runs);
+        divided::join(&mut runs);
         like_steps::choose(&mut runs)?;
         runs.iter_mut().for_each(own_work::take_lone_visits);
         let lengths = common_steps::align(&mut runs);
@@ -64,7 +65,18 @@ impl Comparison {
             .each_ref()
             .map(|run| relative_error(&Vec::from_iter(run.steps_ns.iter().map(|&ns| ns as f64))));
         let mean_steps_ns = self.runs.each_ref().map(TraceSummary::mean_step_ns);
-        Sample { trace, mean_steps_ns, error: libm::hypot(old, new) }
+        let possible_steps_ns = self.lengths.possible_steps_ns(&self.runs);
+        Sample { trace, mean_steps_ns, possible_steps_ns, error: libm::hypot(old, new) }
+    }
+
+    /// By how much the calls in a step differ, as a logarithm. Of a job's several choices of steps, the like one has least.
+    pub fn unlikeness(&self) -> f64 {
+        let [old, new] = self.runs.each_ref().map(|run| {
+            let calls =
+                run.series.iter().filter(|it| it.kind == Kind::Calls).flat_map(|it| &it.ranks);
+            (1. + calls.map(RankTime::weighed_pieces).sum::<f64>()) / run.rank_steps()
+        });
+        libm::log(new / old).abs()
     }
 
     fn affected(&self, side: usize) -> Option<Affected<'_>> {

@@ -85,7 +85,7 @@ impl Cut {
         let slow = |flag, factor: f64, kind: Option<&str>| {
             let settings = [
                 ("by", Some(format!("{:.4}%", 100. * (factor - 1.)))),
-                ("only", Some(other.own_path(&self.series.0))),
+                ("only", Some(regions(&other.own_paths_of(&self.series.0)))),
                 ("rank", (!has_all).then(|| listed(&self.ranks))),
                 ("kind", kind.map(str::to_owned)),
             ];
@@ -112,6 +112,10 @@ fn listed(ranks: &[u32]) -> String {
     ranks.chunk_by(|rank, next| rank + 1 == *next).map(text).join(",")
 }
 
+fn regions(paths: &[String]) -> String {
+    if let [only] = paths { only.clone() } else { Clause::list(paths) }
+}
+
 fn clause<'a>(settings: impl IntoIterator<Item = (&'a str, Option<String>)>) -> Clause {
     Clause(settings.into_iter().filter_map(|(key, value)| Some((key.to_owned(), value?))).collect())
 }
@@ -134,7 +138,10 @@ pub fn share_in_steps(run: &TraceSummary, cuts: &[Cut], replayed: &TraceSummary)
         let times = cut.ranks.iter().filter_map(|&rank| series?.of(rank));
         let [weighed_ns, aside_ns] = match cut.taken {
             Taken::Delays => times.fold([0; 2], |[weighed_ns, aside_ns], time| {
-                [weighed_ns + time.delay_ns, aside_ns + time.aside.delay_ns]
+                [
+                    weighed_ns + time.delay_ns,
+                    aside_ns + time.aside.delay_ns - time.aside.left_out_ns,
+                ]
             }),
             _ => times.map(|time| [time.steady_ns, time.aside.steady_ns]).max().unwrap_or_default(),
         };
@@ -155,18 +162,32 @@ pub fn mends(run: &TraceSummary, cuts: &[Cut]) -> Scenario {
             if !ranks.is_empty() {
                 let has_all = ranks.len() == cut.ranks.len() && cut.has_all(run);
                 let whose = (cut.taken, has_steps, (!has_all).then(|| listed(&ranks)));
-                alike.entry((whose, cut.series.1)).or_default().push(run.own_path(&cut.series.0));
+                alike
+                    .entry((whose, cut.series.1))
+                    .or_default()
+                    .extend(run.own_paths_of(&cut.series.0));
             }
         }
     }
-    let mend = alike.into_iter().map(|(((taken, has_steps, ranks), kind), regions)| {
+    let mend = alike.into_iter().map(|(((taken, has_steps, ranks), kind), paths)| {
         let how = match taken {
             Taken::Delays => ("of", Some("delays".to_owned())),
             Taken::Millionths(parts) => ("by", Some(format!("{}%", f64::from(parts) / 1e4))),
         };
-        let only = if let [only] = &regions[..] { only.clone() } else { Clause::list(&regions) };
+        let only = regions(&paths);
         let (time, stage) = (kind.name().to_owned(), has_steps.then(|| "steps".to_owned()));
         clause([how, ("time", Some(time)), ("only", Some(only)), ("rank", ranks), ("in", stage)])
+    });
+    Scenario { mend: mend.collect(), ..Scenario::default() }
+}
+
+/// Takes the delays out of the steps that are not compared. A share of a region would have its share of those too.
+pub fn without_left_out(run: &TraceSummary) -> Scenario {
+    let groups = (0..).zip(&run.left_out).filter(|(_, steps)| !steps.is_empty());
+    let mend = groups.map(|(group, steps)| {
+        let ranks = (0..).zip(&run.groups.of_ranks).filter(|own| *own.1 == group).map(|own| own.0);
+        let ranks = (run.left_out.len() > 1).then(|| listed(&ranks.collect_vec()));
+        clause([("of", Some("delays".to_owned())), ("step", Some(listed(steps))), ("rank", ranks)])
     });
     Scenario { mend: mend.collect(), ..Scenario::default() }
 }

@@ -19,6 +19,7 @@ mod change;
 mod common_steps;
 mod compare;
 mod cut;
+mod divided;
 mod factors;
 mod farm;
 mod fingerprint;

@@ -52,7 +52,12 @@ pub fn take_lone_visits(run: &mut TraceSummary) {
 
 fn fold(time: &mut RankTime) {
     let RankTime { rank, pieces, steady_ns, steady_error_ns, delay_ns, outside, aside, .. } = *time;
-    let aside = Aside { steady_ns: aside.steady_ns + aside.delay_ns, delay_ns: 0, ..aside };
+    let aside = Aside {
+        steady_ns: aside.steady_ns + aside.delay_ns - aside.left_out_ns,
+        delay_ns: 0,
+        left_out_ns: 0,
+        ..aside
+    };
     let steady_ns = steady_ns + delay_ns;
     *time = RankTime {
         rank,

@@ -172,12 +172,16 @@ impl Pricing {
             &runs[other],
             own_cuts.filter(|_| !has_events[side] && !sets.is_empty()),
         );
+        let run = if has_events[side] { side } else { other };
+        let base = match sets.is_empty() {
+            true => base,
+            false => base.and(&cut::without_left_out(&runs[run])),
+        };
         sets.extend((base != Scenario::default()).then(Vec::new));
         sets.sort();
         sets.dedup();
         let together =
             |set: &Vec<usize>| set.iter().fold(base.clone(), |all, &at| all.and(&clauses[at]));
-        let run = if has_events[side] { side } else { other };
         let replays = Replays { run, scenarios: sets.iter().map(together).collect() };
         Self { replays, sets, orders, ends, beside_delays, measured_ns }
     }

@@ -11,9 +11,9 @@ use crate::summary::{Kind, Series, TraceSummary, Waiting};
 use crate::{NEW, OLD, SIDES};
 
 /// A region with a new name or place of its own must take as long as before, to within this factor.
-const LIKE_RATIO: f64 = 1.25;
+pub const LIKE_RATIO: f64 = 1.25;
 /// How many pairs the note names.
-const NAMED: usize = 3;
+pub const NAMED: usize = 3;
 
 /// What the median rank does in a region in the median step that has it.
 struct Profile {
@@ -138,12 +138,12 @@ pub fn align(runs: &mut [TraceSummary; 2]) {
     let more = (pairs.len() > NAMED).then(|| format!("and {} more", pairs.len() - NAMED));
     old.notes
         .push(format!("Compared as regions that were renamed: {}.", named.chain(more).join(", ")));
-    old.own_paths = pairs.into_iter().map(|(old, new)| (new, old)).collect();
+    old.own_paths = pairs.into_iter().map(|(old, new)| (new, vec![old])).collect();
 }
 
 /// The same for the regions of its network.
 pub fn align_network(old: &TraceSummary, network: &mut Network) {
-    let paths = BTreeMap::from_iter(old.own_paths.iter().map(|(new, old)| (old, new)));
+    let paths = BTreeMap::from_iter(old.own_paths.iter().map(|(new, old)| (&old[0], new)));
     let renamed = |path: &String| paths.get(path).map_or(path, |new| new).clone();
     let routes = network.routes.iter_mut().map(|route| &mut route.region_path);
     let flights = network.flights.iter_mut().map(|flights| &mut flights.region_path);

@@ -36,12 +36,15 @@ pub struct TraceSummary {
     /// What its steps took beyond their [weighed](crate::common_steps) sum.
     #[serde(skip)]
     pub(crate) aside_ns: f64,
+    /// For each group, the numbers of the steps that weigh nothing. Empty unless they took longer than their like.
+    #[serde(skip)]
+    pub(crate) left_out: Vec<Vec<u32>>,
     /// Sentences on what was done to it for a comparison.
     #[serde(skip)]
     pub(crate) notes: Vec<String>,
     /// Its own paths of the regions that were given the other run's.
     #[serde(skip)]
-    pub(crate) own_paths: BTreeMap<String, String>,
+    pub(crate) own_paths: BTreeMap<String, Vec<String>>,
 }
 
 /// The step groups, with the main one first. A summary of release 0.5 has none.
@@ -189,6 +192,8 @@ pub(crate) struct Aside {
     pub pieces: f64,
     pub steady_ns: i64,
     pub delay_ns: i64,
+    /// The part of that in the steps that are [left out](TraceSummary::left_out), which no replay has.
+    pub left_out_ns: i64,
 }
 
 impl RankTime {
@@ -323,9 +328,9 @@ impl TraceSummary {
         Some(&self.series[found.ok()?])
     }
 
-    /// What a scenario of this run calls a region.
-    pub(crate) fn own_path(&self, path: &str) -> String {
-        self.own_paths.get(path).map_or(path, String::as_str).to_owned()
+    /// What a scenario of this run calls a region, or those that are compared as one, with the largest first.
+    pub(crate) fn own_paths_of(&self, path: &str) -> Vec<String> {
+        self.own_paths.get(path).cloned().unwrap_or_else(|| vec![path.to_owned()])
     }
 
     pub(crate) fn node_of(&self, rank: u32) -> u32 {

@@ -121,3 +121,56 @@ fn a_step_length_or_topology_that_is_given_later_keeps_the_steps() {
         }
     }
 }
+
+#[test]
+fn both_forms_of_the_gate_refuse_a_run_whose_further_steps_are_slower() {
+    let site = Site::embedded();
+    for seed in 0..4 {
+        site.text(&format!("{JOB} --name main{seed} --seed {seed} --label branch=main"));
+    }
+    site.text("generate ocean --ranks 16 --steps 60 --name long --seed 9");
+    assert_eq!(gate(&site, "long").1["verdict"], "ok");
+    let run = site.json("run long --slow-compute by=100%,step=30..");
+    site.text(&format!("export {} --output today.csv", run["run"].as_str().unwrap()));
+    site.text("import today.csv --name today");
+    for old in ["main0", "--baseline branch=main"] {
+        let refusal = site.error(&format!("diff {old} today --max-slowdown 3%"));
+        assert!(refusal.contains("only one reading is over the limit"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_gate_answers_while_those_of_its_baseline_are_deleted() {
+    let site = Site::cluster(2);
+    let job = |name: &str, steps, flags: &str| {
+        site.text(&format!("generate ocean --ranks 16 --steps {steps} --name {name} {flags}"))
+    };
+    (0..16)
+        .for_each(|at| _ = job(&format!("n{at}"), 8, &format!("--seed {at} --label branch=main")));
+    job("today", 8, "--seed 99");
+    std::thread::scope(|scope| {
+        let deleter =
+            scope.spawn(|| (2..16).rev().for_each(|at| _ = site.text(&format!("delete n{at}"))));
+        while !deleter.is_finished() {
+            let (code, reply) = gate(&site, "today");
+            assert_eq!(code, Some(0), "{reply}");
+        }
+    });
+}
+
+#[test]
+fn a_baseline_takes_each_job_in_the_steps_that_are_like_the_new_ones() {
+    let site = Site::embedded();
+    for seed in 0..3 {
+        site.text(&format!("{JOB} --name main{seed} --seed {seed} --label branch=main"));
+        site.text(&format!("restep main{seed} --name long{seed} --step-count 10"));
+    }
+    site.text(&format!("{JOB} --name today --seed 9"));
+    site.text("restep today --name joined --step-count 10");
+    for (new, like) in [("today", "main"), ("joined", "long")] {
+        let (code, reply) = gate(&site, new);
+        let taken = reply["baseline"]["recordings"].as_array().unwrap();
+        assert!(taken.iter().all(|it| it["trace"].as_str().unwrap().starts_with(like)), "{reply}");
+        assert_eq!((code, taken.len()), (Some(0), 3));
+    }
+}

@@ -19,6 +19,7 @@ use self::excess::Excesses;
 use self::periodic::Outputs;
 pub(crate) use self::rest::Rest;
 use crate::summary::TraceSummary;
+use crate::thresholds::LISTED_SHARE;
 use crate::{NEW, OLD};
 
 /// Places in pairs that go by length.
@@ -44,6 +45,29 @@ pub(crate) struct Lengths {
 }
 
 impl Lengths {
+    /// The readings that make a difference, each with the two mean steps if its opposite holds.
+    pub fn other_readings(&self, taken_ns: [f64; 2]) -> impl Iterator<Item = (&Reading, [f64; 2])> {
+        self.readings.iter().filter_map(move |reading| {
+            let other_ns = [OLD, NEW].map(|side| taken_ns[side] + reading.otherwise_ns[side]);
+            let [taken, other] =
+                [taken_ns, other_ns].map(|[old_ns, new_ns]| new_ns / old_ns.max(1.));
+            ((taken - other).abs() >= LISTED_SHARE).then_some((reading, other_ns))
+        })
+    }
+
+    /// The two mean steps under every reading, which a gate must heed. What NEW lost or gained in steps that OLD
+    /// lacks may be a change, or the program's.
+    pub fn possible_steps_ns(&self, runs: &[TraceSummary; 2]) -> Vec<[f64; 2]> {
+        let taken_ns = runs.each_ref().map(TraceSummary::mean_step_ns);
+        let rest = self.rest.as_ref().filter(|rest| rest.side == NEW && rest.stands_out);
+        let lost_ns = rest.map_or(0., |rest| rest.extra_ns / runs[NEW].step_count());
+        let readings =
+            [taken_ns].into_iter().chain(self.other_readings(taken_ns).map(|other| other.1));
+        readings
+            .flat_map(|[old_ns, new_ns]| [[old_ns, new_ns], [old_ns, new_ns + lost_ns]])
+            .collect()
+    }
+
     /// Takes the weights of steps that are paired by their places, and gives those with the outputs evened out.
     fn even_out(
         &mut self,

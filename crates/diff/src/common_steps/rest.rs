@@ -39,7 +39,7 @@ impl Rest {
         let place = place.map(|series| {
             let least_ns = most_ns(series) / 2.;
             let ranks = series.ranks.iter().filter(|time| own_ns(time) > least_ns);
-            (run.own_path(&series.region), ranks.map(|time| time.rank).collect())
+            (run.own_paths_of(&series.region).swap_remove(0), ranks.map(|time| time.rank).collect())
         });
         let numbers = run.step_numbers.get(run.group as usize);
         let first_step = numbers.and_then(|numbers| numbers.get(common)).copied().map(Step);

@@ -11,6 +11,7 @@ use itertools::Itertools;
 use super::{LONGER, SHORTER};
 use crate::stats::median;
 use crate::summary::{Aside, Departure, RankTime, Role, Series, StepTime, TraceSummary, Visits};
+use crate::thresholds::LISTED_SHARE;
 
 /// The weights of a group's steps, as running sums. Their mean is 1.
 struct Weights(Vec<f64>);
@@ -28,6 +29,10 @@ impl Weights {
         (0..count).for_each(|at| sums.push(sums[at] + of_step(at)));
         let mean = sums[count] / count as f64;
         Self((0..=count).map(|at| if mean > 0. { sums[at] / mean } else { at as f64 }).collect())
+    }
+
+    fn is_left_out(&self, step: usize) -> bool {
+        self.0[step + 1] == self.0[step]
     }
 
     fn mean(&self, steps: Range<usize>) -> f64 {
@@ -151,6 +156,7 @@ fn weigh_rank<'a>(
         pieces: recorded.pieces as f64 - pieces,
         steady_ns: recorded.steady_ns - time.steady_ns,
         delay_ns: recorded.delay_ns - time.delay_ns,
+        left_out_ns: 0,
     };
 }
 
@@ -159,9 +165,20 @@ struct Scales<'a> {
     run: &'a TraceSummary,
     /// By the number of a group's steps.
     weights: BTreeMap<usize, Weights>,
+    /// Whether the steps that weigh nothing may have delays that would bear on a price.
+    leaves_out: bool,
 }
 
 impl Scales<'_> {
+    fn left_out(&self) -> Vec<Vec<u32>> {
+        let of_group = |numbers: &Vec<u32>| {
+            let places =
+                (0..numbers.len()).filter(|&at| self.weights[&numbers.len()].is_left_out(at));
+            places.map(|at| numbers[at]).collect()
+        };
+        self.run.step_numbers.iter().filter(|_| self.leaves_out).map(of_group).collect()
+    }
+
     fn profile(&self, series: &mut Series) -> Profile {
         let numbers = self.run.step_numbers_of_series(series);
         Profile::take(series, numbers, &self.weights[&numbers.len()])
@@ -184,7 +201,15 @@ impl Scales<'_> {
                 self.weights[&numbers.len()].mean(departure.places(numbers))
             };
             let departures = departures.iter().map(|departure| (departure, weight(departure)));
+            let left_out_ns = |(departure, _): (&Departure, f64)| {
+                let is_left_out = |&at: &usize| self.weights[&numbers.len()].is_left_out(at);
+                departure.step_ns().max(0.)
+                    * departure.places(numbers).filter(is_left_out).count() as f64
+            };
+            let left_out_ns =
+                departures.clone().filter(|_| self.leaves_out).map(left_out_ns).sum::<f64>();
             weigh_rank(time, factors, own.get(&time.rank).copied().unwrap_or_default(), departures);
+            time.aside.left_out_ns = left_out_ns as i64;
         }
     }
 }
@@ -223,8 +248,10 @@ pub fn both(runs: &mut [&mut TraceSummary; 2], weights: [Vec<f64>; 2], shifted: 
     let scales = [SHORTER, LONGER].map(|at| {
         let run = &*runs[at];
         let counts = run.step_numbers.iter().map(Vec::len).chain([0]);
+        let weighed_ns = mean_step_ns(run, &weights[at]) * run.step_count();
+        let leaves_out = run.steps_ns.iter().sum::<i64>() as f64 > (1. + LISTED_SHARE) * weighed_ns;
         let weights = counts.map(|count| (count, Weights::new(run, &weights[at], count))).collect();
-        Scales { run, weights }
+        Scales { run, weights, leaves_out }
     });
     let [shorter, longer] = series.each_mut().map(|all| all.iter_mut());
     for pair in shorter.merge_join_by(longer, |a, b| (&a.region, a.kind).cmp(&(&b.region, b.kind)))
@@ -243,9 +270,10 @@ pub fn both(runs: &mut [&mut TraceSummary; 2], weights: [Vec<f64>; 2], shifted: 
             series.into_iter().for_each(|series| scales[at].weigh(series, &profiles[at], &own[at]));
         }
     }
-    for ((run, series), weights) in runs.iter_mut().zip(series).zip(weights) {
+    let left_out = scales.each_ref().map(Scales::left_out);
+    for (run, series, weights, left_out) in itertools::izip!(runs, series, weights, left_out) {
         let weighed_ns = mean_step_ns(run, &weights) * run.step_count();
         run.aside_ns = run.steps_ns.iter().sum::<i64>() as f64 - weighed_ns;
-        run.series = series;
+        (run.series, run.left_out) = (series, left_out);
     }
 }

@@ -304,3 +304,26 @@ fn a_rank_that_turns_slow_in_the_common_steps_is_priced_over_all_steps() {
         assert!(score.holds());
     }
 }
+
+#[test]
+fn a_stall_in_the_steps_that_are_left_out_is_in_no_price() {
+    use crate::jobs::{Op, all, job};
+    let short = job(40, 1, |_| vec![Op::Compute("physics", all(10.))]);
+    for (pace, stalled) in [(1.05, 80..81), (0.9, 80..81), (1.05, 60..70)] {
+        let long = job(100, 2, |step| {
+            let mut ms = all(10. * pace);
+            ms[5] += if stalled.contains(&step) { 5000. } else { 0. };
+            vec![Op::Compute("physics", ms)]
+        });
+        for (runs, has_events) in [
+            ([&short, &long], [true, true]),
+            ([&long, &short], [true, true]),
+            ([&short, &long], [false, true]),
+        ] {
+            let diff = crate::diff(runs, has_events);
+            let price_ns = diff.findings.iter().map(|it| it.step_ns.0).sum::<i64>();
+            let change_ns = diff.mean_step_change_ns.0;
+            assert!(10 * (price_ns - change_ns).abs() < change_ns.abs(), "{diff:#?}");
+        }
+    }
+}

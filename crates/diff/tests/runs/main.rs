@@ -1,5 +1,6 @@
 //! `diff` on the judge's programs, with no server.
 
+mod divided;
 mod ensembles;
 mod expired;
 mod farms;

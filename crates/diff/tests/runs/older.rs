@@ -39,3 +39,19 @@ fn a_summary_of_0_6_0_compares_with_runs_of_any_length() {
         }
     }
 }
+
+#[test]
+fn a_summary_that_cannot_show_waiting_keeps_no_gate_open() {
+    let staggered = job(50, 1, |step| {
+        let more = [(step == 1, 600.), (step % 20 == 0, 400.), (step == 50, 2_000.)];
+        let mut ms = all(25.);
+        ms[0] += more.iter().filter(|(is_due, _)| *is_due).map(|(_, ms)| ms).sum::<f64>();
+        let (mut first, mut second) = (ms, all(25.));
+        (first[1], second[1], first[2], second[2]) = (45., 5., 5., 45.);
+        let barrier = Op::Collective("barrier", "sync", 0.001);
+        vec![Op::Compute("work", first), barrier, Op::Compute("work", second)]
+    });
+    let expired = Recorded { summary: STORED[0].1.into(), ..run(4, 50.) };
+    let gated = crate::gated([&expired, &staggered], [false, true], Some(3.));
+    assert!(gated.change_percent > Some(10.) && gated.over_limit != Some(false), "{gated:#?}");
+}

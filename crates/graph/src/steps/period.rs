@@ -221,10 +221,29 @@ pub(super) fn pattern(
     late.sort_unstable_by_key(|&(event, _)| event);
     for period in &mut periods {
         period.loop_end = loop_end(period.cut, (seen, &late), new_calls);
+        let start_event = start_up_end(period.cut, &calls, new_calls);
+        for cut in
+            [&mut period.cut].into_iter().chain(&mut period.whole).chain(&mut period.at_collective)
+        {
+            cut.start_event = cut.start_event.max(start_event.min(cut.first_event));
+        }
     }
     let regions: BTreeSet<_> = calls.iter().copied().filter(is_main).map(|it| it.region).collect();
     let program = regions.into_iter().fold(0, |hash, region| mix(hash, region.0));
     RankPattern { periods, program, twice: twice(&calls, end), component: 0 }
+}
+
+/// The event after the last call that comes before all of the loop's own. However few such calls are, and so
+/// however well they would fit into the first step, they are start-up.
+fn start_up_end(cut: Cut, calls: &[&Recurrences], new_calls: &BTreeSet<u64>) -> u64 {
+    let is_around = |call: &Recurrences| call.count == 2 && call.last.event > cut.last_event;
+    let in_loop = calls.iter().filter(|call| call.last.event > cut.first_event && !is_around(call));
+    let first = in_loop.map(|call| call.first.event).min().unwrap_or(0);
+    let last_ones = calls.iter().map(|call| call.last.event).filter(|&event| event < first);
+    last_ones
+        .chain(new_calls.range(..first).next_back().copied())
+        .max()
+        .map_or(0, |event| event + 1)
 }
 
 /// The last event up to which a rank goes on after its last step as it did after earlier ones.

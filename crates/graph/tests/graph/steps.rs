@@ -127,6 +127,23 @@ fn steps_end_at_their_collective_and_leave_out_start_up() {
 }
 
 #[test]
+fn a_start_up_of_few_calls_is_in_no_step() {
+    for (sums, ends_with_one) in [(0, false), (1, false), (1, true), (2, false)] {
+        let mut job = Job::new(4);
+        job.work("read_input", 1000 * MS);
+        (0..sums).for_each(|_| _ = job.sum("meet"));
+        for step in 1..=50 {
+            (0..4).for_each(|_| _ = job.step(step).work("stencil", MS).halo("halo"));
+            job.sum("norm");
+        }
+        if ends_with_one {
+            job.step(Step::NONE.0).sum("meet");
+        }
+        job.assert_marks_are(StepChoice::Pattern);
+    }
+}
+
+#[test]
 fn a_trace_that_does_not_repeat_is_one_step() {
     let mut trace = TraceBuilder::new(2);
     trace.rank(0).compute(900).send(1, 1000);

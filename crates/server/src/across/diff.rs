@@ -6,10 +6,12 @@ use axum::Json;
 use axum::extract::{Query, State};
 use ripplecast_api::queries::{Diff, DiffQuery, GateVerdict, Network};
 use ripplecast_api::{ApiError, Label, RunId};
+use ripplecast_control::{Catalogue, Trace};
 use ripplecast_diff::{Comparison, Replays, SlowerParts, Source, TraceSummary};
 use ripplecast_trace::{StepChoice, Topology};
 use tokio::try_join;
 
+use super::baseline;
 use super::questions::{Price, ReadNetwork, Summarise, ask};
 use super::summary::BYTES_PER_STORED_BYTE;
 use crate::auth::{Auth, Caller};
@@ -32,11 +34,7 @@ pub(super) struct Side {
 }
 
 /// The trace's name, given that or the id of its recording.
-pub(super) async fn trace_name(
-    server: &Server,
-    by: &Caller,
-    name: &str,
-) -> Result<String, ApiError> {
+async fn trace_name(server: &Server, by: &Caller, name: &str) -> Result<String, ApiError> {
     let Ok(run) = name.parse() else { return Ok(name.to_owned()) };
     let catalogue = server.control.read().await?;
     let id = catalogue.run_id(run)?;
@@ -48,33 +46,47 @@ pub(super) async fn trace_name(
         .cure("give the names of two traces, or use `ripplecast compare` for two runs of one"))
 }
 
+/// A trace as it was when its name was looked up. The name may stand for another one by now.
+#[derive(Clone)]
+pub(super) struct Chosen {
+    catalogue: Arc<Catalogue>,
+    pub trace: Arc<Trace>,
+}
+
+impl Chosen {
+    pub async fn find(server: &Server, by: &Caller, name: &str) -> Result<Self, ApiError> {
+        let name = trace_name(server, by, name).await?;
+        let catalogue = upgrade::catalogue_for(server, by, &name).await?;
+        Ok(Self { trace: catalogue.find_trace(by, &name)?.clone(), catalogue })
+    }
+}
+
 /// A generous estimate of the memory that a side takes. It reads no summary.
 pub(super) async fn side_bytes(
     server: &Arc<Server>,
     by: &Caller,
-    name: &str,
+    Chosen { catalogue, trace }: &Chosen,
 ) -> Result<u64, ApiError> {
-    let name = trace_name(server, by, name).await?;
-    let catalogue = upgrade::catalogue_for(server, by, &name).await?;
-    let trace = catalogue.find_trace(by, &name)?;
     let size = build::summary(trace).unwrap_or_default();
     let lines = u64::from(size.steps) + u64::from(trace.header.ranks);
     if let Some(kept) = trace.summary.as_ref().filter(|_| !trace.has_events()) {
         return Ok(lines * BYTES_PER_CELL + kept.blob.bytes * BYTES_PER_STORED_BYTE);
     }
-    let opened = Opened::new(server, find_run(&catalogue, by, &name)?).await?;
+    let opened = Opened::new(server, find_run(catalogue, by, &trace.name)?).await?;
     Ok((lines * opened.summary.plan.regions.len() as u64).min(2 * size.events) * BYTES_PER_CELL)
 }
 
-pub(super) async fn side(server: &Arc<Server>, by: &Caller, name: &str) -> Result<Side, ApiError> {
-    let name = trace_name(server, by, name).await?;
-    let catalogue = upgrade::catalogue_for(server, by, &name).await?;
-    let trace = catalogue.find_trace(by, &name)?;
+pub(super) async fn side(
+    server: &Arc<Server>,
+    by: &Caller,
+    Chosen { catalogue, trace }: &Chosen,
+) -> Result<Side, ApiError> {
+    let name = trace.name.clone();
     let partial = build::summary(trace).and_then(|it| it.partial);
     let (run, bytes) = match trace.summary.as_ref().filter(|_| !trace.has_events()) {
         Some(kept) => (None, server.store.get(&kept.blob).await?),
         None => {
-            let run = find_run(&catalogue, by, &name)?;
+            let run = find_run(catalogue, by, &trace.name)?;
             (Some(run), ask(server, run, Summarise).await?.bytes()?)
         }
     };
@@ -103,32 +115,57 @@ pub(crate) async fn diff(
     if max_slowdown_percent.is_some_and(|percent| !(0.0..f64::INFINITY).contains(&percent)) {
         return Err(ApiError::invalid("max_slowdown_percent must be 0 or more, such as 3").into());
     }
-    let label: Label = match (old, baseline) {
+    let find = |name| Chosen::find(&server, &caller, name);
+    let diff = match (&old, baseline) {
         (Some(old), None) => {
-            return Ok(Json(compare(server, caller, [old, new], max_slowdown_percent).await?));
+            let both = try_join!(find(old), find(&new))?;
+            compare(server.clone(), caller.clone(), both.into(), max_slowdown_percent).await?
         }
-        (None, Some(label)) => label.parse()?,
+        (None, Some(label)) => {
+            let new = find(&new).await?;
+            against_baseline((&server, &caller), (&label.parse()?, new), max_slowdown_percent)
+                .await?
+        }
         _ => return Err(ApiError::invalid("give either `old` or `baseline`").into()),
     };
-    let (slowdown, note) = super::baseline::measure(&server, &caller, &label, &new).await?;
-    let verdict = max_slowdown_percent.and_then(|most| slowdown.verdict(most));
-    let names = [slowdown.typical().to_owned(), new];
-    let most_percent = max_slowdown_percent.filter(|_| verdict.is_none());
-    let mut diff = compare(server, caller, names, most_percent).await?;
-    let label = label.to_string();
+    if max_slowdown_percent.is_some() && diff.verdict.is_none() {
+        let said =
+            format!("only one reading is over the limit. {}", diff.answer.trim_end_matches('.'));
+        let cure =
+            "compare runs with as many steps that still have their events, or leave the limit out";
+        return Err(ApiError::invalid(said).cure(cure).into());
+    }
+    Ok(Json(diff))
+}
+
+async fn against_baseline(
+    (server, caller): (&Arc<Server>, &Caller),
+    (label, new): (&Label, Chosen),
+    max_slowdown_percent: Option<f64>,
+) -> Result<Diff, ApiError> {
+    let (measured, mut diff) = loop {
+        let measured = baseline::measure(server, caller, label, &new).await?;
+        let most_percent = max_slowdown_percent.filter(|_| !measured.slowdown.shows_scatter());
+        let both = [measured.typical.clone(), new.clone()];
+        let diff = compare(server.clone(), caller.clone(), both, most_percent).await;
+        if let Some(diff) = baseline::unless_deleted(server, &measured.typical.trace, diff).await? {
+            break (measured, diff);
+        }
+    };
+    let (slowdown, label) = (measured.slowdown, label.to_string());
     let lead = slowdown.words(&label, &diff.new.trace, max_slowdown_percent);
     diff.answer = format!("{lead} {}", diff.answer);
-    diff.verdict = verdict.or(diff.verdict);
+    diff.verdict = max_slowdown_percent.and_then(|most| slowdown.verdict(most)).or(diff.verdict);
     diff.over_limit = diff.verdict.map(|verdict| verdict == GateVerdict::Slower);
     diff.baseline = Some(slowdown.told(&label));
-    diff.notes.splice(..0, note);
-    Ok(Json(diff))
+    diff.notes.splice(..0, measured.note);
+    Ok(diff)
 }
 
 async fn compare(
     server: Arc<Server>,
     caller: Caller,
-    [old, new]: [String; 2],
+    [old, new]: [Chosen; 2],
     max_slowdown_percent: Option<f64>,
 ) -> Result<Diff, ApiError> {
     let bytes = try_join!(side_bytes(&server, &caller, &old), side_bytes(&server, &caller, &new))?;
@@ -166,13 +203,6 @@ async fn compare(
         server.compute(move || plan.answer(&gains_ns, &sources, max_slowdown_percent)).await;
     slower_parts.name_in(&mut diff);
     diff.start_up = super::start_up::diff(&server, runs, diff.old.total_ns).await?;
-    if max_slowdown_percent.is_some() && diff.over_limit.is_none() {
-        let said =
-            format!("only one reading is over the limit. {}", diff.answer.trim_end_matches('.'));
-        return Err(
-            ApiError::invalid(said).cure("compare runs with as many steps, or leave the limit out")
-        );
-    }
     Ok(diff)
 }
 
@@ -201,8 +231,9 @@ async fn a_diff_waits_for_its_memory() {
     let (folder, spec) = (tempfile::tempdir().unwrap(), Spec::new(Pattern::Ocean, 4, 400, 1));
     let (server, trace) = crate::testing::server_with(folder.path(), &spec).await;
     server.control.until(|all| all.answers(&all.traces[&trace.id]).then_some(())).await;
+    let chosen = Chosen::find(&server, &Caller::admin(), "t").await.unwrap();
     let (own_bytes, mut all) =
-        (2 * side_bytes(&server, &Caller::admin(), "t").await.unwrap(), Vec::new());
+        (2 * side_bytes(&server, &Caller::admin(), &chosen).await.unwrap(), Vec::new());
     for bytes in [own_bytes, server.config.memory_bytes / 8, server.config.memory_bytes / 5 * 3] {
         all.push(memory::hold(&server, Holder::Client, "", bytes).await.unwrap());
     }

@@ -8,7 +8,7 @@ use ripplecast_api::queries::{Layout, LayoutRequest, Reply};
 use ripplecast_api::{ApiError, RunId, RunRequest, Scenario};
 use ripplecast_diff::{LayoutSearch, Recording};
 
-use super::diff::{side, side_bytes};
+use super::diff::{Chosen, side, side_bytes};
 use super::questions::{Price, ask};
 use crate::auth::{Auth, Caller};
 use crate::http::{Answer, describe, ended};
@@ -35,9 +35,10 @@ pub(super) async fn layout(
     }
     let (mut recordings, mut first) = (Vec::new(), None);
     for name in &traces {
-        let bytes = memory::guess_bytes(&server, side_bytes(&server, &caller, name).await?);
+        let chosen = Chosen::find(&server, &caller, name).await?;
+        let bytes = memory::guess_bytes(&server, side_bytes(&server, &caller, &chosen).await?);
         let _holding = memory::hold(&server, Holder::Client, "this layout", bytes).await?;
-        let own = side(&server, &caller, name).await?;
+        let own = side(&server, &caller, &chosen).await?;
         first.get_or_insert((own.run, own.source.clone()));
         let recording =
             server.compute(move || Recording::new(own.source.trace, &own.summary)).await;

@@ -1,0 +1,115 @@
+//! Joins compute that the two runs divide otherwise.
+//!
+//! The recorder names compute after the call that ends it. So a call that only one run makes takes work that the other
+//! has under later calls' names, and no trace says from which. All that it may have taken from is compared as one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+
+use crate::renames::{LIKE_RATIO, NAMED};
+use crate::summary::{Departure, Kind, RankTime, Series, StepTime, TraceSummary};
+use crate::thresholds::{LEAST_COUNT_SHARE, LISTED_PART_SHARE, LISTED_SHARE};
+use crate::{NEW, SIDES};
+
+/// The mean rank's time and pieces of compute in a step.
+fn amount(run: &TraceSummary, path: &str) -> [f64; 2] {
+    let times = run.series(&(path.to_owned(), Kind::Compute)).into_iter().flat_map(|it| &it.ranks);
+    let sums = times
+        .fold([0.; 2], |[ns, pieces], own| [ns + own.steady_ns as f64, pieces + own.pieces as f64]);
+    sums.map(|sum| sum / run.rank_steps())
+}
+
+/// The regions that calls which only one run makes have given work to, and those that have less there.
+fn moved(runs: &[TraceSummary; 2], side: usize) -> BTreeSet<String> {
+    let all = runs.iter().flat_map(|run| &run.series).map(|series| &*series.region);
+    let step_ns = runs[side].mean_step_ns().min(runs[1 - side].mean_step_ns());
+    let (mut takers, mut givers) = (BTreeMap::new(), BTreeMap::new());
+    for path in all.filter(|path| path.starts_with("before ")).unique() {
+        let [[ns, pieces], [other_ns, other_pieces]] =
+            [side, 1 - side].map(|at| amount(&runs[at], path));
+        // More pieces of the same length are more iterations.
+        let has_other_calls = other_pieces == 0.
+            || pieces > (1. + LEAST_COUNT_SHARE) * other_pieces
+                && ns / pieces > LIKE_RATIO * other_ns / other_pieces;
+        if has_other_calls && ns > other_ns {
+            takers.insert(path, ns - other_ns);
+        } else if other_ns - ns > LISTED_PART_SHARE * step_ns {
+            givers.insert(path, other_ns - ns);
+        }
+    }
+    let matter =
+        [&takers, &givers].iter().all(|own| own.values().sum::<f64>() >= LISTED_SHARE * step_ns);
+    takers.into_keys().chain(givers.into_keys()).filter(|_| matter).map(str::to_owned).collect()
+}
+
+/// It has one piece in a step, since the calls that divide it differ.
+fn sum(run: &TraceSummary, parts: Vec<Series>, path: &str) -> Series {
+    let (mut ranks, mut steps) = (BTreeMap::<u32, RankTime>::new(), BTreeMap::<u32, i64>::new());
+    let mut delays = BTreeMap::<u32, i64>::new();
+    let hypot = |a: i64, b: i64| libm::hypot(a as f64, b as f64) as i64;
+    for own in parts.iter().flat_map(|part| &part.ranks) {
+        let all =
+            ranks.entry(own.rank).or_insert(RankTime { rank: own.rank, ..RankTime::default() });
+        all.pieces =
+            (all.pieces + own.pieces).min(run.step_numbers_of(own.rank).len().max(1) as u64);
+        (all.steady_ns, all.delay_ns) =
+            (all.steady_ns + own.steady_ns, all.delay_ns + own.delay_ns);
+        all.steady_error_ns = hypot(all.steady_error_ns, own.steady_error_ns);
+        all.delay_error_ns = hypot(all.delay_error_ns, own.delay_error_ns);
+        all.stretch_ns += own.stretch_ns;
+        all.outside.pieces = all.outside.pieces.max(own.outside.pieces.min(1));
+        all.outside.steady_ns += own.outside.steady_ns;
+        all.outside.delay_ns += own.outside.delay_ns;
+        let largest_ns = delays.entry(own.rank).or_default();
+        if own.delay_ns > *largest_ns {
+            (*largest_ns, all.delay_step) = (own.delay_ns, own.delay_step);
+        }
+    }
+    for own in parts.iter().flat_map(|part| &part.steps) {
+        *steps.entry(own.step).or_default() += own.ns;
+    }
+    let departures = parts.iter().flat_map(|part| &part.departures).copied();
+    Series {
+        region: path.to_owned(),
+        kind: parts[0].kind,
+        ranks: ranks.into_values().collect(),
+        steps: steps
+            .into_iter()
+            .map(|(step, ns)| StepTime { step, ns, pieces: 1, longest_ns: ns })
+            .collect(),
+        departures: departures.sorted_by_key(|own: &Departure| (own.rank, own.step)).collect(),
+        weighed: None,
+        is_reordered: false,
+    }
+}
+
+/// Gives all such compute the path that has most of it in NEW.
+pub fn join(runs: &mut [TraceSummary; 2]) {
+    let paths = BTreeSet::from_iter(SIDES.into_iter().flat_map(|side| moved(runs, side)));
+    let by_time = |run: &TraceSummary| {
+        Vec::from_iter(
+            paths.iter().sorted_by(|a, b| amount(run, b)[0].total_cmp(&amount(run, a)[0])),
+        )
+    };
+    let named = by_time(&runs[NEW]);
+    let Some(&joined) = named.first() else { return };
+    for run in runs.iter_mut() {
+        let has = |path: &&String| run.series.iter().any(|series| series.region == **path);
+        let own =
+            by_time(run).into_iter().filter(has).flat_map(|path| run.own_paths_of(path)).collect();
+        let parts =
+            run.series.extract_if(.., |it| it.kind.is_computing() && paths.contains(&it.region));
+        for (_, parts) in parts.into_group_map_by(|it| it.kind as u8) {
+            let all = sum(run, parts, joined);
+            run.series.push(all);
+        }
+        run.own_paths.insert(joined.clone(), own);
+        run.sort();
+    }
+    let more = (named.len() > NAMED).then(|| format!("and {} more", named.len() - NAMED));
+    let named = named.into_iter().take(NAMED).cloned().chain(more).join(", ");
+    runs[NEW].notes.push(format!(
+        "Compared as one region under the first name, since calls that only one run makes divide their work otherwise: {named}."
+    ));
+}

@@ -1,0 +1,61 @@
+//! Recordings in which a call that only one has divides the same work otherwise.
+
+use ripplecast_wire::DiffCause;
+
+use crate::jobs::{Op, all, job};
+use crate::{Recorded, diff, step_ns};
+
+/// 20 ms of forces times `pace` and 5 of other work, with a barrier after a share of the forces.
+fn recorded(noise: u64, pace: f64, barrier: Option<(&'static str, f64)>) -> Recorded {
+    job(40, noise, |_| {
+        let (before, share) = barrier.unwrap_or(("", 0.));
+        let mut ops = vec![
+            Op::Compute(before, all(20. * pace * share)),
+            Op::Collective("barrier", before.trim_start_matches("before "), 0.01),
+            Op::Compute("before exchange", all(20. * pace * (1. - share) + 0.001)),
+            Op::Collective("alltoall", "exchange", 0.1),
+            Op::Compute("before fence", all(0.1)),
+            Op::Collective("barrier", "fence", 0.01),
+            Op::Compute("before sum", all(5.)),
+        ];
+        ops.drain(..if barrier.is_some() { 0 } else { 2 });
+        ops
+    })
+}
+
+#[test]
+fn an_added_call_makes_no_old_work_new_and_hides_no_real_change() {
+    let old = recorded(1, 1., None);
+    for barrier in [("before sync", 1.), ("before sync", 0.4), ("before fence", 0.7)] {
+        for pace in [1., 1.2, 0.5] {
+            let new = recorded(2, pace, Some(barrier));
+            for (sign, runs) in [(1., [&old, &new]), (-1., [&new, &old])] {
+                for has_events in [[true, true], [false, true]] {
+                    let (diff, true_ns) = (diff(runs, has_events), sign * 2e7 * (pace - 1.));
+                    let sizes_ns = diff.findings.iter().map(|it| it.step_ns.0.abs() as f64);
+                    assert!(sizes_ns.sum::<f64>() < true_ns.abs() + 4e5, "{diff:#?}");
+                    let compute_ns = step_ns(&diff, DiffCause::Compute) as f64;
+                    assert!((compute_ns - true_ns).abs() < 4e5, "{diff:#?}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn more_iterations_beside_quicker_work_stay_two_causes() {
+    let [old, new] = [(1, 20., 2), (2, 12., 6)].map(|(noise, ms, iterations)| {
+        job(40, noise, |_| {
+            let iteration =
+                [Op::Compute("before dot", all(3.)), Op::Collective("allreduce", "dot", 0.01)];
+            let first = [
+                Op::Compute("before exchange", all(ms)),
+                Op::Collective("alltoall", "exchange", 0.1),
+            ];
+            [&first[..], &iteration.repeat(iterations)].concat()
+        })
+    });
+    let diff = diff([&old, &new], [true; 2]);
+    assert!((step_ns(&diff, DiffCause::Compute) + 8_000_000).abs() < 400_000, "{diff:#?}");
+    assert!((step_ns(&diff, DiffCause::Iterations) - 12_000_000).abs() < 400_000, "{diff:#?}");
+}
