@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix | Test, in `record` |
 |---|---|---|---|
 | After a `longjmp` out of an error handler, no call was recorded | The thread still counted as within the failed call | A call within another checks, by unwinding, that the other's frame is still there. If not, that one is recorded as failed | `a_job_is_recorded_on_after_a_jump_out_of_a_call` |
-| By reading, a call that an exception left had no record, unless its callback had made a call | Only a kept place was freed | The same record | The same code; `an_error_handler_may_throw_or_yield_to_a_coroutine` has only the other case |
+| By reading, a call that an exception left had no record, unless its callback had made a call | Only a kept place was freed | The same record | `an_error_handler_may_throw_or_yield_to_a_coroutine` |
 | With a signal blocked, callbacks' calls were left out | A blocked signal with a handler was taken for being in that handler | Only the unwinder decides | `a_callbacks_calls_are_recorded_while_a_signal_is_blocked` |
 | After a cancel, a deadlock was not named. 0.6.0 named it | A tight loop's posts are put off in the rank's own memory, and a call that blocked never wrote them | They are written before any call that may block. The ring also has a copy, which the agent takes if the rank dies | `receives_that_follow_such_a_loop_are_saved_though_their_rank_is_killed` |
 

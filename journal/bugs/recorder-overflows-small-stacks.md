@@ -17,6 +17,7 @@ The most bytes beyond the unrecorded job's, over both MPIs and fourteen cases:
 
 **Left.** `MPI_Init` and `MPI_Finalize`, Python's frames, and the test of a request after `MPI_Cancel` use the program's stack. The last runs MPI's progress, as any test does.
 
-**Cost.** Two system calls for each new site, new stack or call in a callback, and 256 KiB of address space for each thread that is there at once.
+**Cost.** With this release's other fixes, the library ran 579 instructions a call under Callgrind for 0.7.0's 594, in a twentieth of `benches/recorder/calls.c loop` with its start.
+In four alternating runs on a busy machine, the best window had 87 to 112 ns a call for 80 to 125. Two system calls for each new site, new stack or call in a callback, and 256 KiB of address space for each thread that is there at once.
 
 **Test.** `a_call_takes_little_more_of_its_stack_than_without_the_recorder` in `record::harmless`.

@@ -214,7 +214,7 @@ fn an_error_handler_may_throw_or_yield_to_a_coroutine() {
     for mpi in MPIS {
         let (site, source) = (Site::embedded(), format!("{PROGRAMS}/leaving.cpp"));
         if compile(&site, &format!("/usr/bin/mpicxx.{mpi}"), &[&source, "-o", "job"]) {
-            for (case, barriers) in [("throws", 10), ("yields", 0)] {
+            for (case, barriers) in [("throws", 10), ("only-throws", 0), ("yields", 0)] {
                 let [rank, _] = ranks(&site, mpi, "job", case);
                 let failures = rank.counters["not modelled: MPI_Send calls that failed"];
                 assert_eq!((rank.count(BARRIER), failures), (barriers, 10), "{mpi} {case}");

@@ -1,4 +1,4 @@
-// An error handler makes a call, and then "throws" or "yields" to a coroutine that makes calls too.
+// An error handler makes a call, and then "throws" or "yields" to a coroutine that makes calls too. Or it "only-throws".
 #include <mpi.h>
 #include <string>
 #include <ucontext.h>
@@ -10,6 +10,8 @@ void leave(MPI_Comm *, int *, ...) {
     MPI_Barrier(MPI_COMM_WORLD);
     throw 1;
 }
+
+void only_leave(MPI_Comm *, int *, ...) { throw 1; }
 
 void yield(MPI_Comm *, int *, ...) {
     turn = !turn;
@@ -25,7 +27,8 @@ void coroutine() {
 int main(int argc, char **argv) {
     MPI_Errhandler handler;
     MPI_Init(&argc, &argv);
-    MPI_Comm_create_errhandler(argv[1] == std::string("throws") ? leave : yield, &handler);
+    std::string how = argv[1];
+    MPI_Comm_create_errhandler(how == "throws" ? leave : how == "only-throws" ? only_leave : yield, &handler);
     MPI_Comm_set_errhandler(MPI_COMM_WORLD, handler);
     getcontext(contexts + 1);
     contexts[1].uc_stack = {stack, 0, sizeof stack};
