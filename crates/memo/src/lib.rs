@@ -22,13 +22,13 @@ struct Entry<V> {
 struct Entries<K, V> {
     by_key: FxHashMap<K, Entry<V>>,
     weight: usize,
+    limit: usize,
     clock: u64,
 }
 
 /// Values are handed out as clones, so large ones should be in an [`Arc`]. Weights are mostly bytes.
 pub struct Memo<K, V> {
     entries: Mutex<Entries<K, V>>,
-    limit: usize,
 }
 
 /// A [`Memo`] whose limit is part of its type, for state that is made by default.
@@ -66,7 +66,7 @@ impl<K: Eq + Hash, V> Request<'_, K, V> {
         let mut entries = self.memo.entries.lock();
         let is_its =
             entries.by_key.get(self.key).is_some_and(|it| Arc::ptr_eq(&it.cell, self.cell()));
-        let evicted = is_its.then(|| entries.add_weight(self.key, weight, self.memo.limit));
+        let evicted = is_its.then(|| entries.add_weight(self.key, weight));
         drop((entries, evicted));
         value
     }
@@ -88,12 +88,23 @@ impl<K: Eq + Hash, V> Drop for Request<'_, K, V> {
 
 impl<K: Clone + Eq + Hash, V: Clone> Memo<K, V> {
     pub fn new(limit: usize) -> Self {
-        let entries = Entries { by_key: FxHashMap::default(), weight: 0, clock: 0 };
-        Self { entries: Mutex::new(entries), limit }
+        let entries = Entries { by_key: FxHashMap::default(), weight: 0, limit, clock: 0 };
+        Self { entries: Mutex::new(entries) }
     }
 
     pub fn limit(&self) -> usize {
-        self.limit
+        self.entries.lock().limit
+    }
+
+    /// It counts from the next value on.
+    pub fn set_limit(&self, limit: usize) {
+        self.entries.lock().limit = limit;
+    }
+
+    /// Drops all values but the most recently used that have no more than this weight.
+    pub fn shrink_to(&self, weight: usize) {
+        let dropped = self.entries.lock().take_oldest(weight, 0);
+        drop(dropped);
     }
 
     /// The value, if it is there. It waits for none that is being computed.
@@ -127,7 +138,7 @@ impl<K: Clone + Eq + Hash, V: Clone> Memo<K, V> {
         let mut entries = self.entries.lock();
         let replaced = entries.by_key.insert(key.clone(), entry);
         entries.weight -= replaced.as_ref().map_or(0, |it| it.weight);
-        let evicted = entries.add_weight(key, weight, self.limit);
+        let evicted = entries.add_weight(key, weight);
         drop((entries, replaced, evicted));
     }
 
@@ -152,7 +163,7 @@ impl<K: Clone + Eq + Hash, V: Clone> Memo<K, V> {
             }
         }
         entries.weight = entries.by_key.values().map(|entry| entry.weight).sum();
-        let evicted = entries.evict(self.limit);
+        let evicted = entries.evict();
         drop((entries, evicted));
     }
 
@@ -174,25 +185,30 @@ impl<K: Eq + Hash, V> Entries<K, V> {
         Some(entry)
     }
 
-    fn add_weight(&mut self, key: &K, weight: usize, limit: usize) -> Vec<Entry<V>> {
+    fn add_weight(&mut self, key: &K, weight: usize) -> Vec<Entry<V>> {
         let entry = self.touch(key).expect("its entry is there");
         assert_eq!(std::mem::replace(&mut entry.weight, weight.max(1)), 0, "it gets one value");
         self.weight += weight.max(1);
-        self.evict(limit)
+        self.evict()
     }
 
     /// Goes down to seven eighths of the limit, so that it sorts rarely.
-    fn evict(&mut self, limit: usize) -> Vec<Entry<V>> {
-        if self.weight <= limit {
-            return Vec::new();
+    fn evict(&mut self) -> Vec<Entry<V>> {
+        match self.weight <= self.limit {
+            true => Vec::new(),
+            false => self.take_oldest(self.limit - self.limit / 8, 1),
         }
+    }
+
+    /// Goes down to a weight, but so many of the newest stay.
+    fn take_oldest(&mut self, wanted: usize, spared: usize) -> Vec<Entry<V>> {
         let filled = self.by_key.values().filter(|entry| entry.weight > 0);
         let mut ages = Vec::from_iter(filled.map(|entry| (entry.used, entry.weight)));
         ages.sort_unstable();
-        ages.pop();
+        ages.truncate(ages.len().saturating_sub(spared));
         let (mut left, mut newest_to_go) = (self.weight, 0);
         for (used, weight) in ages {
-            if left > limit - limit / 8 {
+            if left > wanted {
                 (left, newest_to_go) = (left - weight, used);
             }
         }

@@ -33,5 +33,9 @@ pub fn inherit<F: Future>(work: F) -> impl Future<Output = F::Output> {
 /// For work that goes on in a thread of its own.
 pub fn inherit_blocking<T>(work: impl FnOnce() -> T) -> impl FnOnce() -> T {
     let claim = current();
-    move || CLAIM.sync_scope(Cell::new(claim), work)
+    move || blocking_scope(claim, work)
+}
+
+pub fn blocking_scope<T>(claim: Claim, work: impl FnOnce() -> T) -> T {
+    CLAIM.sync_scope(Cell::new(claim), work)
 }

@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuildError};
-use ripplecast_net::{FairQueue, Permit};
+use ripplecast_net::{FairQueue, Permit, claim};
 use ripplecast_schedule::Urgency;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use crate::priority::{self, Threads, lower_priority};
+use crate::priority::{self, Going, Threads, lower_priority};
 
 /// Behind the threads that move bytes.
 const PRIORITY: i32 = 4;
@@ -22,7 +22,7 @@ const PRIORITY: i32 = 4;
 pub(crate) const CROWDED_PRIORITY: i32 = 10;
 
 struct Pool {
-    threads: ThreadPool,
+    threads: Arc<ThreadPool>,
     priority: i32,
     members: Arc<Threads>,
     /// Each piece in it holds a clone. The number is their size.
@@ -35,11 +35,19 @@ impl Pool {
     }
 }
 
+/// A piece's part of a pool, until it is dropped.
+pub(crate) struct Seat {
+    pub threads: Arc<ThreadPool>,
+    /// The pool must be seen to have room before the next piece starts.
+    held: (Going, Arc<u8>, Permit),
+}
+
 /// Cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Pools {
     name: &'static str,
     threads: usize,
+    priority: i32,
     /// For so many pieces at once.
     places: usize,
     queue: FairQueue,
@@ -53,11 +61,19 @@ impl Pools {
         threads: usize,
         places: usize,
     ) -> Result<Self, ThreadPoolBuildError> {
+        Self::with_priority(name, (threads, places), PRIORITY)
+    }
+
+    pub fn with_priority(
+        name: &'static str,
+        (threads, places): (usize, usize),
+        priority: i32,
+    ) -> Result<Self, ThreadPoolBuildError> {
         let (threads, places) = (threads.max(1), places.max(1));
         let queue = FairQueue::new(places as u64);
         let (pools, runtime) = (Arc::default(), Handle::current());
-        let own = Self { name, threads, places, queue, pools, runtime };
-        let first = own.new_pool(PRIORITY, Urgency::Asked)?;
+        let own = Self { name, threads, priority, places, queue, pools, runtime };
+        let first = own.new_pool(priority, Urgency::Asked)?;
         own.pools.lock().push(first);
         Ok(own)
     }
@@ -73,7 +89,7 @@ impl Pools {
                 lower_priority(priority);
             })
             .panic_handler(move |_| tracing::error!("work on the {name} pool hit a bug"));
-        Ok(Pool { threads: threads.build()?, priority, members, pieces: Arc::default() })
+        Ok(Pool { threads: Arc::new(threads.build()?), priority, members, pieces: Arc::default() })
     }
 
     /// Runs `work` in its turn, unless the caller has left by then. The error is its panic.
@@ -104,6 +120,21 @@ impl Pools {
     }
 
     pub fn spawn_in(&self, place: Permit, work: impl FnOnce() + Send + 'static) {
+        let Seat { threads, held } = self.seat_in(place);
+        let claim = held.2.claim();
+        threads.spawn_fifo(move || {
+            let _held = held;
+            claim::blocking_scope(claim, work);
+        });
+    }
+
+    /// Threads for work that borrows from its caller. Any new ones are started by the runtime's, for their priority.
+    pub async fn seat(&self) -> Option<Seat> {
+        let (own, place) = (self.clone(), self.place().await);
+        self.runtime.spawn(async move { own.seat_in(place) }).await.ok()
+    }
+
+    fn seat_in(&self, place: Permit) -> Seat {
         let (mut pools, claim) = (self.pools.lock(), place.claim());
         let (size, urgency) = (claim.size(), claim.urgency());
         pools.retain(|pool| pool.pieces() > 0 || !pool.members.are_left_behind());
@@ -113,7 +144,7 @@ impl Pools {
         };
         let free = pools.iter().position(is_alike);
         let is_crowded = !claim.is_quick() && pools.iter().any(|it| is_peer(it) && it.pieces() > 0);
-        let priority = if is_crowded { CROWDED_PRIORITY } else { PRIORITY };
+        let priority = if is_crowded { CROWDED_PRIORITY } else { self.priority };
         let first = pools.iter().position(is_peer);
         let is_idle = |&at: &usize| {
             let pool = &pools[at];
@@ -129,12 +160,8 @@ impl Pools {
         if let Some(own) = Arc::get_mut(&mut pool.pieces) {
             *own = size;
         }
-        // The pool must be seen to have room before the next piece starts.
         let held = (pool.members.begin(claim), pool.pieces.clone(), place);
-        pool.threads.spawn_fifo(move || {
-            let _held = held;
-            work();
-        });
+        Seat { threads: pool.threads.clone(), held }
     }
 
     /// Ends the spare pools that are idle, and has each thread of the others call `free`.
@@ -147,7 +174,6 @@ impl Pools {
 
 #[cfg(test)]
 mod tests {
-    use ripplecast_net::claim;
     use ripplecast_schedule::{Claim, Cost};
 
     use super::*;

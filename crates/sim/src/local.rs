@@ -184,13 +184,11 @@ impl MemoryGraph {
     fn reshaped(
         &self,
         reshape: &Reshape,
-        cache: &Arc<Cache>,
+        recording: &Recording,
         likeliest: Option<&Reshaped>,
     ) -> Result<Self, SimError> {
-        let (plan, cache, count) =
-            (self.plan.clone(), cache.clone(), self.plan.windows.len() as u32);
-        let reshaper =
-            Reshaper::new(Recording { plan, key: 0, topology: None, cache }, reshape, likeliest)?;
+        let count = self.plan.windows.len() as u32;
+        let reshaper = Reshaper::new(recording.clone(), reshape, likeliest)?;
         let parts =
             (0..SURVEY_PARTS).map(|at| count * at / SURVEY_PARTS..count * (at + 1) / SURVEY_PARTS);
         let parts = Vec::from_iter(parts.filter(|own| !own.is_empty()));
@@ -212,13 +210,18 @@ impl MemoryGraph {
             false => self.plan.clone(),
         };
         let (mut plans, mut graphs) = (Plans::from(&plan), Vec::new());
-        let cache = Arc::new(Cache::new(RESHAPED_BYTES, rayon::current_num_threads()));
+        let recording = std::cell::LazyCell::new(|| {
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
+            let workshop = Arc::new(pool.build().expect("threads can be started"));
+            let (plan, cache) = (self.plan.clone(), Arc::new(Cache::new(RESHAPED_BYTES)));
+            Recording { plan, key: 0, topology: None, cache, workshop }
+        });
         for reshape in Reshape::all_of(scenario)? {
-            let likeliest = self.reshaped(&reshape, &cache, None)?;
+            let likeliest = self.reshaped(&reshape, &recording, None)?;
             let own = likeliest.reshaped.as_deref();
             for end in End::ALL.into_iter().filter(|&end| own.is_some_and(|it| it.has_end(end))) {
                 let reshape = reshape.at(Some(end));
-                graphs.push((self.reshaped(&reshape, &cache, own)?, reshape));
+                graphs.push((self.reshaped(&reshape, &recording, own)?, reshape));
             }
             graphs.push((likeliest, reshape));
         }

@@ -136,12 +136,8 @@ impl Search {
 
     async fn run(&self, scenario: Scenario) -> Result<RunInfo, ApiError> {
         let Self { server, caller, trace, .. } = self;
-        let known = run::known::published(&server.control.catalogue(), trace.id, &scenario)?;
         let request = RunRequest { trace: trace.name.clone(), scenario, ..RunRequest::default() };
-        let id = match known {
-            Some(id) => id,
-            None => run::submit(server, caller.clone(), trace, request).await?,
-        };
+        let id = run::submit(server, caller.clone(), trace, request).await?;
         ended(server, id).await?;
         let run = describe::run(server, &server.control.catalogue(), id).await?;
         run.error.clone().map_or(Ok(run), Err)

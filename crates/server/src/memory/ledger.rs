@@ -3,6 +3,7 @@
 //! Work waits only for work that can end without it, and goes ahead once there is none. What a run does
 //! ahead of need takes only spare room, and gives it up in a shortage.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -55,8 +56,47 @@ impl User {
     }
 }
 
+/// What a piece of work asks for. It gets all at once, so it never waits while it holds a part.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Need {
+    pub bytes: u64,
+    pub edits: Option<Edits>,
+}
+
+/// What reading a changed graph takes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Edits {
+    /// The recorded graph's key.
+    pub graph: u64,
+    /// For making edits. All readers of one trace take turns in it, so it counts once.
+    pub shared_bytes: u64,
+    /// Of edits that must stay in the cache for this reader.
+    pub kept_bytes: u64,
+}
+
+impl From<u64> for Need {
+    fn from(bytes: u64) -> Self {
+        Self { bytes, edits: None }
+    }
+}
+
+impl Need {
+    fn own_bytes(self) -> u64 {
+        self.bytes + self.edits.map_or(0, |edits| edits.kept_bytes)
+    }
+
+    /// If no other work shares any of it.
+    pub fn all_bytes(self) -> u64 {
+        self.own_bytes() + self.edits.map_or(0, |edits| edits.shared_bytes)
+    }
+}
+
 #[derive(Default)]
 struct Book {
+    /// How many readers hold each graph's [`Edits::shared_bytes`].
+    shared: BTreeMap<(u64, u64), usize>,
+    /// All [`Edits::kept_bytes`], which are part of `held_bytes`.
+    kept_bytes: u64,
     /// By [`User`].
     held_bytes: [u64; 6],
     /// Of tasks, builds and questions. What a run holds while its tasks wait does not count against them.
@@ -71,7 +111,13 @@ struct Book {
 
 impl Book {
     fn total_bytes(&self) -> u64 {
-        self.held_bytes.iter().sum()
+        self.held_bytes.iter().chain(self.shared.keys().map(|(_, bytes)| bytes)).sum()
+    }
+
+    /// What it would add to the total.
+    fn more_bytes(&self, need: Need) -> u64 {
+        let is_held = |edits: Edits| self.shared.contains_key(&(edits.graph, edits.shared_bytes));
+        if need.edits.is_some_and(is_held) { need.own_bytes() } else { need.all_bytes() }
     }
 
     /// Whether work waits in line that spare work of this claim must make way for. A look at a running job
@@ -104,12 +150,14 @@ impl Book {
             .map(|(_, shares)| shares)
     }
 
-    fn may_take(&mut self, user: User, place: Option<Place>, bytes: u64, room_bytes: u64) -> bool {
+    fn may_take(&mut self, user: User, place: Option<Place>, need: Need, room_bytes: u64) -> bool {
+        let bytes = self.more_bytes(need);
         let total_bytes = self.total_bytes() + bytes;
         if bytes == 0 || bytes <= SMALL_BYTES && total_bytes <= room_bytes + SLACK_BYTES {
             return true;
         }
-        let is_alone = user.awaited().iter().all(|&other| self.held_bytes[other as usize] == 0);
+        let is_alone = self.shared.is_empty()
+            && user.awaited().iter().all(|&other| self.held_bytes[other as usize] == 0);
         let Some(((line, shares), own)) = self.line(user).zip(place) else {
             return is_alone || total_bytes <= room_bytes;
         };
@@ -135,6 +183,7 @@ pub(crate) struct Reservation {
     claim: Claim,
     bytes: u64,
     lent_bytes: u64,
+    edits: Option<Edits>,
     place: Option<Place>,
 }
 
@@ -153,10 +202,20 @@ impl Reservation {
         self.bytes = bytes;
     }
 
+    fn grant(&mut self, book: &mut Book, need: Need) {
+        self.set(book, need.own_bytes());
+        self.edits = need.edits;
+        if let Some(Edits { graph, shared_bytes, kept_bytes }) = need.edits {
+            *book.shared.entry((graph, shared_bytes)).or_default() += 1;
+            book.kept_bytes += kept_bytes;
+        }
+    }
+
     /// Lets lost tiles be made in all but so much of it.
     pub fn lend_beyond(&mut self, bytes: u64) {
         assert_eq!(self.lent_bytes, 0);
-        self.lent_bytes = self.bytes.saturating_sub(bytes);
+        self.lent_bytes =
+            self.bytes.saturating_sub(bytes + self.edits.map_or(0, |it| it.kept_bytes));
         self.ledger.0.send_modify(|book| book.lent_bytes += self.lent_bytes);
     }
 
@@ -177,7 +236,15 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.shrink_to(0);
+        let edits = self.edits.take();
+        self.set_if(0, |book| {
+            if let Some(Edits { graph, shared_bytes, kept_bytes }) = edits {
+                let readers = book.shared.remove(&(graph, shared_bytes)).expect("it was granted");
+                book.shared.extend((readers > 1).then_some(((graph, shared_bytes), readers - 1)));
+                book.kept_bytes -= kept_bytes;
+            }
+            true
+        });
     }
 }
 
@@ -189,23 +256,26 @@ impl Ledger {
             claim: claim::current(),
             bytes: 0,
             lent_bytes: 0,
+            edits: None,
             place: None,
         }
     }
 
-    async fn reserve(&self, user: User, bytes: u64, room_bytes: u64) -> Reservation {
-        let mut own = self.nothing(user);
-        self.0.send_if_modified(|book| {
-            own.place =
-                book.line(user).map(|(line, _)| line.push(own.claim, bytes, Instant::now()));
-            if book.may_take(user, own.place, bytes, room_bytes) {
-                own.set(book, bytes);
-            }
-            true
+    async fn reserve(&self, user: User, need: impl Into<Need>, room_bytes: u64) -> Reservation {
+        let (mut own, need, mut is_granted) = (self.nothing(user), need.into(), false);
+        let take = |own: &mut Reservation, book: &mut Book| {
+            book.may_take(user, own.place, need, room_bytes)
+                .then(|| own.grant(book, need))
+                .is_some()
+        };
+        self.0.send_modify(|book| {
+            let (claim, bytes) = (own.claim, need.all_bytes());
+            own.place = book.line(user).map(|(line, _)| line.push(claim, bytes, Instant::now()));
+            is_granted = take(&mut own, book);
         });
-        if own.bytes < bytes {
-            let (mut changes, place) = (self.0.subscribe(), own.place);
-            while !own.set_if(bytes, |book| book.may_take(user, place, bytes, room_bytes)) {
+        if !is_granted {
+            let mut changes = self.0.subscribe();
+            while !self.0.send_if_modified(|book| take(&mut own, book)) {
                 changes.changed().await.expect("the ledger has the sender");
             }
         }
@@ -242,17 +312,21 @@ impl Ledger {
         own.set_if(bytes, fits).then_some(own)
     }
 
-    fn overdraw(&self, user: User, bytes: u64) -> Reservation {
+    fn overdraw(&self, user: User, need: impl Into<Need>) -> Reservation {
         let mut own = self.nothing(user);
-        own.set_if(bytes, |_| true);
+        self.0.send_modify(|book| own.grant(book, need.into()));
         own
     }
 }
 
 /// Waits until the server has this much free. Caches go if memory gets short.
-pub(crate) async fn reserve(server: &Arc<Server>, user: User, bytes: u64) -> Reservation {
+pub(crate) async fn reserve(
+    server: &Arc<Server>,
+    user: User,
+    need: impl Into<Need>,
+) -> Reservation {
     let room_bytes = room_beside_stored_bytes(server);
-    with_room(server, server.state::<Ledger>().reserve(user, bytes, room_bytes).await)
+    with_room(server, server.state::<Ledger>().reserve(user, need, room_bytes).await)
 }
 
 /// For lost tiles, which cannot wait, since those who hold the memory may be waiting for them.
@@ -262,8 +336,8 @@ pub(crate) fn reserve_if_free(server: &Arc<Server>, bytes: u64) -> Option<Reserv
 }
 
 /// For a quick question. Caches go, and later work waits for it.
-pub(crate) fn reserve_now(server: &Arc<Server>, user: User, bytes: u64) -> Reservation {
-    with_room(server, server.state::<Ledger>().overdraw(user, bytes))
+pub(crate) fn reserve_now(server: &Arc<Server>, user: User, need: impl Into<Need>) -> Reservation {
+    with_room(server, server.state::<Ledger>().overdraw(user, need))
 }
 
 /// For work that a run does ahead of need. It waits for other runs too, and must heed a [`shortage`].
@@ -279,6 +353,11 @@ fn with_room(server: &Arc<Server>, reservation: Reservation) -> Reservation {
 
 pub(crate) fn held_bytes(server: &Server) -> u64 {
     server.state::<Ledger>().0.borrow().total_bytes()
+}
+
+/// What all readers of changed graphs have reserved for the edits that they have in use.
+pub(crate) fn kept_edit_bytes(server: &Server) -> u64 {
+    server.state::<Ledger>().0.borrow().kept_bytes
 }
 
 pub(crate) fn free_bytes(server: &Server) -> u64 {
@@ -433,6 +512,25 @@ mod tests {
         let reserve = |user, mib: u64| ledger.reserve(user, mib << 20, 800 << 20).now_or_never();
         let held = [reserve(User::Holding, 700), reserve(User::Other, 200)];
         assert!(held.iter().all(Option::is_some) && reserve(User::Other, 200).is_none());
+    }
+
+    #[tokio::test]
+    async fn readers_of_one_trace_hold_the_room_for_its_edits_once() {
+        let ledger = Ledger::default();
+        let reserve = |graph, mib: u64| {
+            let edits = Edits { graph, shared_bytes: 500 << 20, kept_bytes: mib << 19 };
+            let need = Need { bytes: mib << 19, edits: Some(edits) };
+            ledger.reserve(User::Other, need, 800 << 20).now_or_never()
+        };
+        let (first, second) = (reserve(1, 100).unwrap(), reserve(1, 100).unwrap());
+        assert_eq!(ledger.0.borrow().total_bytes(), 700 << 20);
+        assert!(reserve(1, 200).is_none() && reserve(2, 0).is_none());
+        let edit = reserve(1, 0).unwrap();
+        drop((first, second));
+        assert!(reserve(2, 0).is_none());
+        drop(edit);
+        let book = ledger.0.borrow();
+        assert_eq!((book.total_bytes(), book.kept_bytes), (0, 0));
     }
 
     #[tokio::test]

@@ -18,10 +18,10 @@ pub(crate) use self::elsewhere::{or_elsewhere, passing};
 pub(crate) use self::holdings::is_awaited_by_client;
 pub(crate) use self::holdings::{Holder, Holding, hold, tie};
 pub(crate) use self::ledger::{
-    Reservation, User, free_bytes, has_spare, held_bytes, is_wanted, reserve, reserve_if_free,
-    reserve_now, reserve_spare, shortage,
+    Edits, Need, Reservation, User, free_bytes, has_spare, held_bytes, is_wanted, kept_edit_bytes,
+    reserve, reserve_if_free, reserve_now, reserve_spare, shortage,
 };
-pub(crate) use self::resident::give_back_when_idle;
+pub(crate) use self::resident::{give_back_when_idle, make_room};
 use crate::Server;
 
 /// What a server takes with no work: its threads, buffers and the allocator's spare pages.
@@ -68,15 +68,16 @@ pub(crate) fn may_overdraw(server: &Server, bytes: u64) -> bool {
 pub(crate) async fn reserve_within(
     server: &Arc<Server>,
     user: User,
-    bytes: u64,
+    need: impl Into<Need>,
     wait: Duration,
 ) -> Result<Reservation, ApiError> {
-    tokio::time::timeout(wait, reserve(server, user, bytes)).await.map_err(|_| {
+    let need = need.into();
+    tokio::time::timeout(wait, reserve(server, user, need)).await.map_err(|_| {
         ApiError::full(Refusal {
             resource: "bytes of this server's memory".into(),
             usage: held_bytes(server),
             limit: room_bytes(server.config.memory_bytes),
-            request: bytes,
+            request: need.all_bytes(),
             retry_after_ms: Some(RETRY_AFTER_MS),
         })
     })

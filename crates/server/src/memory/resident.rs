@@ -38,6 +38,7 @@ fn trim(server: &Server) {
     let trim = server.config.trim_heap;
     // A thread's own pages are freed only by that thread.
     server.compute.trim(trim);
+    crate::reshaped::trim(server, trim);
     trim();
 }
 
@@ -50,7 +51,7 @@ fn make_room_for(server: &Server, bytes: u64) {
 }
 
 /// For a reservation of so many bytes, which has just been granted.
-pub(super) fn make_room(server: &Arc<Server>, bytes: u64) {
+pub(crate) fn make_room(server: &Arc<Server>, bytes: u64) {
     server.state::<Idle>().0.store(0, Relaxed);
     if bytes == 0 {
         return;

@@ -21,7 +21,7 @@ use super::queue::{Queue, Ticket};
 use super::spread::Holders;
 use super::tiles::Fetched;
 use crate::Server;
-use crate::memory::{self, OVERDRAFT_PART, QUESTION_WAIT, User};
+use crate::memory::{self, Need, OVERDRAFT_PART, QUESTION_WAIT, User};
 use crate::run::stopping;
 
 const MIB: u64 = 1 << 20;
@@ -188,7 +188,7 @@ impl Opened {
         self.desk.answered.peek(&self.run.key).is_some()
     }
 
-    pub(super) async fn admit(&self, work: Work) -> Result<Ticket, ApiError> {
+    pub(crate) async fn admit(&self, work: Work) -> Result<Ticket, ApiError> {
         let plan = &self.summary.plan;
         let window_events = plan.windows.iter().map(|window| window.events).max().unwrap_or(0);
         let weight = plan.windows.iter().map(|window| window.weight()).max().unwrap_or(0);
@@ -232,7 +232,13 @@ impl Opened {
             _ => bytes,
         };
         let room_bytes = memory::room_bytes(self.server.config.memory_bytes);
-        memory::check_fits(&self.server, "this question", bytes)?;
+        // Totals are mostly stored, and a share with no memory has its question's.
+        let (graph, least_bytes) = (&self.run.graph, bytes);
+        let need = |bytes| match work {
+            Work::Totals | Work::Task { bytes: 0, .. } => Need::from(bytes),
+            _ => graph.need(&self.server, least_bytes, bytes),
+        };
+        memory::check_fits(&self.server, "this question", need(bytes).all_bytes())?;
         let working_bytes =
             (plan.events() * WORKING_BYTES_PER_EVENT).min(WORKING_BYTES).min(room_bytes / 3);
         let steps_bytes =
@@ -258,20 +264,21 @@ impl Opened {
         let rivals =
             self.trace.is_temporary().then(|| self.server.control.catalogue().running_jobs());
         let threads = threads.div_ceil(rivals.unwrap_or(0).min(MOST_RIVALS) + 1);
-        let mut ticket = queue.admit(bytes, threads).await?;
+        let need = need(bytes);
+        let mut ticket = queue.admit(need.bytes, threads).await?;
         ticket.is_for_share = matches!(work, Work::Task { .. });
         if matches!(work, Work::Task { events, .. } if events > QUICK_EVENTS) {
             ticket.priority = ticket.priority.max(Some(BACKGROUND_PRIORITY));
         }
         if std::ptr::eq(queue, quick)
-            && bytes <= self.server.config.memory_bytes / OVERDRAFT_PART
-            && memory::may_overdraw(&self.server, bytes)
+            && need.all_bytes() <= self.server.config.memory_bytes / OVERDRAFT_PART
+            && memory::may_overdraw(&self.server, need.all_bytes())
         {
-            ticket.memory = Some(memory::reserve_now(&self.server, User::Other, bytes));
+            ticket.memory = Some(memory::reserve_now(&self.server, User::Other, need));
             return Ok(ticket);
         }
         let wait = if matches!(work, Work::Task { .. }) { TASK_MEMORY_WAIT } else { QUESTION_WAIT };
-        ticket.memory = Some(memory::reserve_within(&self.server, User::Other, bytes, wait).await?);
+        ticket.memory = Some(memory::reserve_within(&self.server, User::Other, need, wait).await?);
         Ok(ticket)
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, Refusal};
 use ripplecast_net::{FairQueue, Permit, claim};
+use ripplecast_schedule::Capacity;
 use tokio::time::Instant;
 
 use crate::memory::{RETRY_AFTER_MS, Reservation};
@@ -16,12 +17,15 @@ use crate::pools::CROWDED_PRIORITY;
 const LENGTH: usize = 128;
 /// How many may run at once, however little memory they take.
 const MOST_RUNNING: u64 = 8;
+/// A queue of places stretches to so many times its size, for users who have none.
+const MOST_USERS: u64 = 8;
 
-pub(super) struct Queue {
+pub(crate) struct Queue {
     name: &'static str,
     /// One permit for each MiB.
     memory: FairQueue,
-    memory_mib: u64,
+    /// What any work counts for.
+    least_mib: u64,
     activity: Arc<Activity>,
 }
 
@@ -32,7 +36,7 @@ struct Activity {
 }
 
 /// A place in a queue and the memory that goes with it.
-pub(super) struct Ticket {
+pub(crate) struct Ticket {
     _permit: Permit,
     activity: Arc<Activity>,
     pub threads: usize,
@@ -53,7 +57,14 @@ impl Drop for Ticket {
 impl Queue {
     pub fn new(name: &'static str, memory_bytes: u64) -> Self {
         let memory_mib = memory_bytes >> 20;
-        Self { name, memory: FairQueue::new(memory_mib), memory_mib, activity: Arc::default() }
+        let (memory, least_mib) = (FairQueue::new(memory_mib), memory_mib / MOST_RUNNING);
+        Self { name, memory, least_mib, activity: Arc::default() }
+    }
+
+    /// For work that asks for no memory here.
+    pub fn of_places(name: &'static str, places: u64) -> Self {
+        let memory = FairQueue::with(Capacity { usual: places, stretched: MOST_USERS * places });
+        Self { name, memory, least_mib: 1, activity: Arc::default() }
     }
 
     /// Work that needs more than all the queue's memory runs alone among those of its size.
@@ -61,7 +72,7 @@ impl Queue {
         if let (1.., waiting @ LENGTH..) = self.memory.waiting() {
             return Err(self.full(waiting));
         }
-        let mib = bytes.div_ceil(1 << 20).max(self.memory_mib / MOST_RUNNING);
+        let mib = bytes.div_ceil(1 << 20).max(self.least_mib);
         let _permit = self.memory.acquire(mib).await;
         let others = self.activity.running.fetch_add(1, Relaxed);
         Ok(Ticket {

@@ -6,10 +6,12 @@ use std::sync::{Arc, LazyLock};
 
 use ripplecast_api::ApiError;
 use ripplecast_store::Owner;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::opened::Opened;
 use super::questions::Question;
+use crate::Server;
 use crate::run::Keepers;
 
 /// An answer about fewer events is worked out about as soon as it is fetched.
@@ -18,6 +20,12 @@ const LEAST_EVENTS: u64 = 500_000;
 /// Builds between two releases have the same number, and may answer differently.
 static BINARY_BYTES: LazyLock<u64> =
     LazyLock::new(|| std::fs::metadata("/proc/self/exe").map_or(0, |file| file.len()));
+
+/// Names something that only this program may read back.
+pub(crate) fn name_in_this_build(server: &Server, name: impl Serialize) -> blake3::Hash {
+    let name = (name, &server.config.release, *BINARY_BYTES);
+    blake3::hash(&postcard::to_stdvec(&name).expect("it is plain data"))
+}
 
 impl Opened {
     /// What `work_out` gives, unless any server of this release has stored that.
@@ -39,12 +47,11 @@ impl Opened {
         } else if let Some(known) = desk.known_answer(&key) {
             return Ok(known);
         }
-        let name = (key.1.as_bytes(), &self.server.config.release, *BINARY_BYTES);
-        let name = blake3::hash(&postcard::to_stdvec(&name).expect("it is plain data"));
+        let name = name_in_this_build(&self.server, key.1.as_bytes());
         let keepers =
             Keepers::new(&self.server, &self.run.graph, Owner::Run(self.run.key)).of_answer(name);
         // JSON is an answer's only encoding.
-        if let Some(json) = keepers.load_answer().await
+        if let Some(json) = keepers.load_answer::<String>().await
             && let Ok(answer) = serde_json::from_str::<Q::Answer>(&json)
         {
             desk.keep_answer(&key, answer.clone(), json.len());

@@ -1,29 +1,33 @@
 //! Finds the published run of a scenario without applying that to its trace, which may edit the whole graph.
 
-use ripplecast_api::{ApiError, RunId, RunState, TraceId};
-use ripplecast_control::Catalogue;
-use ripplecast_sim::{Scenario, Variants};
+use std::sync::Arc;
+
+use ripplecast_api::{ApiError, RunState, TraceId};
+use ripplecast_control::{Catalogue, Run};
 use ripplecast_tile::End;
 
-use super::{Spec, failure};
+use super::{Gives, Spec, is_former};
 
-/// The run that [`submit`](super::submit) would give for a scenario alone, if that is published.
-pub(crate) fn published(
+/// The published run that stands in for a spec, given its scenario's identity.
+pub(super) fn published(
     catalogue: &Catalogue,
     trace: TraceId,
-    scenario: &Scenario,
-) -> Result<Option<RunId>, ApiError> {
-    let identity = scenario.identity().map_err(failure)?;
-    let identity = crate::topology::add_to_identity(catalogue, trace, scenario, identity);
+    (spec, identity): (&Spec, &str),
+    gives: Gives,
+) -> Result<Option<Arc<Run>>, ApiError> {
+    let (partitions, protocol) = (spec.partitions, spec.protocol);
+    let stands_in = |run: &Arc<Run>| {
+        run.state == RunState::Published
+            && !is_former(catalogue, run)
+            && (gives == Gives::Figures || Spec::of(run).is_ok_and(|spec| !spec.omits_range))
+    };
     // Only the graph tells which ends the range has.
     let [one, other] = End::ALL;
-    for ends in [vec![], vec![one], vec![other], vec![one, other]] {
-        let identity = Spec { ends, ..Spec::default() }.identity(&identity)?;
-        let found = catalogue.runs.with_identity(trace, &identity).find(|run| {
-            run.state == RunState::Published && Spec::of(run).is_ok_and(|spec| !spec.omits_range)
-        });
-        if let Some(run) = found {
-            return Ok(Some(run.id));
+    let all = [vec![], vec![one], vec![other], vec![one, other]];
+    for ends in all.into_iter().filter(|ends| gives == Gives::Range || ends.is_empty()) {
+        let identity = Spec { ends, partitions, protocol, ..Spec::default() }.identity(identity)?;
+        if let Some(run) = catalogue.runs.with_identity(trace, &identity).find(stands_in) {
+            return Ok(Some(run));
         }
     }
     Ok(None)

@@ -16,7 +16,7 @@ const SPIN_BACKOFF: u32 = 100;
 /// A thread is busy once it has worked this long, unless it has waited four times as long.
 const BUSY_NS: i64 = 50_000_000;
 
-const PRIORITY: i32 = 8;
+pub(crate) const PRIORITY: i32 = 8;
 
 pub(super) struct Manners {
     next_spin: Instant,

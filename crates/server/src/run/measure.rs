@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use ripplecast_api::ApiError;
 use ripplecast_memo::Memo;
 use ripplecast_sim::{Model, ReadTiles, SimError, Unmended};
@@ -23,17 +24,18 @@ async fn reading<T: Send + 'static>(
     work: impl FnOnce(ReadTiles<'_>) -> Result<T, SimError> + Send + 'static,
 ) -> Result<T, ApiError> {
     let (server, graph, runtime) = (server.clone(), graph.clone(), Handle::current());
-    let over = CancellationToken::new();
-    let _until_dropped = over.clone().drop_guard();
-    let outcome = tokio::task::spawn_blocking(ripplecast_net::claim::inherit_blocking(move || {
+    let _memory = OptionFuture::from(graph.derived.as_ref().map(|it| it.reserve(&server)));
+    let _memory = _memory.await.transpose()?;
+    let measure = move |over: CancellationToken| {
+        let _memory = _memory;
         let threads = server.config.threads.min(graph.plan.shards.len());
         let fetch =
             |read: &_| stopping::wait(&runtime, graph.fetch(&server, read)).map_err(source_failure);
         let read = |read: &_| graph.local(&server, read).map_or_else(|| fetch(read), Ok);
         let work = || work(&read).map_err(failure);
         stopping::on_own_threads(("measure", threads), move || over.is_cancelled(), work)
-    }));
-    outcome.await.map_err(ApiError::internal)?
+    };
+    stopping::apart("measure", measure).await
 }
 
 /// Measures the mends of the run that `owner` stands for. It reads the trace only for tables that nobody keeps.

@@ -37,7 +37,7 @@ use super::tallies::Packed;
 use crate::Server;
 use crate::build::{self, Graph};
 use crate::calls::{NO_TIMEOUT, Until};
-use crate::memory::{self, Reservation, User};
+use crate::memory::{self, Need, Reservation, User};
 use crate::reshaped::Graphs;
 
 /// A partition with this many unread frames has its task ended. Peers run only a few segments ahead.
@@ -289,10 +289,10 @@ impl Drop for Closing {
 async fn reserve(
     server: &Arc<Server>,
     assignment: &Assignment,
-    bytes: u64,
+    need: Need,
 ) -> Result<Reservation, ApiError> {
     let patience = if assignment.members().len() > 1 { assignment.timeout / 4 } else { NO_TIMEOUT };
-    let held = tokio::time::timeout(patience, memory::reserve(server, User::Task, bytes)).await;
+    let held = tokio::time::timeout(patience, memory::reserve(server, User::Task, need)).await;
     held.map_err(|_| ApiError::unavailable(format!("server {} has no memory free", server.id)))
 }
 
@@ -323,8 +323,8 @@ async fn simulate(
         let bytes = share_bytes(&shared.model, &shared.task, own.map(|(index, _)| index));
         // Lost tiles are made again while it holds its memory, and cannot wait for that.
         let with_rebuild = bytes + graph.rebuild_bytes(server, &shared.task.windows).await;
-        let all_bytes = with_rebuild.min(memory::room_bytes(server.config.memory_bytes)).max(bytes);
-        let mut held = reserve(server, &shared.assignment, all_bytes).await?;
+        let need = graph.need(server, bytes, with_rebuild);
+        let mut held = reserve(server, &shared.assignment, need).await?;
         held.lend_beyond(bytes);
         if shared.assignment.sweeping.is_some() {
             let variants = shared.model.variants();

@@ -12,7 +12,7 @@ mod calibration;
 mod earlier;
 mod gather;
 mod kept;
-pub(crate) mod known;
+mod known;
 mod leader;
 mod manners;
 mod measure;
@@ -50,6 +50,7 @@ use ripplecast_control::{JobId, JobKind};
 use ripplecast_sim::SimError;
 
 pub(crate) use kept::{drop_kept, tiles as kept_tiles};
+pub(crate) use manners::PRIORITY;
 pub(crate) use needs::need;
 pub use published::{PublishedRun, open};
 pub(crate) use published::{is_former, open_with};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ripplecast_api::ApiError;
 use ripplecast_control::{Attempt, Command, JobId};
 
-use super::spec::submission_for;
+use super::spec::{identity_of, submission_for};
 use super::{Gives, Spec};
 use crate::{Server, upgrade};
 
@@ -24,7 +24,8 @@ pub(super) async fn renew(server: &Arc<Server>, attempt: &Attempt) -> Result<(),
         spec.scenario = upgrade::scenario::with_mends_last(spec.scenario);
     }
     let gives = if spec.omits_range { Gives::Figures } else { Gives::Range };
-    let spec = submission_for(server, trace, spec, gives).await?.spec;
+    let identity = identity_of(server, &spec).await?;
+    let spec = submission_for(server, trace, (spec, identity), gives).await?.spec;
     if spec != run.submission.spec {
         server.control.propose(Command::Restate { fence: attempt.fence, spec }).await?;
     }

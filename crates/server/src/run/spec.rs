@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::calibration::calibrate;
 use super::planner::{PACE_STEP, check_room, pass_variants, window_bytes};
-use super::{failure, tallies};
+use super::{failure, known, tallies};
 use crate::memory::{self, User};
 use crate::reshaped::Graphs;
 use crate::{Server, build};
@@ -229,7 +229,14 @@ pub async fn submit_for(
             return Ok(run.id);
         }
     }
-    let submission = Submission { key, fresh, ..submission_for(server, trace, spec, gives).await? };
+    let identity = identity_of(server, &spec).await?;
+    let known = known::published(&server.control.catalogue(), trace.id, (&spec, &identity), gives)?;
+    let submission = match known.filter(|_| !fresh) {
+        Some(run) if key.is_none() => return Ok(run.id),
+        Some(run) => run.submission.clone(),
+        None => submission_for(server, trace, (spec, identity), gives).await?,
+    };
+    let submission = Submission { key, fresh, ..submission };
     let catalogue = server.control.catalogue();
     let stands_in = |run: Arc<Run>| run.state == RunState::Published;
     if fresh || !catalogue.runs.with_identity(trace.id, &submission.identity).any(stands_in) {
@@ -240,23 +247,20 @@ pub async fn submit_for(
     Ok(server.control.propose(Command::Submit { by, trace: trace.id, submission }).await?.run())
 }
 
+/// That of a spec's scenario.
+pub(super) async fn identity_of(server: &Arc<Server>, spec: &Spec) -> Result<String, ApiError> {
+    let (bytes, scenario) = (Scenario::reading_bytes(spec.text_bytes()?), spec.scenario.clone());
+    within(server, bytes, move || scenario.identity()).await?.map_err(failure)
+}
+
 /// Checks a spec against its trace, and completes it as this release would run it.
 pub(super) async fn submission_for(
     server: &Arc<Server>,
     trace: &Trace,
-    mut spec: Spec,
+    (mut spec, identity): (Spec, String),
     gives: Gives,
 ) -> Result<Submission, ApiError> {
-    let (reading_bytes, scenario) =
-        (Scenario::reading_bytes(spec.text_bytes()?), spec.scenario.clone());
-    let identity =
-        within(server, reading_bytes, move || scenario.identity()).await?.map_err(failure)?;
-    let identity = crate::topology::add_to_identity(
-        &server.control.catalogue(),
-        trace.id,
-        &spec.scenario,
-        identity,
-    );
+    let reading_bytes = Scenario::reading_bytes(spec.text_bytes()?);
     let graph = build::graph(server, trace.id).await?;
     let (scenario, plan) = (spec.scenario.clone(), graph.plan.clone());
     spec.omits_range = gives == Gives::Figures;

@@ -7,6 +7,8 @@ use ripplecast_api::ApiError;
 use ripplecast_net::claim;
 use ripplecast_sim::stop;
 use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
 
 use crate::priority::Threads;
 
@@ -15,6 +17,29 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 pub(crate) fn given_up() -> ApiError {
     ApiError::unavailable("the task was given up")
+}
+
+/// Runs `work` that [waits](wait) for the runtime, until nobody waits for it. It gets a thread of its own, since
+/// what it waits for may need one of the runtime's blocking threads.
+pub(crate) async fn apart<T: Send + 'static>(
+    name: &str,
+    work: impl FnOnce(CancellationToken) -> Result<T, ApiError> + Send + 'static,
+) -> Result<T, ApiError> {
+    let ((sender, outcome), over, runtime) =
+        (oneshot::channel(), CancellationToken::new(), Handle::current());
+    let _until_dropped = over.clone().drop_guard();
+    let work = claim::inherit_blocking(move || {
+        let (_runtime, watched) = (runtime.enter(), over.clone());
+        stop::watch(move || watched.is_cancelled());
+        sender.send(stop::catch(|| work(over)).unwrap_or_else(|| Err(given_up()))).ok();
+    });
+    // A new thread has the priority of the one that starts it, which may have stepped back.
+    let thread = std::thread::Builder::new().name(name.into());
+    let started = tokio::spawn(async { thread.spawn(work) }).await.map_err(|_| given_up())?;
+    started.map_err(|error| ApiError::unavailable(format!("cannot start a thread: {error}")))?;
+    outcome
+        .await
+        .map_err(|_| ApiError::internal("the work hit a bug; the server's log has more"))?
 }
 
 /// Runs `work` on a pool of its own, until `is_asked` to stop. It blocks.

@@ -166,7 +166,7 @@ impl Keepers {
         self.of_flights().keep(|| flights, HEDGE_DELAY).await;
     }
 
-    /// Those of one answer about their owner.
+    /// Those of one answer about their owner, or of one survey.
     #[must_use]
     pub fn of_answer(mut self, name: blake3::Hash) -> Self {
         self.place.graph ^=
@@ -175,12 +175,12 @@ impl Keepers {
         self
     }
 
-    pub async fn load_answer(&self) -> Option<String> {
+    pub async fn load_answer<T: DeserializeOwned + Send + 'static>(&self) -> Option<T> {
         self.fetch().await
     }
 
-    pub async fn save_answer(&self, json: Arc<String>) {
-        self.keep(|| json, HEDGE_DELAY).await;
+    pub async fn save_answer(&self, answer: Arc<impl Serialize + Send + Sync + 'static>) {
+        self.keep(|| answer, HEDGE_DELAY).await;
     }
 
     fn for_mends(&self) -> Self {

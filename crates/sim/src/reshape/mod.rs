@@ -27,13 +27,13 @@ mod state;
 mod steps;
 mod survey;
 mod window;
+mod workshop;
 mod write;
 
 use std::ops::Range;
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use rayon::ThreadPool;
 use rayon::prelude::*;
 use ripplecast_memo::Memo;
 use ripplecast_tile::remap::{Remap, write_shape};
@@ -48,6 +48,7 @@ use self::steps::Stepper;
 use self::survey::Counted;
 pub use self::survey::{Ask, Survey, Told};
 use self::window::{Step, Tiles};
+pub use self::workshop::{Handling, Workshop};
 use crate::scenario::changes::Changes;
 use crate::scenario::refuse;
 use crate::scenario::reshaping::{Edits, SwitchChange};
@@ -57,6 +58,8 @@ use crate::{Read, ReadTiles, Scenario, ScenarioError, SimError, Variants};
 const SHAPES: usize = 1 << 16;
 /// And how many runs of ranks with equal counts, in all.
 const COUNTED_RUNS: usize = 1 << 18;
+/// A reader goes to and fro between a window and its two neighbours.
+const EDITS_IN_USE: u64 = 3;
 
 /// Names one changed graph of a trace.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -109,8 +112,14 @@ impl Plans {
     /// An end that has no graph of its own has the likeliest.
     pub(crate) fn of(&self, variant: &Scenario, end: Option<End>) -> &Arc<GraphPlan> {
         let find = |wanted: &Reshape| self.reshaped.iter().find(|own| own.0 == *wanted);
-        let found = Reshape::of(variant).and_then(|own| find(&own.at(end)).or_else(|| find(&own)));
-        found.map_or(&self.recorded, |own| &own.1)
+        let Some(own) = Reshape::of(variant) else { return &self.recorded };
+        let found = find(&own.at(end)).or_else(|| find(&own));
+        let plan = found.map_or(&self.recorded, |own| &own.1);
+        assert!(
+            plan.reshaping.is_some(),
+            "a changed program is never replayed on the recorded graph"
+        );
+        plan
     }
 }
 
@@ -119,46 +128,21 @@ pub struct Cache {
     shapes: Memo<(u64, u32, Option<End>), u64>,
     steps: Memo<u64, Arc<Step>>,
     counts: Memo<u64, Arc<Counted>>,
-    threads: usize,
-    pool: OnceLock<ThreadPool>,
-    /// A window that is being edited takes much memory.
-    turn: Mutex<()>,
 }
 
 impl Cache {
-    pub fn new(bytes: usize, threads: usize) -> Self {
-        let (pool, turn) = Default::default();
-        Self {
-            shapes: Memo::new(SHAPES),
-            steps: Memo::new(bytes),
-            counts: Memo::new(COUNTED_RUNS),
-            threads,
-            pool,
-            turn,
-        }
+    pub fn new(bytes: usize) -> Self {
+        Self { shapes: Memo::new(SHAPES), steps: Memo::new(bytes), counts: Memo::new(COUNTED_RUNS) }
     }
 
-    pub fn clear(&self) {
-        self.steps.retain(|_| false);
+    /// From now on it keeps so many bytes of edits. The latest stays however large it is.
+    pub fn set_limit(&self, bytes: usize) {
+        self.steps.set_limit(bytes);
     }
 
-    /// Readers wait for each other's edits. One of another pool would take up more of its work while
-    /// it waited for this one, and might so wait for itself.
-    fn on_pool<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
-        let pool = self.pool.get_or_init(|| {
-            let builder = rayon::ThreadPoolBuilder::new().num_threads(self.threads);
-            builder.thread_name(|_| "reshape".to_owned()).build().expect("threads can be started")
-        });
-        if rayon::current_thread_index().is_none() {
-            return pool.install(work);
-        }
-        let done = std::thread::scope(|scope| scope.spawn(|| pool.install(work)).join());
-        done.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-    }
-
-    fn by_itself<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
-        let _turn = self.turn.lock().unwrap_or_else(PoisonError::into_inner);
-        self.on_pool(work)
+    /// Drops all edits but the latest that fit into so many bytes.
+    pub fn shrink_to(&self, bytes: usize) {
+        self.steps.shrink_to(bytes);
     }
 }
 
@@ -170,6 +154,7 @@ pub struct Recording {
     pub key: u64,
     pub topology: Option<Arc<str>>,
     pub cache: Arc<Cache>,
+    pub workshop: Arc<dyn Workshop>,
 }
 
 /// Makes one changed graph, once that has been surveyed.
@@ -181,6 +166,7 @@ pub struct Reshaper {
     likeliest: Option<Arc<Survey>>,
     topology: Option<Arc<str>>,
     cache: Arc<Cache>,
+    workshop: Arc<dyn Workshop>,
     graph_key: u64,
     key: u64,
     /// The same at each end of the range.
@@ -198,11 +184,22 @@ impl Reshaper {
             .map_err(|_| SimError::Inconsistent("a task's scenario is damaged"))?;
         let (edits, likeliest) =
             (Changes::read(&scenario)?.edits, likeliest.map(|it| it.survey.clone()));
-        let Recording { plan: recorded, key: graph_key, topology, cache } = recording;
+        let Recording { plan: recorded, key: graph_key, topology, cache, workshop } = recording;
         let end = reshape.end;
         let [key, edits_key] =
             [end, None].map(|end| hash(&(graph_key, reshape.at(end), &topology)));
-        Ok(Self { recorded, edits, end, likeliest, topology, cache, graph_key, key, edits_key })
+        Ok(Self {
+            recorded,
+            edits,
+            end,
+            likeliest,
+            topology,
+            cache,
+            workshop,
+            graph_key,
+            key,
+            edits_key,
+        })
     }
 
     /// The end of the range whose recorded tiles it edits.
@@ -308,7 +305,7 @@ impl Reshaper {
             };
             let each =
                 || tiles.par_iter().enumerate().map_init(Decoder::default, of_tile).collect();
-            let hashes: Vec<_> = self.cache.on_pool::<Result<_, SimError>>(each)?;
+            let hashes: Vec<_> = self.handle((Handling::Read, window), each)?;
             Ok((hash(&hashes), 1))
         })
     }
@@ -359,6 +356,11 @@ impl Reshaped {
     /// Whether that end of the range is another graph than this, the likeliest.
     pub fn has_end(&self, end: End) -> bool {
         self.plan.reshaping.as_ref().is_some_and(|own| own.has_ends[end as usize])
+    }
+
+    /// The edits that one reader has in use. If they were dropped, it would make them again for each shard.
+    pub fn bytes_in_use(&self) -> u64 {
+        self.survey.most_edit_bytes * EDITS_IN_USE.min(self.plan.windows.len() as u64)
     }
 
     /// One encoded tile for each shard. `read` gives the recorded graph's.
@@ -419,8 +421,8 @@ impl Reshaped {
                 false => remap.tile(sources, own, start)?,
             })
         };
-        match remaps.len() > 1 && reshaper.cache.threads > 1 {
-            true => reshaper.cache.on_pool(|| remaps.par_iter().zip(&sources).map(make).collect()),
+        match remaps.len() > 1 && reshaper.workshop.threads() > 1 {
+            true => reshaper.in_workshop(0, || remaps.par_iter().zip(&sources).map(make).collect()),
             false => remaps.iter().zip(&sources).map(make).collect(),
         }
     }

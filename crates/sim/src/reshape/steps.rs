@@ -5,16 +5,13 @@ use std::sync::Arc;
 
 use ripplecast_tile::End;
 
-use super::Reshaper;
 use super::counts::Runs;
-use super::editor::{Editor, Findings};
+use super::editor::Editor;
 use super::state::{State, hash};
 use super::survey::{Steps, Survey};
 use super::window::{Setting, Step};
+use super::{Handling, Reshaper};
 use crate::{ReadTiles, SimError};
-
-/// Windows of so few events take little memory and have few shards, so several are edited side by side.
-const SMALL_EVENTS: u64 = 1 << 18;
 
 /// A server mostly holds the windows after the one that it needs, and seldom those before.
 const NEAR_WINDOWS: usize = 16;
@@ -90,10 +87,7 @@ impl Stepper<'_> {
             };
             let tiles = reshaper.whole_window(window, reshaper.tiles_end(survey), read)?;
             let edit = || setting.step(before, &tiles, wants_tiles);
-            let step = match reshaper.recorded.windows[window as usize].weight() <= SMALL_EVENTS {
-                true => reshaper.cache.on_pool(edit),
-                false => reshaper.cache.by_itself(edit),
-            }?;
+            let step = reshaper.handle((Handling::Edit, window), edit)?;
             let bytes = step.bytes();
             Ok((Arc::new(step), bytes))
         })
@@ -132,10 +126,11 @@ impl Stepper<'_> {
     /// Edits some windows for a survey.
     pub fn through(&self, windows: Range<u32>, depth: u32) -> Result<Steps, SimError> {
         let mut state = self.warmed_up(windows.start, depth)?;
-        let mut all = Steps { windows: Vec::new(), after: 0, findings: Findings::default() };
+        let mut all = Steps::default();
         for window in windows {
             let step = self.step((window, window), &state, true)?;
             all.windows.push((state.hash, step.outcome.clone()));
+            all.most_edit_bytes = all.most_edit_bytes.max(step.bytes() as u64);
             all.findings.merge(step.findings.clone());
             state = step.after.clone();
             if all.findings.deadlock.is_some() {

@@ -20,7 +20,7 @@ use super::search::{self, Traffic};
 use super::state::hash;
 use super::steps::Stepper;
 use super::window::Outcome;
-use super::{Reshaper, placement};
+use super::{Handling, Reshaper, placement};
 use crate::scenario::refuse;
 use crate::scenario::reshaping::Order;
 use crate::{ReadTiles, SimError};
@@ -49,6 +49,8 @@ pub struct Survey {
     /// For each window, the hash of the state that it begins with, and what it becomes.
     pub(super) windows: Vec<(u64, Outcome)>,
     pub(super) findings: Findings,
+    /// What the largest window's edit takes while it is kept.
+    pub(super) most_edit_bytes: u64,
     /// Who would wait for whom in a circle, with the edges that the trace leaves open.
     pub(super) possible_deadlock: Option<String>,
 }
@@ -68,9 +70,8 @@ pub(super) type Counted = (Sums, Vec<(u32, u32)>);
 pub struct Ask(Question);
 
 impl Ask {
-    /// Whether it takes the memory to edit a window, and not only to read one.
-    pub fn edits(&self) -> bool {
-        matches!(self.0, Question::Steps(..))
+    pub fn handling(&self) -> Handling {
+        if matches!(self.0, Question::Steps(..)) { Handling::Edit } else { Handling::Read }
     }
 }
 
@@ -97,11 +98,12 @@ enum Answer {
 }
 
 /// They end early at a deadlock.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Steps {
     pub windows: Vec<(u64, Outcome)>,
     pub after: u64,
     pub findings: Findings,
+    pub most_edit_bytes: u64,
 }
 
 /// Gets the answers to some questions, each for the part of the windows at that index.
@@ -185,9 +187,14 @@ impl Reshaper {
                 for &(window, count) in windows {
                     let tiles = self.whole_window(window, None, read)?;
                     let of_tile = |(shard, tile)| search::traffic(&self.recorded, shard, tile);
-                    let each =
-                        || tiles.par_iter().enumerate().map(of_tile).collect::<Result<Vec<_>, _>>();
-                    let each = self.cache.on_pool(each)?.into_iter().flatten();
+                    let each = || {
+                        Ok(tiles
+                            .par_iter()
+                            .enumerate()
+                            .map(of_tile)
+                            .collect::<Result<Vec<_>, _>>()?)
+                    };
+                    let each = self.handle((Handling::Read, window), each)?.into_iter().flatten();
                     all.extend(each.map(|(pair, ns)| (pair, ns.saturating_mul(count))));
                     all = search::summed(all);
                 }
@@ -248,7 +255,7 @@ impl Reshaper {
             let tiles = self.whole_window(window, self.tiles_end(known), read)?;
             let each = || tiles.par_iter().zip(&self.recorded.shards).map(of_tile).collect();
             let (sums, calls): (Vec<_>, Vec<Vec<_>>) =
-                self.cache.on_pool::<Result<_, SimError>>(each)?;
+                self.handle((Handling::Read, window), each)?;
             let counted = (Sums::join(&sums), calls.concat());
             let weight = 1 + counted.0.runs() + counted.1.len();
             Ok((Arc::new(counted), weight))
@@ -424,6 +431,7 @@ impl Leader<'_> {
         for own in all.into_values() {
             self.survey.windows.extend(own.windows);
             self.survey.findings.merge(own.findings);
+            self.survey.most_edit_bytes = self.survey.most_edit_bytes.max(own.most_edit_bytes);
         }
         let is_idle = |&(at, _): &(usize, _)| self.survey.findings.selected >> at & 1 == 0;
         // An end of the range may read a call otherwise.

@@ -1,0 +1,98 @@
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use ripplecast_api::{RunId, RunRequest};
+use ripplecast_control::Trace;
+use ripplecast_sim::reshape::Handling;
+use ripplecast_store::Owner;
+use ripplecast_synth::{Pattern, Spec};
+use ripplecast_tile::{Part, WindowId};
+
+use super::survey::Surveys;
+use super::*;
+use crate::auth::Caller;
+use crate::query::{Opened, Work};
+use crate::run;
+use crate::testing::server_with;
+
+async fn overlap(server: &Arc<Server>, trace: &Trace, percent: u32) -> RunId {
+    let mut request = RunRequest::default();
+    request.scenario.add_flags([("overlap", format!("share={percent}%").as_str())]).unwrap();
+    let id = run::submit(server, Caller::admin(), trace, request).await.unwrap();
+    crate::http::ended(server, id).await.unwrap();
+    id
+}
+
+#[test]
+fn more_surveys_than_the_runtime_has_blocking_threads_all_end() {
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(2).max_blocking_threads(16).enable_all().build().unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let has_ended = runtime.block_on(async {
+        let (server, trace) = server_with(folder.path(), &Spec::new(Pattern::Ocean, 8, 4, 1)).await;
+        let all = futures::future::join_all((1..=40).map(|own| overlap(&server, &trace, own)));
+        tokio::time::timeout(Duration::from_secs(120), all).await?;
+        server.stop().await;
+        Ok::<_, tokio::time::error::Elapsed>(())
+    });
+    runtime.shutdown_background();
+    has_ended.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_graph_is_surveyed_once_and_not_at_all_for_a_run_that_is_published() {
+    let folder = tempfile::tempdir().unwrap();
+    let (server, trace) = server_with(folder.path(), &Spec::new(Pattern::Ocean, 8, 4, 1)).await;
+    // As after a restart. It says whether a survey was led since the last time.
+    let forget = || {
+        server.state::<Kept>().0.retain(|_| false);
+        let has_led = server.state::<Surveys>().queue.was_used_within(Duration::MAX);
+        server.states.lock().remove(&std::any::TypeId::of::<Surveys>());
+        has_led
+    };
+    let id = overlap(&server, &trace, 50).await;
+    assert!(forget());
+    let spec = run::Spec::of(&server.control.catalogue().run(id).unwrap()).unwrap();
+    let recorded = crate::build::graph(&server, trace.id).await.unwrap();
+    let open = || Graphs::new(&server, recorded.clone(), &spec.scenario, &End::ALL);
+    open().await.unwrap();
+    assert!(!forget());
+
+    server.store.cache().free_kind(Owner::Trace(trace.id.0), u32::from_be_bytes(*b"loss"));
+    assert_eq!(overlap(&server, &trace, 50).await, id);
+    assert!(!forget());
+    open().await.unwrap();
+    assert!(forget());
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_question_reserves_the_memory_for_edits_and_keeps_those_that_it_has_in_use() {
+    let (folder, spec) = (tempfile::tempdir().unwrap(), Spec::new(Pattern::Ocean, 2048, 3, 1));
+    let (server, trace) = server_with(folder.path(), &spec).await;
+    server.control.until(|all| all.traces[&trace.id].summary.clone()).await;
+    let opened = Opened::new(&server, overlap(&server, &trace, 50).await).await.unwrap();
+    let derived = opened.run.graph.derived.clone().unwrap();
+    let edits_for_a_shard = || {
+        let edits = AtomicU32::new(0);
+        let recorded = |read: &Read| {
+            edits.fetch_add(u32::from(read.shards.len() > 1), Relaxed);
+            Ok(derived.recorded.local(&server, read).unwrap())
+        };
+        let read = Read { window: WindowId(0), shards: 0..1, part: Part::Program };
+        tokio::task::block_in_place(|| derived.reshaped.read(&read, &recorded)).unwrap();
+        edits.into_inner()
+    };
+    let ticket = opened.admit(Work::Sample).await.unwrap();
+    assert!(memory::held_bytes(&server) > Handling::Edit.most_bytes(&derived.recorded.plan));
+    edits_for_a_shard();
+    run::drop_kept(&server);
+    assert_eq!(edits_for_a_shard(), 0);
+    drop(ticket);
+    while memory::kept_edit_bytes(&server) > 0 {
+        tokio::task::yield_now().await;
+    }
+    run::drop_kept(&server);
+    assert_eq!(edits_for_a_shard(), 1);
+    server.stop().await;
+}
