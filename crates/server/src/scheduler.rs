@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::Server;
+use crate::calls::NO_TIMEOUT;
 
 /// Progress is only for show, so a slow leader must not hold up a reply.
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(300);
@@ -27,6 +28,8 @@ struct Jobs {
     attempts: Mutex<BTreeMap<Fence, Attempt>>,
     /// On an embedded server, the latest attempt that found the disk full or failing.
     stuck: watch::Sender<Option<(JobId, ApiError)>>,
+    /// The attempts that have found no room on the disks, until they are over.
+    without_room: watch::Sender<BTreeMap<Fence, ApiError>>,
     /// The queue of the catalogue that was last asked about, with its version.
     queue: Mutex<(u64, BTreeMap<JobId, Waiting>)>,
 }
@@ -37,6 +40,16 @@ struct HowFar(Fence);
 impl Request for HowFar {
     const NAME: &'static str = "job.progress";
     type Reply = Option<Progress>;
+}
+
+/// It is answered once the attempt has found no room on the disks.
+#[derive(Serialize, Deserialize)]
+struct LackOfRoom(Fence);
+
+impl Request for LackOfRoom {
+    const NAME: &'static str = "job.lack-of-room";
+    const CANCELLABLE: bool = true;
+    type Reply = Option<ApiError>;
 }
 
 /// Lists an attempt for as long as it runs.
@@ -51,6 +64,10 @@ impl Drop for Listed {
 pub(crate) fn register(server: &Arc<Server>) {
     server.handle(|server, _, HowFar(fence)| async move {
         server.state::<Jobs>().attempts.lock().get(&fence).and_then(Attempt::progress)
+    });
+    server.handle(|server, _, LackOfRoom(fence)| async move {
+        let mut all = server.state::<Jobs>().without_room.subscribe();
+        all.wait_for(|all| all.contains_key(&fence)).await.ok()?.get(&fence).cloned()
     });
     let leader = server.clone();
     server.control.lead_jobs(move |attempt| lead(leader.clone(), attempt));
@@ -71,6 +88,14 @@ async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finished, ApiErro
         && let Some(error) = trouble_of_disk(&server, error).await
     {
         jobs.stuck.send_replace(Some((fence.job, error)));
+    }
+    if let Some(error) = outcome.as_ref().err().filter(|error| error.waits_for_room()) {
+        jobs.without_room.send_modify(|all| _ = all.insert(fence, error.clone()));
+        let control = server.control.clone();
+        server.spawn(async move {
+            control.superseded(fence).await;
+            jobs.without_room.send_modify(|all| _ = all.remove(&fence));
+        });
     }
     outcome
 }
@@ -116,6 +141,21 @@ impl Server {
         tokio::select! {
             () = self.control.until(|catalogue| pending(catalogue).is_none().then_some(())) => Ok(()),
             Some((_, error)) = stuck => Err(error),
+        }
+    }
+
+    /// Resolves once an attempt at a job has found no room on the disks. The job itself goes on waiting for that.
+    pub(crate) async fn lack_of_room(&self, id: JobId) -> ApiError {
+        loop {
+            let led = |all: &Arc<Catalogue>| {
+                all.jobs.get(&id).and_then(|it| Some((it.leader?, it.fence())))
+            };
+            let (leader, fence) = self.control.until(led).await;
+            let request = LackOfRoom(fence);
+            tokio::select! {
+                Ok(Some(error)) = self.net.call(leader, &request, NO_TIMEOUT) => return error,
+                _ = self.control.superseded(fence) => {}
+            }
         }
     }
 

@@ -225,6 +225,20 @@ fn a_cluster_whose_disks_are_all_full_restarts_answers_and_deletes() {
 }
 
 #[test]
+fn a_report_on_full_disks_says_why_it_has_no_advice_and_leaves_no_run_waiting() {
+    let script = r#"mkdir c c/server-0 c/server-1 c/server-2
+        for disk in c/*; do mount -t tmpfs -o size=64m tmpfs $disk; done
+        trap 'ripplecast cluster down --dir c' EXIT
+        eval "$(ripplecast cluster up --dir c)"
+        ripplecast generate ocean --name t --ranks 16 --steps 12; ripplecast nodes
+        for disk in c/server-?; do cat /dev/zero >>$disk/fill || true; truncate -s -1M $disk/fill; done
+        ripplecast report t --output t.html
+        refused disk advise t
+        ripplecast runs --json >runs; grep -q cancelled runs; ! grep -E 'running|queued' runs"#;
+    in_namespace(&Site::embedded(), script);
+}
+
+#[test]
 fn a_refused_import_evicts_nothing_and_lost_tiles_are_answered_from_memory() {
     let script = r#"mkdir c c/server-0 c/server-1 c/server-2
         for disk in c/*; do mount -t tmpfs -o size=64m tmpfs $disk; done

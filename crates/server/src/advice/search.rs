@@ -10,7 +10,7 @@ use ripplecast_api::{
     Advice, ApiError, ErrorKind, GainRange, RunId, RunInfo, RunRequest, Scenario, TriedChange,
 };
 use ripplecast_blame::{Proposal, Proposals, Summary};
-use ripplecast_control::Trace;
+use ripplecast_control::{Command, JobId, Trace};
 use ripplecast_trace::Nanos;
 use ripplecast_trace::words::{counted, time};
 use serde::{Deserialize, Serialize};
@@ -55,8 +55,16 @@ pub(super) struct Search {
     pub stage: watch::Sender<Stage>,
 }
 
-/// A change with its gain, or a sentence on why the trace does not allow it.
-type Outcome = Result<TriedChange, String>;
+/// A change with its gain.
+type Outcome = Result<TriedChange, Untried>;
+
+#[derive(Default)]
+struct Untried {
+    /// A sentence on why.
+    note: String,
+    /// Where the trace allows the change, and the servers lack the memory or the disk space.
+    shortage: Option<ApiError>,
+}
 
 impl Search {
     pub async fn advice(&self) -> Result<Advice, ApiError> {
@@ -78,15 +86,26 @@ impl Search {
         };
         let (calls, (findings, total_ns)) = tokio::try_join!(of_calls, of_findings)?;
         let (mut tried, mut notes) = (Vec::new(), [findings.1, calls.1].concat());
+        let mut shortages = Vec::new();
         for outcome in calls.0.into_iter().chain(findings.0) {
             match outcome {
                 Ok(change) => tried.push(change),
-                Err(refusal) => notes.push(refusal),
+                Err(Untried { note, shortage }) => {
+                    notes.push(note);
+                    shortages.extend(shortage);
+                }
             }
+        }
+        if tried.is_empty() && !shortages.is_empty() {
+            return Err(shortages.swap_remove(0));
         }
         tried.sort_by_key(|change| Reverse(change.gain_ns));
         let not_paying = tried.split_off(tried.partition_point(|own| own.gain_ns >= least_gain_ns));
-        let answer = verdict(&tried, not_paying.len(), total_ns);
+        let mut answer = verdict(&tried, not_paying.len(), total_ns);
+        if !shortages.is_empty() {
+            let left_out = counted(shortages.len() as u64, "other change");
+            answer += &format!(" The servers lack the room to try {left_out}, which may pay.");
+        }
         Ok(Advice {
             progress: None,
             answer,
@@ -111,22 +130,23 @@ impl Search {
 
     async fn outcome(&self, proposal: Proposal, turns: &Semaphore) -> Result<Outcome, ApiError> {
         let _turn = turns.acquire().await.map_err(ApiError::internal)?;
-        let mut outcome = Err(String::new());
+        let mut outcome = Err(Untried::default());
         for scenario in &proposal.scenarios {
             match self.run(scenario.clone()).await {
                 Ok(run) => {
                     outcome = Ok(priced(&proposal, scenario, run)?);
                     break;
                 }
-                // Any other failure may pass, and advice must not depend on that.
                 Err(error) if matches!(error.kind, ErrorKind::Invalid | ErrorKind::TooLarge) => {
-                    let flags = scenario.words().join(" ");
-                    outcome = Err(format!(
-                        "`{}` cannot be tried: {}.",
-                        &flags[..flags.floor_char_boundary(NAMED_FLAG_BYTES)],
-                        error.cause
-                    ));
+                    outcome =
+                        Err(Untried { note: untried(scenario, &error.cause), shortage: None });
                 }
+                Err(error) if error.kind == ErrorKind::Full && !error.is_transient() => {
+                    let note = untried(scenario, &error.to_string());
+                    outcome = Err(Untried { note, shortage: Some(error) });
+                    break;
+                }
+                // Any other failure may pass, and advice must not depend on that.
                 Err(error) => return Err(error),
             }
         }
@@ -136,12 +156,33 @@ impl Search {
 
     async fn run(&self, scenario: Scenario) -> Result<RunInfo, ApiError> {
         let Self { server, caller, trace, .. } = self;
+        let (by, key) = (caller.clone(), format!("advise-{:032x}", fastrand::u128(..)));
         let request = RunRequest { trace: trace.name.clone(), scenario, ..RunRequest::default() };
-        let id = run::submit(server, caller.clone(), trace, request).await?;
-        ended(server, id).await?;
+        let id = match run::published(server, trace.id, &request.scenario).await? {
+            Some(id) => id,
+            None => {
+                let request = RunRequest { key: Some(key.clone()), ..request };
+                run::submit(server, by.clone(), trace, request).await?
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = ended(server, id) => outcome,
+            error = server.lack_of_room(JobId::Run(id)) => Err(error),
+        };
+        if let Err(error) = outcome {
+            // It would wait for room that nobody wants it to have. One that was asked for too goes on.
+            server.control.propose(Command::WithdrawRun { by, run: id, key }).await.ok();
+            return Err(error);
+        }
         let run = describe::run(server, &server.control.catalogue(), id).await?;
         run.error.clone().map_or(Ok(run), Err)
     }
+}
+
+fn untried(scenario: &Scenario, cause: &str) -> String {
+    let flags = scenario.words().join(" ");
+    format!("`{}` cannot be tried: {cause}.", &flags[..flags.floor_char_boundary(NAMED_FLAG_BYTES)])
 }
 
 fn priced(

@@ -59,6 +59,7 @@ pub(crate) use record::shapes;
 pub use record::{Stretch, summary};
 pub(crate) use record::{has_comparable_digest, has_stored_totals, is_outdated, model_version};
 pub(crate) use removals::origins;
+pub(crate) use spec::published;
 pub use spec::{Gives, Spec, as_recorded, submit, submit_for};
 pub use tables::Keepers;
 

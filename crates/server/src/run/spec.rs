@@ -232,7 +232,6 @@ pub async fn submit_for(
     let identity = identity_of(server, &spec).await?;
     let known = known::published(&server.control.catalogue(), trace.id, (&spec, &identity), gives)?;
     let submission = match known.filter(|_| !fresh) {
-        Some(run) if key.is_none() => return Ok(run.id),
         Some(run) => run.submission.clone(),
         None => submission_for(server, trace, (spec, identity), gives).await?,
     };
@@ -245,6 +244,19 @@ pub async fn submit_for(
         check_room(&catalogue, submission.needs.memory_bytes)?;
     }
     Ok(server.control.propose(Command::Submit { by, trace: trace.id, submission }).await?.run())
+}
+
+/// The run that [`submit`] would give for a scenario alone, if that is published.
+pub(crate) async fn published(
+    server: &Arc<Server>,
+    trace: TraceId,
+    scenario: &Scenario,
+) -> Result<Option<RunId>, ApiError> {
+    let spec = Spec { scenario: scenario.clone(), ..Spec::default() };
+    let identity = identity_of(server, &spec).await?;
+    let run =
+        known::published(&server.control.catalogue(), trace, (&spec, &identity), Gives::Range)?;
+    Ok(run.map(|run| run.id))
 }
 
 /// That of a spec's scenario.
