@@ -3,16 +3,27 @@
 //!
 //! The least recently used values go first, and the newest stays however heavy it is. A failure is never
 //! kept: the next request that waits for the key computes it itself, as it does if the first one leaves.
+//! No request waits for a [less urgent](rank_requests_by) one, whose thread may hardly get a core.
 //! `journal/one-cache.md` says why this is not `quick_cache`.
 
 use std::hash::Hash;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use async_lock::OnceCell;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+static URGENCY: OnceLock<fn() -> u8> = OnceLock::new();
+
+/// Says how urgent the calling thread's or task's work is, for all memos. A request that finds its value
+/// being computed for a less urgent one computes it too, and later ones join that.
+pub fn rank_requests_by(urgency: fn() -> u8) {
+    URGENCY.get_or_init(|| urgency);
+}
+
 struct Entry<V> {
+    /// Of the request that made it.
+    urgency: u8,
     cell: Arc<OnceCell<V>>,
     /// Zero until it has its value.
     weight: usize,
@@ -134,7 +145,7 @@ impl<K: Clone + Eq + Hash, V: Clone> Memo<K, V> {
 
     /// Keeps a value that was computed without a request. It waits for nobody.
     pub fn insert(&self, key: &K, value: V, weight: usize) {
-        let entry = Entry { cell: Arc::new(OnceCell::from(value)), weight: 0, used: 0 };
+        let entry = Entry { urgency: 0, cell: Arc::new(OnceCell::from(value)), weight: 0, used: 0 };
         let mut entries = self.entries.lock();
         let replaced = entries.by_key.insert(key.clone(), entry);
         entries.weight -= replaced.as_ref().map_or(0, |it| it.weight);
@@ -168,9 +179,14 @@ impl<K: Clone + Eq + Hash, V: Clone> Memo<K, V> {
     }
 
     fn request<'a>(&'a self, key: &'a K) -> Request<'a, K, V> {
+        let urgency = URGENCY.get().map_or(0, |urgency| urgency());
         let mut entries = self.entries.lock();
-        let empty = || Entry { cell: Arc::default(), weight: 0, used: 0 };
-        let cell = entries.by_key.entry(key.clone()).or_insert_with(empty).cell.clone();
+        let empty = || Entry { urgency, cell: Arc::default(), weight: 0, used: 0 };
+        let entry = entries.by_key.entry(key.clone()).or_insert_with(empty);
+        if entry.weight == 0 && entry.urgency < urgency {
+            *entry = empty();
+        }
+        let cell = entry.cell.clone();
         entries.touch(key);
         Request { memo: self, key, cell: Some(cell) }
     }
@@ -244,6 +260,21 @@ mod tests {
             }
         });
         assert_eq!(computed.into_inner(), 1);
+    }
+
+    #[test]
+    fn no_request_waits_for_a_less_urgent_one() {
+        thread_local!(static URGENCY: std::cell::Cell<u8> = const { std::cell::Cell::new(0) });
+        super::rank_requests_by(|| URGENCY.get());
+        let memo = Memo::new(100);
+        let endless = || Box::pin(memo.load(&0, pending::<Result<(u8, usize), ()>>()));
+        let at_once = || memo.load(&0, ready(Ok::<_, ()>((7, 1)))).now_or_never();
+        let (mut background, mut asked) = (endless(), endless());
+        assert!((&mut background).now_or_never().is_none() && at_once().is_none());
+        URGENCY.set(1);
+        assert!((&mut asked).now_or_never().is_none() && at_once().is_none());
+        drop(asked);
+        assert_eq!((at_once(), memo.peek(&0)), (Some(Ok(7)), Some(7)));
     }
 
     #[test]

@@ -78,9 +78,9 @@ impl FairQueue {
     }
 
     /// Calls `start` in the current claim's turn, on whichever thread ends the wait. More than the
-    /// capacity counts as all of it.
+    /// capacity counts as all of it, or as half of what it stretches to if that is more.
     pub fn enqueue(&self, amount: u64, start: impl FnOnce(Permit) + Send + 'static) -> Place {
-        let amount = amount.clamp(1, self.capacity.usual);
+        let amount = amount.clamp(1, self.capacity.usual.max(self.capacity.stretched / 2));
         self.change(|line, _| line.push(claim::current(), amount, Box::new(start)))
     }
 

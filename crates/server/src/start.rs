@@ -155,6 +155,7 @@ impl Server {
             delay: config.delay,
             control_runtime: Some(control_thread.handle.clone()),
         };
+        ripplecast_memo::rank_requests_by(|| ripplecast_net::claim::current().urgency() as u8);
         let compute = Pools::new("compute", config.threads, config.threads);
         let (id, compute) = (identity.id, compute.map_err(cannot("start the compute threads"))?);
         let net = Net::new(id, dialer, options);

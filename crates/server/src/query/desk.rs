@@ -50,6 +50,8 @@ const SUMMARY_BYTES: u64 = 64 * MIB;
 /// summaries and fetched programs each that one.
 const CACHE_PART: u64 = 4;
 const KEPT_PART: u64 = 32;
+/// However many users are in one queue, they leave this part of the room to other work.
+const SPARED_PART: u64 = 4;
 /// However small its windows are, a question has many of them open, with the states between them.
 const WORKING_BYTES: u64 = 128 * MIB;
 const WORKING_BYTES_PER_EVENT: u64 = 64;
@@ -119,6 +121,10 @@ impl Desk {
             (server.config.memory_bytes / part).clamp(least_bytes, 4_096 * MIB)
         };
         let within = |bytes: u64, part: u64| bytes.min(server.config.memory_bytes / part) as usize;
+        let queue = |name, bytes| {
+            let room_bytes = memory::room_bytes(server.config.memory_bytes);
+            Queue::stretching(name, bytes, room_bytes - room_bytes / SPARED_PART)
+        };
         let new = || {
             Arc::new(Self {
                 summaries: Memo::new(within(SUMMARY_BYTES, KEPT_PART)),
@@ -129,9 +135,9 @@ impl Desk {
                 fetched: Memo::new(within(FETCHED_BYTES, KEPT_PART)),
                 answers: Memo::new(within(ANSWER_BYTES, KEPT_PART)),
                 answered: Memo::new(ANSWERED_RUNS),
-                quick: Queue::new("places for questions", share(8, 256)),
-                wide: Queue::new("places for questions over many steps", share(16, 256)),
-                tasks: Queue::new("places for shares of questions", share(4, 256)),
+                quick: queue("places for questions", share(8, 256)),
+                wide: queue("places for questions over many steps", share(16, 256)),
+                tasks: queue("places for shares of questions", share(4, 256)),
                 exports: Queue::new("places for exports", share(16, 256)),
             })
         };
@@ -321,5 +327,38 @@ impl Opened {
         };
         let task = tokio::task::spawn_blocking(claim::inherit_blocking(task));
         (async { task.await.map_err(ApiError::internal)? }, leaving)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ripplecast_schedule::Claim;
+    use ripplecast_synth::{Pattern, Spec};
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn no_question_waits_for_another_users_or_for_the_same_in_the_background() {
+        let (folder, spec) = (tempfile::tempdir().unwrap(), Spec::new(Pattern::Ocean, 8, 4, 1));
+        let (server, trace) = crate::testing::server_with(folder.path(), &spec).await;
+        server.control.until(|all| all.traces[&trace.id].summary.clone()).await;
+        let opened = Arc::new(Opened::new(&server, trace.recorded_run.unwrap()).await.unwrap());
+        for queue in [&opened.desk.quick, &opened.desk.wide, &opened.desk.tasks] {
+            let huge = |user| claim::scope(Claim::of(user), queue.admit(1 << 40, 1)).now_or_never();
+            let hers = huge("ana").unwrap();
+            assert!(hers.is_ok() && huge("ana").is_none() && huge("bo").is_some());
+        }
+
+        let (question, (release, held)) = (blake3::hash(b""), std::sync::mpsc::channel::<()>());
+        let starved = opened.once(question, Work::Totals, move |_, _| Ok((held.recv().is_ok(), 1)));
+        let mut starved = Box::pin(claim::scope(Claim::BACKGROUND, starved));
+        assert!((&mut starved).now_or_never().is_none());
+        let asked = claim::scope(
+            Claim::of("bo"),
+            opened.once(question, Work::Totals, |_, _| Ok((true, 1))),
+        );
+        assert_eq!(tokio::time::timeout(Duration::from_secs(60), asked).await, Ok(Ok(true)));
+        drop((release, starved));
+        server.stop().await;
     }
 }

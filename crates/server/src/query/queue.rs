@@ -56,8 +56,17 @@ impl Drop for Ticket {
 
 impl Queue {
     pub fn new(name: &'static str, memory_bytes: u64) -> Self {
-        let memory_mib = memory_bytes >> 20;
-        let (memory, least_mib) = (FairQueue::new(memory_mib), memory_mib / MOST_RUNNING);
+        Self::stretching(name, memory_bytes, 0)
+    }
+
+    /// Users who hold less than their share start beside the others, in up to `most_bytes`. One piece of work
+    /// counts for no more than half of that, so a second user always starts.
+    pub fn stretching(name: &'static str, memory_bytes: u64, most_bytes: u64) -> Self {
+        let mut capacity = Capacity::of((memory_bytes >> 20).max(1));
+        if most_bytes > 0 {
+            capacity.stretched = (most_bytes >> 20).max(2 * capacity.usual);
+        }
+        let (memory, least_mib) = (FairQueue::with(capacity), capacity.usual / MOST_RUNNING);
         Self { name, memory, least_mib, activity: Arc::default() }
     }
 
@@ -67,7 +76,7 @@ impl Queue {
         Self { name, memory, least_mib: 1, activity: Arc::default() }
     }
 
-    /// Work that needs more than all the queue's memory runs alone among those of its size.
+    /// Work that needs more than all the queue's memory runs alone among its user's of its size.
     pub async fn admit(&self, bytes: u64, threads: usize) -> Result<Ticket, ApiError> {
         if let (1.., waiting @ LENGTH..) = self.memory.waiting() {
             return Err(self.full(waiting));
