@@ -294,6 +294,21 @@ fn a_small_server_has_a_larger_one_do_what_it_has_no_room_for() {
 }
 
 #[test]
+fn a_small_holder_leaves_changed_graphs_to_the_others() {
+    let mut site = Site::embedded();
+    let servers = serve(&mut site, "1GiB", &[]);
+    let place = "--data small --machine m2 --listen 127.0.0.1:0";
+    let mut small = start(&site, &format!("serve {place} --memory 48MiB --join {}", servers[0].1));
+    ready(&mut small);
+    site.json("generate ocean --name t --ranks 4096 --steps 8");
+    for (server, share) in servers.iter().chain([&small]).zip([10, 20, 30]) {
+        site.cluster = Some(json!({ "url": server.1, "token": "" }));
+        let run = site.json(&format!("run t --overlap share={share}%"))["run"].take();
+        site.json(&format!("why {} --step 3", run.as_str().unwrap()));
+    }
+}
+
+#[test]
 fn many_questions_about_a_small_trace_stay_within_memory() {
     let mut site = Site::embedded();
     let servers = serve(&mut site, "512MiB", &[]);

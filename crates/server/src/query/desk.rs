@@ -108,6 +108,11 @@ pub(crate) fn drop_cache(server: &Server) {
     desk.fetched.retain(|(run, _)| in_use.contains(run));
 }
 
+/// Keeps only so many bytes of the latest windows, also of those runs.
+pub(crate) fn shrink_cache(server: &Server, bytes: u64) {
+    Desk::of(server).cache.shrink_windows_to(bytes as usize);
+}
+
 /// Whether this server has worked on a question or on a share of one. Exports go at their clients' pace, and do not count.
 pub(crate) fn was_asked_within(server: &Server, time: Duration) -> bool {
     let Desk { quick, wide, tasks, .. } = &*Desk::of(server);

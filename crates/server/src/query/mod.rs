@@ -42,7 +42,7 @@ use ripplecast_api::queries::Reply;
 use ripplecast_api::{ApiError, RunId};
 use ripplecast_sim::LatencySearch;
 
-pub(crate) use self::desk::{Work, drop_cache, was_asked_within};
+pub(crate) use self::desk::{Work, drop_cache, shrink_cache, was_asked_within};
 pub use self::export::export;
 pub use self::lengths::export_length;
 pub use self::opened::Opened;

@@ -17,7 +17,7 @@ use ripplecast_memo::Bounded;
 use ripplecast_net::{Lane, Payload, Request, claim};
 use ripplecast_schedule::{Cost, Limits};
 use ripplecast_sim::ReadTiles;
-use ripplecast_sim::reshape::{Ask, Reshape, Reshaper, Survey, Told};
+use ripplecast_sim::reshape::{Ask, Handling, Reshape, Reshaper, Survey, Told};
 use ripplecast_store::Owner;
 use ripplecast_tile::{compress_lightly, decompress_lightly};
 use ripplecast_trace::ServerId;
@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use super::workshop::Bench;
+use super::workshop::{Bench, check_fits};
 use super::{GRAPHS_KEPT, derived, reading, reshaper, with_likeliest};
 use crate::Server;
 use crate::build::{self, Graph};
@@ -170,17 +170,26 @@ fn first_few(server: &Server, all: &[ServerId]) -> Vec<ServerId> {
     earlier.filter(|&id| catalogue.is_at_work(id)).take(KEEPERS).collect()
 }
 
-/// Runs of windows, each with the servers that hold them.
+/// Runs of windows, each with the servers to ask: their holders, and then others. All have the room for an edit.
 fn parts(server: &Server, recorded: &Graph) -> (Vec<Range<u32>>, Vec<Vec<ServerId>>) {
-    let holders = |row: &build::Row| [row.whole_holders(), row.cells[0].holders.clone()].concat();
     let (rows, catalogue) = (&recorded.placement.rows, server.control.catalogue());
-    let first = |row: &build::Row| holders(row).into_iter().find(|&id| catalogue.is_at_work(id));
-    let each = rows.chunk_by(|a, b| first(a) == first(b)).map(|same| {
-        let mut holders = holders(&same[0]);
-        holders.truncate(3);
-        holders.retain(|&id| catalogue.is_at_work(id));
-        (same[0].windows.start..same[same.len() - 1].windows.end, holders)
-    });
+    let bytes = Handling::Edit.most_bytes(&recorded.plan);
+    let fit = catalogue.workers().filter(|it| memory::room_bytes(it.memory_bytes) >= bytes);
+    let fit = Vec::from_iter(fit.map(|member| member.id));
+    let sound = server.net.health(|health, now| health.workers(now, &fit)).together;
+    let holders = |row: &build::Row| {
+        let mut all = [row.whole_holders(), row.cells[0].holders.clone()].concat();
+        let others = sound.iter().cycle().skip(row.windows.start as usize % sound.len().max(1));
+        all.extend(others.take(KEEPERS));
+        all.retain(|id| fit.contains(id));
+        all.sort_by_key(|id| !sound.contains(id));
+        all.dedup();
+        all.truncate(KEEPERS + 1);
+        all
+    };
+    let rows = Vec::from_iter(rows.iter().map(|row| (row.windows.clone(), holders(row))));
+    let each = rows.chunk_by(|a, b| a.1.first() == b.1.first());
+    let each = each.map(|same| (same[0].0.start..same[same.len() - 1].0.end, same[0].1.clone()));
     each.unzip()
 }
 
@@ -298,8 +307,7 @@ impl Look {
 
     async fn here(&self, server: &Arc<Server>, ask: &Ask) -> Result<Bytes, ApiError> {
         let (recorded, reshape) = self.wanted.open(server).await?;
-        let bytes = ask.handling().most_bytes(&recorded.plan);
-        memory::check_fits(server, "changing the trace's graph", bytes)?;
+        check_fits(server, ask.handling().most_bytes(&recorded.plan))?;
         // Whoever holds the memory may be waiting for this survey.
         let need = Need { bytes: 0, edits: Some(Bench::of(server, &recorded)?.for_survey(server)) };
         let held = memory::reserve_within(server, User::Other, need, QUESTION_WAIT).await?;

@@ -47,6 +47,12 @@ pub(crate) fn trim(server: &Server, free: fn()) {
     server.state::<Shared>().tools.get().inspect(|(_, pools)| pools.trim(free));
 }
 
+/// Its refusal is final only if no other member has the room.
+pub(super) fn check_fits(server: &Server, bytes: u64) -> Result<(), ApiError> {
+    let fits = memory::check_fits(server, "changing the trace's graph", bytes);
+    fits.map_err(|refusal| memory::passing(server, refusal))
+}
+
 /// The workshop of one trace's changed graphs on one server.
 pub(super) struct Bench {
     server: Weak<Server>,
@@ -117,7 +123,7 @@ impl Bench {
         let server = self.server.upgrade().ok_or_else(stopping::given_up)?;
         let mut held = None;
         if bytes > 0 {
-            memory::check_fits(&server, "changing the trace's graph", bytes)?;
+            check_fits(&server, bytes)?;
             let need = Need { bytes: 0, edits: Some(self.edits(0)) };
             let memory = memory::reserve_within(&server, User::Other, need, QUESTION_WAIT).await?;
             // Those who have a turn wait only for threads, and those who have threads for nothing.

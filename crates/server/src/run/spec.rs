@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ripplecast_api::{ApiError, ErrorKind, RunId, RunRequest, RunState, TraceId};
 use ripplecast_control::{Caller, Command, MAX_VALUE_BYTES, Needs, Run, Submission, Trace};
-use ripplecast_sim::reshape::Plans;
+use ripplecast_sim::reshape::{Handling, Plans};
 use ripplecast_sim::{Calibration, Costs, MODEL_VERSION, Model, Protocol, Scenario, Variants};
 use ripplecast_tile::{End, GraphPlan};
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,8 @@ use crate::reshaped::Graphs;
 use crate::{Server, build};
 
 pub(super) const MAX_PARTITIONS: u32 = 1024;
+/// An event of a changed graph takes about as long as so many others, so its run queues with larger ones.
+const CHANGED_WEIGHT: u64 = 8;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Spec {
@@ -35,6 +37,9 @@ pub struct Spec {
     /// What the models of all its passes hold.
     #[serde(default)]
     pub(super) passes_bytes: u64,
+    /// If it changes the graph, what an edit takes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) editing_bytes: Option<u64>,
 }
 
 impl Spec {
@@ -97,7 +102,9 @@ impl Spec {
 
     /// What a server needs to simulate a pass of so many variants by itself.
     pub(super) fn worker_bytes(&self, plan: &GraphPlan, variants: usize) -> u64 {
-        self.passes_bytes + variants as u64 * window_bytes(plan, self.goes_by_timestamp())
+        self.passes_bytes
+            + self.editing_bytes.unwrap_or(0)
+            + variants as u64 * window_bytes(plan, self.goes_by_timestamp())
     }
 
     /// Refuses one that the catalogue would not take, before it is read.
@@ -139,7 +146,8 @@ impl Spec {
         identity: &str,
         variants: &[usize],
     ) -> Result<Submission, ApiError> {
-        let events = plan.events().saturating_mul(variants.iter().sum::<usize>() as u64);
+        let weight = if self.editing_bytes.is_some() { CHANGED_WEIGHT } else { 1 };
+        let events = plan.events().saturating_mul(weight * variants.iter().sum::<usize>() as u64);
         let widest = variants.iter().copied().fold(1, usize::max);
         Ok(Submission {
             spec: serde_json::to_string(self).map_err(ApiError::internal)?,
@@ -173,6 +181,7 @@ impl Spec {
             selected = pass.selected_shards().count().max(selected);
         }
         self.passes_bytes = bytes;
+        self.editing_bytes = (!plans.reshaped.is_empty()).then(|| Handling::Edit.most_bytes(plan));
         let mut submission = self.submission(plan, identity, &variants)?;
         if is_difference {
             let each = submission.needs.events / plan.shards.len() as u64 / PACE_STEP;
