@@ -31,6 +31,7 @@ mod retime;
 mod rhythm;
 mod run;
 mod sheets;
+mod slabs;
 mod slow;
 mod stalls;
 mod stats;

@@ -14,6 +14,7 @@ use ripplecast_trace::RankId;
 
 use crate::account::Account;
 use crate::ranges::{joined, listed, runs};
+use crate::tasks::Changes;
 use crate::{Result, Run};
 
 /// A segment's first window, what some cuts do there, and the end of a range whose edges it has.
@@ -237,8 +238,11 @@ impl Run {
         });
         let trials = trials.filter(|(_, places)| !places.is_empty()).collect_vec();
         drop(known);
-        let gains =
-            if trials.is_empty() { Vec::new() } else { self.segment_gains(each, trials, end)? };
+        let gains = if trials.is_empty() {
+            Vec::new()
+        } else {
+            self.segment_gains(Changes::Cuts(each), trials, end)?
+        };
         let mut known = self.segment_gains_ns.lock();
         known.extend(gains.into_iter().filter_map(|(window, place, gain)| {
             Some((key(segments.partition_point(|it| it.start < window), place)?, gain.0))

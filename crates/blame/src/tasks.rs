@@ -3,20 +3,22 @@
 //! The parts follow from the plan and the question alone, and their outcomes merge in their order
 //! but in any grouping. So no answer depends on how many servers or threads there are.
 
+use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use ripplecast_sim::loss::{
     self, Band, CellsKey, Cohort, CohortCells, Cuts, Homes, PackedCells, Pass,
 };
 use ripplecast_sim::{
-    DETAIL_BYTES_PER_EVENT, Probe, Rerun, Scenario, SegmentGain, SimError, Tally, Totals, Trials,
-    Unmended, WaitBatch, WorkSource,
+    DETAIL_BYTES_PER_EVENT, Model, Probe, Rerun, Scenario, SegmentGain, SimError, SlabStart,
+    SlabTrial, Tally, Totals, Trials, TriedSlab, Unmended, WaitBatch, WorkSource,
 };
-use ripplecast_tile::{End, GraphPlan, Phase, ShardId};
+use ripplecast_tile::{End, GraphPlan, Phase, ShardId, WindowId};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
@@ -73,16 +75,18 @@ enum Job {
     /// With `phases`, it keeps the account of their waits, and `overruns` and `duties` say where delays lie.
     Replay {
         cuts: Arc<Cuts>,
+        /// Of the parts that are [slabs](crate::slabs), by their first windows.
+        starts: BTreeMap<u32, SlabStart>,
         phases: Option<Phases>,
         overruns: Vec<Overrun>,
         duties: loss::Duties,
     },
     /// One pass of those that make a loss table: the run's, or that of other work with its key.
     Losses(Pass, Vec<loss::Part>, Option<(Unmended, u64)>),
-    /// What some cuts give back. Each part is a segment, and has the places of those to try there.
-    Mends(Vec<Arc<Cuts>>, Vec<Vec<usize>>, Option<End>),
-    /// Scenarios as JSON, which is their only encoding.
-    Gain(String, Option<End>),
+    /// What some changes give back. Each part is a segment, and has the places of those to try there.
+    Gains(Changes, Vec<Vec<usize>>, Option<End>),
+    /// One round of the trials of [slabs](crate::slabs).
+    Slabs(Changes, Vec<SlabTrial>, Option<End>),
     Totals(Vec<Sum>),
     Heat(Map),
     /// The critical path of some phases, and a replay of them in which communication is free.
@@ -101,6 +105,50 @@ enum Job {
 
 type Phases = RangeInclusive<Phase>;
 
+/// Some changes, each of which joins the run's own by itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Changes {
+    Cuts(Vec<Arc<Cuts>>),
+    /// As JSON, which is their only encoding.
+    Scenarios(String),
+}
+
+impl Changes {
+    /// The place that stands for the run as it is.
+    pub const NONE: usize = usize::MAX;
+
+    /// Without what is not needed at some places in some windows.
+    fn only(
+        &self,
+        plan: &GraphPlan,
+        parts: &[Range<u32>],
+        is_tried: impl Fn(usize) -> bool,
+    ) -> Self {
+        let Self::Cuts(each) = self else { return self.clone() };
+        let if_tried = |(at, cuts): (usize, &Arc<Cuts>)| match is_tried(at) {
+            true => Arc::new(cuts.only(plan, windows_of(parts))),
+            false => Arc::default(),
+        };
+        Self::Cuts(each.iter().enumerate().map(if_tried).collect())
+    }
+
+    fn models(&self, run: &Run) -> Result<Vec<Model>> {
+        Ok(match self {
+            Self::Cuts(each) => run.replayer.cut_models(each)?,
+            Self::Scenarios(json) => {
+                let each: Vec<_> = serde_json::from_str(json)
+                    .map_err(|_| SimError::Inconsistent("a task's scenario is damaged"))?;
+                run.replayer.changed_models(&each)?
+            }
+        })
+    }
+}
+
+/// Several trials may have one slab.
+fn windows_of(parts: &[Range<u32>]) -> impl Iterator<Item = u32> + Clone {
+    parts.iter().dedup().cloned().flatten()
+}
+
 /// Some windows whose totals are wanted, without their heat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Sum {
@@ -117,7 +165,7 @@ pub struct Outcome {
     losses: loss::Reading,
     tally: Tally,
     account: Account,
-    gains_ns: Vec<i64>,
+    slabs: Vec<TriedSlab>,
     segment_gains: Vec<SegmentGain>,
     totals: Totals,
     heat: HeatSums,
@@ -136,8 +184,7 @@ impl Outcome {
         self.losses.merge(later.losses);
         self.tally.merge(&later.tally);
         self.account.merge(later.account);
-        self.gains_ns.resize(self.gains_ns.len().max(later.gains_ns.len()), 0);
-        self.gains_ns.iter_mut().zip(later.gains_ns).for_each(|(own, ns)| *own += ns);
+        self.slabs.extend(later.slabs);
         self.segment_gains.extend(later.segment_gains);
         self.totals = Totals::sum([std::mem::take(&mut self.totals), later.totals]);
         self.heat.merge(later.heat);
@@ -178,8 +225,9 @@ impl Task {
             Job::Losses(pass, ..) => return format!("{:?}", pass.sought),
             Job::Replay { phases: Some(_), .. } => "Account",
             Job::Replay { .. } => "Replay",
-            Job::Mends(..) => "Mends",
-            Job::Gain(..) => "Gain",
+            Job::Gains(Changes::Cuts(_), ..) => "Mends",
+            Job::Gains(Changes::Scenarios(_), ..) => "Gain",
+            Job::Slabs(..) => "Slabs",
             Job::Totals(_) => "Totals",
             Job::Heat(_) => "Heat",
             Job::Path(_) => "Path",
@@ -206,8 +254,8 @@ impl Task {
                 | Job::Pieces(_)
                 | Job::FreeReplay(_)
                 | Job::Leavings(..)
-                | Job::Gain(..)
-                | Job::Mends(..)
+                | Job::Gains(..)
+                | Job::Slabs(..)
                 | Job::Losses(..)
                 | Job::Replay { phases: None, .. }
         )
@@ -217,37 +265,38 @@ impl Task {
     #[must_use]
     pub fn only(&self, plan: &GraphPlan, wanted: Range<usize>) -> Self {
         let parts = self.parts[wanted.clone()].to_vec();
-        let only_cuts =
-            |cuts: &Arc<Cuts>| Arc::new(cuts.only(plan, parts.iter().cloned().flatten()));
         let job = match &self.job {
             Job::Losses(pass, all, work) => {
                 Job::Losses(pass.clone(), all[wanted].to_vec(), work.clone())
             }
-            Job::Mends(each, places, end) => {
+            Job::Gains(changes, places, end) => {
                 let places = places[wanted].to_vec();
-                let if_tried = |(at, cuts)| match places.iter().any(|own| own.contains(&at)) {
-                    true => only_cuts(cuts),
-                    false => Arc::default(),
-                };
-                Job::Mends(each.iter().enumerate().map(if_tried).collect(), places, *end)
+                let is_tried = |at| places.iter().any(|own| own.contains(&at));
+                Job::Gains(changes.only(plan, &parts, is_tried), places, *end)
+            }
+            Job::Slabs(changes, trials, end) => {
+                let trials = trials[wanted].to_vec();
+                let is_tried = |at| trials.iter().any(|own| own.places.contains(&at));
+                Job::Slabs(changes.only(plan, &parts, is_tried), trials, *end)
             }
             Job::Owning(owning, shards) => Job::Owning(owning.clone(), shards[wanted].to_vec()),
             Job::Pieces(legs) => Job::Pieces(legs[wanted].to_vec()),
             Job::Totals(sums) => Job::Totals(sums[wanted].to_vec()),
-            job @ (Job::Gain(..)
-            | Job::Heat(_)
+            job @ (Job::Heat(_)
             | Job::Path(_)
             | Job::FreeReplay(_)
             | Job::FlightBounds
             | Job::Held(_)
             | Job::Leavings(..)) => job.clone(),
-            Job::Replay { cuts, phases, overruns, duties } => {
+            Job::Replay { cuts, starts, phases, overruns, duties } => {
+                let start = |own: &Range<u32>| Some((own.start, starts.get(&own.start)?.clone()));
                 let held = plan.phases_in(parts.iter().cloned().flatten());
                 let meets = |own: &Phases| {
                     held.iter().any(|it| it.start() <= own.end() && own.start() <= it.end())
                 };
                 Job::Replay {
-                    cuts: only_cuts(cuts),
+                    cuts: Arc::new(cuts.only(plan, windows_of(&parts))),
+                    starts: parts.iter().filter_map(start).collect(),
                     phases: phases.clone(),
                     overruns: overruns.iter().filter(|it| meets(&it.phases())).cloned().collect(),
                     duties: duties.only(|phase| meets(&(phase..=phase))),
@@ -314,24 +363,25 @@ impl Run {
     ) -> Result<Outcome> {
         let mut outcome = Outcome::default();
         match job {
-            Job::Replay { cuts, phases, overruns, duties } => {
-                (outcome.tally, outcome.account) =
-                    self.account_here(parts, &cuts, phases, &Delays::new(overruns, duties))?;
+            Job::Replay { cuts, starts, phases, overruns, duties } => {
+                (outcome.tally, outcome.account) = self.account_here(
+                    (parts, &starts),
+                    &cuts,
+                    phases,
+                    &Delays::new(overruns, duties),
+                )?;
             }
             Job::Losses(pass, parts, None) => outcome.losses = self.read_losses(&pass, &parts)?,
             Job::Losses(pass, parts, Some((work, key))) => {
                 outcome.losses = self.of_work(&work, key)?.read_losses(&pass, &parts)?;
             }
-            Job::Mends(each, places, end) => {
-                let trials = parts.into_iter().zip(places).collect();
+            Job::Gains(changes, places, end) => {
+                let (models, trials) = (changes.models(self)?, parts.into_iter().zip(places));
                 outcome.segment_gains =
-                    self.replayer.gains_of_cuts((&each, end), trials, || self.go_on())?;
+                    self.replayer.gains_of((&models, end), trials.collect(), || self.go_on())?;
             }
-            Job::Gain(mends, end) => {
-                let mends: Vec<_> = serde_json::from_str(&mends)
-                    .map_err(|_| SimError::Inconsistent("a task's scenario is damaged"))?;
-                let gains = self.replayer.gains_in((&mends, end), parts, || self.go_on())?;
-                outcome.gains_ns = gains.into_iter().map(|own| own.0).collect();
+            Job::Slabs(changes, trials, end) => {
+                outcome.slabs = self.slabs_here((&changes, end), trials)?
             }
             Job::Path(phases) => outcome.path = self.path_here(parts, &phases)?,
             Job::Pieces(legs) => outcome.pieces = self.pieces_here(&legs)?,
@@ -370,26 +420,80 @@ impl Run {
         Ok(read?)
     }
 
-    /// The time that some cuts take off some segments. They share each reading of a tile.
+    /// The time that some changes take off some segments. They share each reading of a tile.
     pub(crate) fn segment_gains(
         &self,
-        each: Vec<Arc<Cuts>>,
+        changes: Changes,
         trials: Vec<Trials>,
         end: Option<End>,
     ) -> Result<Vec<SegmentGain>> {
-        let (parts, places) = trials.into_iter().unzip();
-        Ok(self.gather(Job::Mends(each, places, end), parts)?.segment_gains)
+        let (long, short) = self.long_and_short(trials);
+        let (parts, places): (Vec<_>, _) = short.into_iter().unzip();
+        let job = Job::Gains(changes.clone(), places, end);
+        let short = (!parts.is_empty()).then(|| self.start(Task { job, parts }, None));
+        let mut gains = self.gains_by_slabs((&changes, end), long)?;
+        if let Some(short) = short {
+            gains.extend(short()?.segment_gains);
+        }
+        Ok(gains)
     }
 
-    /// Replays some ascending ranges of windows with cuts. It keeps the account of the waits in some
-    /// phases, if they are given.
+    /// The trials ascend.
+    pub(crate) fn gather_slabs(
+        &self,
+        (changes, end): (&Changes, Option<End>),
+        trials: Vec<SlabTrial>,
+    ) -> Result<Vec<TriedSlab>> {
+        let parts = trials.iter().map(|trial| trial.windows.clone()).collect();
+        Ok(self.gather(Job::Slabs(changes.clone(), trials, end), parts)?.slabs)
+    }
+
+    fn slabs_here(
+        &self,
+        (changes, end): (&Changes, Option<End>),
+        mut trials: Vec<SlabTrial>,
+    ) -> Result<Vec<TriedSlab>> {
+        let mut models = changes.models(self)?;
+        self.replayer.measure_mends()?;
+        let places = trials.iter_mut().flat_map(|trial| &mut trial.places);
+        places.filter(|at| **at == Changes::NONE).for_each(|at| *at = models.len());
+        models.push(Model::clone(self.replayer.model()));
+        let threads = rayon::current_num_threads() / trials.len().max(1);
+        let one = |trial| self.replayer.try_slab((&models, end), (trial, threads), || self.go_on());
+        trials.into_par_iter().with_max_len(1).map(one).collect()
+    }
+
+    /// Replays some ascending segments with cuts. It keeps the account of the waits in some phases, if they are given.
     pub(crate) fn replay_cut(
         &self,
-        (ranges, cuts): (Vec<Range<u32>>, Arc<Cuts>),
+        (segments, cuts): (Vec<Range<u32>>, Arc<Cuts>),
         phases: Option<Phases>,
     ) -> Result<(Tally, Account)> {
-        let job = Job::Replay { cuts, phases, overruns: Vec::new(), duties: Default::default() };
-        let outcome = self.gather(job, self.joined(ranges))?;
+        let whole = self.joined(segments.clone());
+        // An account is the same only if it is divided where it forgets its past, and between two of its batches.
+        let only_at = phases.as_ref().map(|_| {
+            let (model, mut all) = (self.replayer.model(), Vec::new());
+            for Range { start: mut at, end } in whole.iter().cloned() {
+                while at < end {
+                    all.extend(Some(at).filter(|&at| model.fresh_start(WindowId(at)).0 == at));
+                    at = self.replayer.batch_end(at..end);
+                }
+            }
+            all
+        });
+        let long =
+            self.slabs(segments.iter(), only_at.as_deref()).into_iter().flatten().collect_vec();
+        let found = self.slab_starts(&Changes::Cuts(vec![cuts.clone()]), &long)?;
+        let windows = long.iter().flat_map(|slabs| &slabs[1..]).map(|slab| slab.start);
+        let starts = BTreeMap::from_iter(windows.zip_eq(found.into_iter().flatten()));
+        let divide = |part: Range<u32>| {
+            let inner = starts.range(part.clone()).map(|(&window, _)| window);
+            let all = [part.start].into_iter().chain(inner).chain([part.end]);
+            all.tuple_windows().map(|(start, end)| start..end)
+        };
+        let parts = whole.into_iter().flat_map(divide).collect();
+        let (overruns, duties) = Default::default();
+        let outcome = self.gather(Job::Replay { cuts, starts, phases, overruns, duties }, parts)?;
         Ok((outcome.tally, outcome.account))
     }
 
@@ -400,7 +504,8 @@ impl Run {
         phases: Phases,
         (overruns, duties): (Vec<Overrun>, loss::Duties),
     ) -> Pending<'_, Account> {
-        let job = Job::Replay { cuts: Arc::default(), phases: Some(phases), overruns, duties };
+        let (cuts, starts) = Default::default();
+        let job = Job::Replay { cuts, starts, phases: Some(phases), overruns, duties };
         let outcome = self.start(Task { job, parts: self.joined(ranges) }, None);
         Box::new(|| Ok(outcome()?.account))
     }
@@ -478,7 +583,7 @@ impl Run {
 
     fn account_here(
         &self,
-        parts: Vec<Range<u32>>,
+        (parts, starts): (Vec<Range<u32>>, &BTreeMap<u32, SlabStart>),
         cuts: &Arc<Cuts>,
         phases: Option<Phases>,
         delays: &Delays,
@@ -489,7 +594,8 @@ impl Run {
                 phases.clone().map(|own| Accountant::new(self.replayer.model(), own, delays));
             let mut take = accountant.as_mut().map(|own| |batch: WaitBatch<'_>| own.take(batch));
             let watch = take.as_mut().map(|own| own as &mut dyn FnMut(WaitBatch<'_>));
-            let tally = self.replayer.amended(cuts, (windows, threads), watch, || self.go_on())?;
+            let part = (windows.clone(), starts.get(&windows.start), threads);
+            let tally = self.replayer.amended(cuts, part, watch, || self.go_on())?;
             Ok::<_, BlameError>((tally, accountant.map(Accountant::finish).unwrap_or_default()))
         };
         let merge = |mut all: (Tally, Account), own: (Tally, Account)| {
@@ -509,8 +615,12 @@ impl Run {
     pub(crate) fn gains_at_ns(&self, mends: &[Scenario], end: Option<End>) -> Result<Vec<i64>> {
         let scenario = self.replayer.scenario();
         mends.iter().try_for_each(|mend| self.replayer.ask_for_tables(&scenario.then(mend)))?;
-        let job = Job::Gain(serde_json::to_string(mends).expect("a scenario is plain data"), end);
-        Ok(self.gather(job, self.replayer.touched(mends)?)?.gains_ns)
+        let json = serde_json::to_string(mends).expect("a scenario is plain data");
+        let (changes, mut sums_ns) = (Changes::Scenarios(json), vec![0; mends.len()]);
+        for (_, at, gain) in self.segment_gains(changes, self.replayer.touched(mends)?, end)? {
+            sums_ns[at] += gain.0;
+        }
+        Ok(sums_ns)
     }
 
     /// Simulates windows again without their detail.

@@ -12,7 +12,7 @@ use crate::model::{Rule, Rules};
 use crate::replay::task;
 use crate::rewrite::{Edit, Regions, rewrite};
 use crate::scenario::changes::{Change, Times, Trimmed};
-use crate::{Model, Probe, Replayer, SimError, Tally, Wait};
+use crate::{Model, Probe, Replayer, SimError, SlabStart, Tally, Wait};
 
 /// Waits are handed over after about so many events, which bounds the memory that they take.
 const BATCH_EVENTS: u64 = 2_000_000;
@@ -76,11 +76,11 @@ pub struct WaitBatch<'a> {
 
 impl Replayer {
     /// Simulates some windows again with cuts, and hands over their waits if there is a
-    /// `watch`. Windows with cuts must begin a segment. It gives up at the first failure of `go_on`.
+    /// `watch`. Windows with cuts must begin a segment, or have their `start`. It gives up at the first failure of `go_on`.
     pub fn amended<E: From<SimError>>(
         &self,
         cuts: &Arc<Cuts>,
-        (windows, threads): (Range<u32>, usize),
+        (windows, start, threads): (Range<u32>, Option<&SlabStart>, usize),
         mut watch: Option<&mut dyn FnMut(WaitBatch<'_>)>,
         go_on: impl Fn() -> Result<(), E>,
     ) -> Result<Tally, E> {
@@ -94,19 +94,18 @@ impl Replayer {
             None => Probe::blind(),
         };
         let model = Arc::new(Model::clone(self.model()).cut(cuts).probed(Some(probe)));
-        let (mut tally, mut state) =
-            (Tally::default(), self.walk(WindowId(windows.start))?.state());
+        let (mut tally, mut state) = match start {
+            Some(start) => (Tally::default(), Some(start.state.clone())),
+            None => (Tally::default(), self.walk(WindowId(windows.start))?.state()),
+        };
         let segment_start = |window: u32| model.segment_of(WindowId(window)).start;
         let mut base = self.outline().window_start(WindowId(segment_start(windows.start)));
-        let (mut first, mut end) =
-            (windows.start, self.outline().window_start(WindowId(windows.start)));
+        let published = self.outline().window_start(WindowId(windows.start));
+        let (mut first, mut end) = (windows.start, start.map_or(published, |own| base + own.end));
         let workspaces = Workspaces::default();
         while first < windows.end {
             go_on()?;
-            let (mut next, mut events) = (first, 0);
-            while next < windows.end && events < BATCH_EVENTS {
-                (next, events) = (next + 1, events + self.plan().windows[next as usize].events);
-            }
+            let next = self.batch_end(first..windows.end);
             let own = task(&model, first..next, threads);
             let (mut output, _) =
                 run_task_in(&workspaces, (&model, own), state.as_deref(), &*self.source)?;
@@ -129,6 +128,15 @@ impl Replayer {
             (first, state) = (next, output.end.map(Arc::new));
         }
         Ok(tally)
+    }
+
+    /// Where the first batch of some windows' waits ends.
+    pub fn batch_end(&self, windows: Range<u32>) -> u32 {
+        let (mut next, mut events) = (windows.start, 0);
+        while next < windows.end && events < BATCH_EVENTS {
+            (next, events) = (next + 1, events + self.plan().windows[next as usize].events);
+        }
+        next
     }
 
     /// How much shorter a segment is in a tally that has it.

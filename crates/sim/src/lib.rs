@@ -30,6 +30,7 @@ mod rerun;
 pub mod reshape;
 mod rewrite;
 mod scenario;
+mod slabs;
 mod span;
 pub mod stop;
 mod tolerance;
@@ -72,4 +73,5 @@ pub use work::{ReadTiles, WorkSource, lanes_where};
 
 /// Goes up whenever the same trace and scenario would give another timeline.
 pub const MODEL_VERSION: u32 = 8;
+pub use slabs::{SlabChain, SlabStart, SlabTrial, TriedSlab};
 pub use what_if::{SegmentGain, Trials};

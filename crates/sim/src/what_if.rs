@@ -24,6 +24,15 @@ pub type Trials = (Range<u32>, Vec<usize>);
 /// A segment's first window, the place of a change, and the time that it takes off that segment.
 pub type SegmentGain = (u32, usize, Nanos);
 
+impl Model {
+    /// One that has those at some places as its variants.
+    pub(crate) fn together(models: &[Self], places: &[usize]) -> Self {
+        let mut model = models[places[0]].clone();
+        model.variants.extend(places[1..].iter().map(|&at| models[at].variants[0].clone()));
+        model
+    }
+}
+
 impl Replayer {
     fn model_of(&self, scenario: &Scenario) -> Result<Model, SimError> {
         Ok(Model::new(self.plan().clone(), scenario)?)
@@ -37,54 +46,38 @@ impl Replayer {
         }
     }
 
-    /// The segments that any of some changes may lengthen or shorten when it joins the run's scenario.
-    pub fn touched(&self, each: &[Scenario]) -> Result<Vec<Range<u32>>, SimError> {
+    /// The segments that any of some changes may lengthen or shorten when it joins the run's scenario, each with
+    /// the places of those changes.
+    pub fn touched(&self, each: &[Scenario]) -> Result<Vec<Trials>, SimError> {
         let alone = each.iter().map(|own| self.model_of(own)).collect::<Result<Vec<_>, _>>()?;
-        let is_touched = |segment: &Range<u32>| alone.iter().any(|it| it.touches(segment.clone()));
-        Ok(self.model().segments().filter(is_touched).collect())
+        let with_places = |segment: Range<u32>| {
+            (
+                segment.clone(),
+                alone.iter().positions(|it| it.touches(segment.clone())).collect_vec(),
+            )
+        };
+        Ok(self.model().segments().map(with_places).filter(|it| !it.1.is_empty()).collect())
     }
 
-    /// For each of some changes, which have no noise, the time that it alone takes off some segments.
-    /// With an `end`, the run has that end's edges both before and after. They share each reading of a tile.
-    /// It gives up at the first failure of `go_on`.
-    pub fn gains_in<E: From<SimError> + Send>(
-        &self,
-        (each, end): (&[Scenario], Option<End>),
-        segments: Vec<Range<u32>>,
-        go_on: impl Fn() -> Result<(), E> + Sync,
-    ) -> Result<Vec<Nanos>, E> {
+    /// The run's model with each of some changes, which have no noise.
+    pub fn changed_models(&self, each: &[Scenario]) -> Result<Vec<Model>, SimError> {
         let prepare = |changes| {
             let model = self.model_of(&self.scenario().then(changes))?.restarting_as(self.model());
             model.measure_mends_from(&*self.source)?;
-            Ok((self.model_of(changes)?, model))
+            Ok(model)
         };
-        let (alone, models): (Vec<_>, Vec<_>) =
-            each.par_iter().map(prepare).collect::<Result<_, SimError>>()?;
-        let with_places = |segment: Range<u32>| {
-            (segment.clone(), alone.iter().positions(|it| it.touches(segment.clone())).collect())
-        };
-        let mut sums = vec![Nanos::ZERO; each.len()];
-        for (_, at, gain) in
-            self.gains_of((&models, end), segments.into_iter().map(with_places).collect(), go_on)?
-        {
-            sums[at] += gain;
-        }
-        Ok(sums)
+        each.par_iter().map(prepare).collect()
     }
 
-    /// The same, segment by segment, for cuts that come after the run's own changes.
-    pub fn gains_of_cuts<E: From<SimError> + Send>(
-        &self,
-        (each, end): (&[Arc<Cuts>], Option<End>),
-        segments: Vec<Trials>,
-        go_on: impl Fn() -> Result<(), E> + Sync,
-    ) -> Result<Vec<SegmentGain>, E> {
+    /// The same for cuts that come after the run's own changes.
+    pub fn cut_models(&self, each: &[Arc<Cuts>]) -> Result<Vec<Model>, SimError> {
         self.measure_mends()?;
-        let models = Vec::from_iter(each.iter().map(|cuts| Model::clone(self.model()).cut(cuts)));
-        self.gains_of((&models, end), segments, go_on)
+        Ok(each.iter().map(|cuts| Model::clone(self.model()).cut(cuts)).collect())
     }
 
-    fn gains_of<E: From<SimError> + Send>(
+    /// The time that each of some such models takes off some segments. With an `end`, the run has that end's edges
+    /// both before and after. They share each reading of a tile. It gives up at the first failure of `go_on`.
+    pub fn gains_of<E: From<SimError> + Send>(
         &self,
         (models, end): (&[Model], Option<End>),
         segments: Vec<Trials>,
@@ -97,8 +90,7 @@ impl Replayer {
         let threads = rayon::current_num_threads() / passes.len().max(1);
         let gains = |(windows, places): Trials| {
             go_on()?;
-            let mut model = models[places[0]].clone();
-            model.variants.extend(places[1..].iter().map(|&at| models[at].variants[0].clone()));
+            let model = Model::together(models, &places);
             let run = |mut model: Model| {
                 model.edges = end;
                 let model = Arc::new(model.probed(Some(Probe::blind())));

@@ -23,6 +23,8 @@ struct Server {
     caches: Arc<[Arc<Cache>]>,
     /// No other can fetch anything from it.
     cut_off: Option<usize>,
+    /// The windows that another server reads than the one before, if that is to be known.
+    bounds: Vec<u32>,
     /// By the name of their task, how many parts were handed out.
     parts: Arc<Mutex<BTreeMap<String, usize>>>,
 }
@@ -30,7 +32,14 @@ struct Server {
 impl Server {
     fn new(built: &Built, cut_off: Option<usize>) -> Self {
         let caches = (0..SERVERS).map(|_| Arc::new(Cache::new(256 << 20, 256 << 20))).collect();
-        Self { at: 0, run: built.run.clone(), caches, cut_off, parts: Arc::default() }
+        Self {
+            at: 0,
+            run: built.run.clone(),
+            caches,
+            cut_off,
+            bounds: Vec::new(),
+            parts: Arc::default(),
+        }
     }
 
     fn open(&self) -> Run {
@@ -62,7 +71,7 @@ impl Cluster for Server {
     }
 
     fn homes(&self) -> Homes {
-        Homes { least_events: 10_000, ..Homes::default() }
+        Homes { least_events: 10_000, bounds: self.bounds.clone(), ..Homes::default() }
     }
 
     fn cells(&self, key: CellsKey, bands: &[&Band], cohort: &Cohort) -> Vec<Option<PackedCells>> {
@@ -103,4 +112,38 @@ fn holders_follow_the_legs_of_a_step_with_many_cuts() {
             assert!(server.parts("Pieces") > 4, "{flags:?}");
         }
     }
+}
+
+/// Says how many parts were slabs' trials, and how many were of an account.
+fn diagnoses_alike(built: &Built, what: impl std::fmt::Debug) -> [usize; 2] {
+    let windows = built.graph.plan.windows.len();
+    let bounds = (0..SERVERS).map(|at| (at * windows / SERVERS) as u32).collect();
+    let server = Server { bounds, ..Server::new(built, None) };
+    assert_eq!(server.open().diagnose().unwrap(), built.run.diagnose().unwrap(), "{what:?}");
+    ["Slabs", "Account"].map(|task| server.parts(task))
+}
+
+#[test]
+fn holders_share_the_prices_of_a_run_that_is_one_segment() {
+    for pattern in [Pattern::Ocean, Pattern::SplitUncut] {
+        let mut spec = Spec::new(pattern, 128, 240, 5);
+        spec.stalls.push(Stall { rank: RankId(77), step: Step(30), length: Nanos(300 * MS) });
+        let recorded = Built::windowed(&spec.in_memory(), Some(20_000));
+        for flags in [
+            &[("jitter", "node=1,share=2%")][..],
+            &[("jitter", "share=5%"), ("slow-compute", "rank=3,by=17%")],
+            &[("jitter", "node=1,share=5%,pattern=periodic")],
+        ] {
+            let built = recorded.under(flags);
+            let [slabs, _] = diagnoses_alike(&built, (pattern, flags));
+            assert!(slabs >= SERVERS, "{pattern:?} {flags:?}");
+        }
+    }
+}
+
+#[test]
+fn they_share_its_account_too() {
+    let spec = Spec::new(Pattern::Ocean, 256, 450, 6);
+    let built = Built::windowed(&spec.in_memory(), Some(100_000)).under(&[("jitter", "share=3%")]);
+    assert!(diagnoses_alike(&built, "")[1] >= 3);
 }

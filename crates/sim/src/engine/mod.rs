@@ -48,6 +48,7 @@ pub use state::Checkpoint;
 pub use sweep::{Pruning, Scratch, Slab, Unpacker};
 pub(crate) use tile_run::{Events, Setting};
 pub use timetable::{OPEN_WINDOWS, Timetable, timetables};
+pub(crate) use trial::stops;
 pub use trial::{KeptSlab, Mark, Means, Shape, trial};
 
 use crate::{Costs, Model, ScenarioError, Tally, Totals};

@@ -100,7 +100,11 @@ pub fn trial(
 
 /// Where it leaves marks: where an earlier trial has, or else ever further apart, since most runs forget their start
 /// soon, and at a cut if one is near.
-fn stops(model: &Model, windows: &Range<u32>, known: impl Iterator<Item = u32>) -> VecDeque<u32> {
+pub(crate) fn stops(
+    model: &Model,
+    windows: &Range<u32>,
+    known: impl Iterator<Item = u32>,
+) -> VecDeque<u32> {
     let mut all = VecDeque::from_iter(known.filter(|&own| own < windows.end));
     let mut length = all.back().map_or(1, |last| 2 * (last - windows.start));
     while length < windows.len() as u32 {
