@@ -117,10 +117,6 @@ impl Cache {
         self.losses.load(&TableOf::Trace(trace), sized).await.is_ok()
     }
 
-    pub fn shrink_windows_to(&self, bytes: usize) {
-        self.parts.shrink_to(bytes);
-    }
-
     /// Drops all but what the runs with these keys have left.
     pub fn retain(&self, keys: &[u64]) {
         self.parts.retain(|(key, ..)| keys.contains(key));

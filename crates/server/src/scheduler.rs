@@ -89,7 +89,9 @@ async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finished, ApiErro
     {
         jobs.stuck.send_replace(Some((fence.job, error)));
     }
-    if let Some(error) = outcome.as_ref().err().filter(|error| error.waits_for_room()) {
+    if let Some(error) =
+        outcome.as_ref().err().filter(|it| it.waits_for_room() && !it.is_transient())
+    {
         jobs.without_room.send_modify(|all| _ = all.insert(fence, error.clone()));
         let control = server.control.clone();
         server.spawn(async move {

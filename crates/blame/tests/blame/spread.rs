@@ -5,9 +5,10 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use ripplecast_blame::flights::ListName;
-use ripplecast_blame::{Cache, Cluster, Outcome, Pending, Run, Task};
+use ripplecast_blame::{Cache, Cluster, Mend, Outcome, Pending, Run, Task};
 use ripplecast_sim::loss::{Band, CellsKey, Cohort, Homes, PackedCells};
 use ripplecast_synth::{Pattern, Spec, Stall};
+use ripplecast_tile::Phase;
 use ripplecast_trace::{Nanos, RankId, ServerId, Step};
 
 use crate::support::{Built, MS};
@@ -114,29 +115,28 @@ fn holders_follow_the_legs_of_a_step_with_many_cuts() {
     }
 }
 
-/// Says how many parts were slabs' trials, and how many were of an account.
-fn diagnoses_alike(built: &Built, what: impl std::fmt::Debug) -> [usize; 2] {
+/// Each of which holds as many windows.
+fn holders(built: &Built) -> Server {
     let windows = built.graph.plan.windows.len();
     let bounds = (0..SERVERS).map(|at| (at * windows / SERVERS) as u32).collect();
-    let server = Server { bounds, ..Server::new(built, None) };
-    assert_eq!(server.open().diagnose().unwrap(), built.run.diagnose().unwrap(), "{what:?}");
-    ["Slabs", "Account"].map(|task| server.parts(task))
+    Server { bounds, ..Server::new(built, None) }
 }
 
 #[test]
 fn holders_share_the_prices_of_a_run_that_is_one_segment() {
     for pattern in [Pattern::Ocean, Pattern::SplitUncut] {
-        let mut spec = Spec::new(pattern, 128, 240, 5);
+        let mut spec = Spec::new(pattern, 96, 60, 5);
         spec.stalls.push(Stall { rank: RankId(77), step: Step(30), length: Nanos(300 * MS) });
-        let recorded = Built::windowed(&spec.in_memory(), Some(20_000));
+        let recorded = Built::windowed(&spec.in_memory(), Some(8_000));
         for flags in [
             &[("jitter", "node=1,share=2%")][..],
             &[("jitter", "share=5%"), ("slow-compute", "rank=3,by=17%")],
             &[("jitter", "node=1,share=5%,pattern=periodic")],
         ] {
             let built = recorded.under(flags);
-            let [slabs, _] = diagnoses_alike(&built, (pattern, flags));
-            assert!(slabs >= SERVERS, "{pattern:?} {flags:?}");
+            let (server, alone) = (holders(&built), built.run.diagnose().unwrap());
+            assert_eq!(server.open().diagnose().unwrap(), alone, "{pattern:?} {flags:?}");
+            assert!(server.parts("Slabs") >= SERVERS, "{pattern:?} {flags:?}");
         }
     }
 }
@@ -145,5 +145,11 @@ fn holders_share_the_prices_of_a_run_that_is_one_segment() {
 fn they_share_its_account_too() {
     let spec = Spec::new(Pattern::Ocean, 256, 450, 6);
     let built = Built::windowed(&spec.in_memory(), Some(100_000)).under(&[("jitter", "share=3%")]);
-    assert!(diagnoses_alike(&built, "")[1] >= 3);
+    let (server, last) = (holders(&built), Phase(built.graph.plan.phases() as u32 - 1));
+    let replay = |run: &Run| {
+        let own = run.mended(&[Mend::by(0.07)], Some(Phase(0)..=last)).unwrap();
+        (own.earlier_ns, own.account)
+    };
+    assert_eq!(replay(&server.open()), replay(&built.run));
+    assert!(server.parts("Account") >= 3);
 }

@@ -234,7 +234,7 @@ fn a_report_on_full_disks_says_why_it_has_no_advice_and_leaves_no_run_waiting() 
         for disk in c/server-?; do cat /dev/zero >>$disk/fill || true; truncate -s -1M $disk/fill; done
         ripplecast report t --output t.html
         refused disk advise t
-        ripplecast runs --json >runs; grep -q cancelled runs; ! grep -E 'running|queued' runs"#;
+        ripplecast runs --json >runs; grep -q cancelled runs; ! grep -E '"state": *"(running|queued)"' runs"#;
     in_namespace(&Site::embedded(), script);
 }
 

@@ -235,7 +235,7 @@ fn a_balance_of_many_regions_stays_within_memory() {
 fn advice_leaves_out_only_the_change_that_no_server_has_room_for() {
     let mut site = Site::embedded();
     let _servers = serve(&mut site, "96MiB", &[]);
-    site.json("generate ocean --name t --ranks 256 --steps 600");
+    site.json("generate ocean --name t --ranks 128 --steps 2500");
     let advice = site.json("advise t");
     assert!(advice["notes"].to_string().contains("--memory"), "{advice}");
     assert!(advice["answer"].as_str().unwrap().contains("lack the room"), "{advice}");

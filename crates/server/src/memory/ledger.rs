@@ -360,14 +360,6 @@ pub(crate) fn kept_edit_bytes(server: &Server) -> u64 {
     server.state::<Ledger>().0.borrow().kept_bytes
 }
 
-/// What work has reserved for itself, if any changed graph is being read.
-pub(super) fn beside_edits_bytes(server: &Server) -> Option<u64> {
-    let ledger = server.state::<Ledger>();
-    let book = ledger.0.borrow();
-    let held_bytes = book.held_bytes[User::Other as usize] + book.held_bytes[User::Task as usize];
-    (!book.shared.is_empty()).then(|| held_bytes.saturating_sub(book.kept_bytes))
-}
-
 pub(crate) fn free_bytes(server: &Server) -> u64 {
     room_beside_stored_bytes(server).saturating_sub(held_bytes(server))
 }

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use super::ledger::beside_edits_bytes;
 use super::{held_bytes, resident_bytes};
 use crate::Server;
 
@@ -48,10 +47,7 @@ fn make_room_for(server: &Server, bytes: u64) {
     let limit_bytes = (memory_bytes - memory_bytes / MARGIN_PART).saturating_sub(bytes);
     let (windows, programs) =
         (|| crate::query::drop_cache(server), || crate::run::drop_kept(server));
-    // An edit takes so much that the questions beside it must make do with what they have reserved.
-    let in_use =
-        || _ = beside_edits_bytes(server).map(|bytes| crate::query::shrink_cache(server, bytes));
-    shed(limit_bytes, resident_bytes, &[&trim, &windows, &trim, &programs, &in_use, &trim]);
+    shed(limit_bytes, resident_bytes, &[&trim, &windows, &trim, &programs, &trim]);
 }
 
 /// For a reservation of so many bytes, which has just been granted.

@@ -15,6 +15,7 @@ use ripplecast_blame::{BlameError, Cache, DETAIL_BYTES_PER_EVENT, IfLacking, Run
 use ripplecast_memo::Memo;
 use ripplecast_net::claim;
 use ripplecast_schedule::Cost;
+use ripplecast_sim::reshape::Handling;
 
 use super::opened::Opened;
 use super::queue::{Queue, Ticket};
@@ -106,11 +107,6 @@ pub(crate) fn drop_cache(server: &Server) {
     let in_use = Vec::from_iter(desk.answers.pending().into_iter().map(|(run, _)| run));
     desk.cache.retain(&in_use);
     desk.fetched.retain(|(run, _)| in_use.contains(run));
-}
-
-/// Keeps only so many bytes of the latest windows, also of those runs.
-pub(crate) fn shrink_cache(server: &Server, bytes: u64) {
-    Desk::of(server).cache.shrink_windows_to(bytes as usize);
 }
 
 /// Whether this server has worked on a question or on a share of one. Exports go at their clients' pace, and do not count.
@@ -256,7 +252,10 @@ impl Opened {
             memory::guess_bytes(&self.server, plan.phases() as u64 * WORKING_BYTES_PER_STEP);
         let bytes = match work {
             Work::Path { .. } | Work::Detail { .. } | Work::Sweep { .. } => {
-                bytes.max(working_bytes).max(steps_bytes)
+                // A changed graph's two windows are made from the recorded ones beside them.
+                let making_bytes =
+                    graph.derived.as_ref().map_or(0, |_| Handling::Read.most_bytes(plan));
+                (bytes + 2 * making_bytes).max(working_bytes).max(steps_bytes)
             }
             Work::Task { bytes: 1.., .. } => bytes.max(working_bytes),
             _ => bytes,

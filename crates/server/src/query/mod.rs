@@ -6,11 +6,11 @@
 //! Each is defined once, in [`questions`]. The [`desk`] admits its work and keeps its answer.
 //!
 //! If a holder fails or is silent for 0.6 s, the second takes over. That one is also asked a question
-//! other than `diagnose` that has taken 1.5 s. A question's replay is divided only at cuts and never
-//! relayed, so one server replays a run that has none.
+//! other than `diagnose` that has taken 1.5 s. A question's replay is divided at cuts, and a long
+//! segment among its holders.
 //!
 //! Of a server's memory, quick questions share an eighth, shares of others' questions a quarter, and wide
-//! questions and exports a sixteenth each. Work that needs more than its queue has runs alone. A quick
+//! questions and exports a sixteenth each. Other users start beside work that fills its queue. A quick
 //! question does not wait for memory that runs or builds hold, if a sixteenth of `--memory` beyond the
 //! server's room is enough: caches go instead. An export that has waited for 20 s is refused.
 
@@ -42,7 +42,7 @@ use ripplecast_api::queries::Reply;
 use ripplecast_api::{ApiError, RunId};
 use ripplecast_sim::LatencySearch;
 
-pub(crate) use self::desk::{Work, drop_cache, shrink_cache, was_asked_within};
+pub(crate) use self::desk::{Work, drop_cache, was_asked_within};
 pub use self::export::export;
 pub use self::lengths::export_length;
 pub use self::opened::Opened;

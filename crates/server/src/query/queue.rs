@@ -17,7 +17,7 @@ use crate::pools::CROWDED_PRIORITY;
 const LENGTH: usize = 128;
 /// How many may run at once, however little memory they take.
 const MOST_RUNNING: u64 = 8;
-/// A queue of places stretches to so many times its size, for users who have none.
+/// A queue stretches to at most so many times its size, for further users.
 const MOST_USERS: u64 = 8;
 
 pub(crate) struct Queue {
@@ -64,7 +64,8 @@ impl Queue {
     pub fn stretching(name: &'static str, memory_bytes: u64, most_bytes: u64) -> Self {
         let mut capacity = Capacity::of((memory_bytes >> 20).max(1));
         if most_bytes > 0 {
-            capacity.stretched = (most_bytes >> 20).max(2 * capacity.usual);
+            capacity.stretched =
+                (most_bytes >> 20).clamp(2 * capacity.usual, MOST_USERS * capacity.usual);
         }
         let (memory, least_mib) = (FairQueue::with(capacity), capacity.usual / MOST_RUNNING);
         Self { name, memory, least_mib, activity: Arc::default() }

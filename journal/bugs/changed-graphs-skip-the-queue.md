@@ -1,0 +1,13 @@
+# Changed graphs went ahead of other users, and were surveyed again
+
+**Found by** a tester (a model) that had not written the code. A tiny `--overlap` took up to 2.7 s beside another user's `--merge`. In a home, a stored `diagnose` of an overlap took 2.5 s of CPU, and the same `run` again 5.
+
+**Causes.** All edits shared one pool and one lock, at the priority of the threads that move bytes. Opening or submitting a run surveyed its graph before anything else, and a survey was kept only in memory.
+
+**Fixed.** Edits take turns by trace, on pools that are shared by user and size, at a run's priority. A submit looks for a published run first. A survey is stored as a loss table is, under the hashes of all tiles, the topology's text, the graph's generation and the program's build.
+
+**Cost.** A first survey asks its keepers once more. Stored surveys last as long as their trace.
+
+**Test.** `reshaped::tests::a_graph_is_surveyed_once_and_not_at_all_for_a_run_that_is_published`. The pools' fairness is that of `pools::tests`.
+
+The third symptom, work that grows as the square of a rank's peers, has another cause, in the edits themselves.
