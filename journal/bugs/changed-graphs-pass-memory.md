@@ -8,6 +8,6 @@
 
 **Failed attempt.** At the least `--memory` that admits it, a `why` at 32,768 ranks still peaks at 870 MiB of 790, within the safe hard limit, and takes 24 s of CPU for 9. Shedding the question's own cached windows changed nothing, and was taken out. It now reserves 60 bytes an event more where there is room, so that several do not add up their excess.
 
-**Cost.** A question about a changed graph needs about 1.3 GiB of room at 65,536 ranks and 650 MiB at 32,768, and is refused with that figure. That includes some `waits` and `diagnose` that had stayed within less.
+**Cost.** A question about a changed graph needs 1 to 1.3 GiB of room at 65,536 ranks and 650 MiB at 32,768, and is refused with that figure. That includes some `waits` and `diagnose` that had stayed within less.
 
 **Tests.** `reshaped::tests::a_question_reserves_the_memory_for_edits_and_keeps_those_that_it_has_in_use`, and the ledger's `readers_of_one_trace_hold_the_room_for_its_edits_once`.

@@ -13,3 +13,22 @@
 **What is left.** Under noise on the clock or model costs, and where guesses do not settle, the holders take turns. The work is then spread and no tile moves, but the chain is still one pass for each price. The account of a job without cuts stays on one server, since an accountant's state cannot be handed on.
 
 **Tests.** `spread::holders_share_the_prices_of_a_run_that_is_one_segment` and `they_share_its_account_too`.
+
+## Measured
+
+Eight one-thread servers on five cores of a busy machine, one try each. The new binary is a development build, which takes about 1.5 times the CPU. Each answer was the same as 0.7.0's.
+
+| CPU seconds of `diagnose`: busiest server (all) | 0.7.0 | Now |
+|---|---|---|
+| `split-uncut`, jitter on a node | 5.4 (9.3) | 0.9 (6.6) |
+| `hotspot`, jitter on a node | 2.8 (3.3) | 0.9 (5.7) |
+| `ocean`, jitter and slower calls | 2.1 (2.8) | 0.8 (5.4) |
+| `particles`, jitter | 1.2 (1.7) | 0.4 (2.8) |
+| `coupled`, jitter | 0.8 (1.1) | 0.6 (2.0) |
+| `ocean`, periodic jitter | 0.7 (0.9) | 0.2 (1.6) |
+| `ocean`, jitter and an overlap | 3.3 (12.4) | 6.4 (45.0) |
+
+The last is worse. Probably each pass makes the changed tiles again, where one server had kept those that it fetched from a trace this small.
+
+**A prediction** for the hour on 300 machines: a server has 138 million events, so a price takes 0.3 to 0.5 s and some round trips, and a diagnosis 15 to 40 s. Only states cross the network.
+Under periodic jitter a price still takes about 80 s.
