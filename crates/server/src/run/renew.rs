@@ -24,7 +24,7 @@ pub(super) async fn renew(server: &Arc<Server>, attempt: &Attempt) -> Result<(),
         spec.scenario = upgrade::scenario::with_mends_last(spec.scenario);
     }
     let gives = if spec.omits_range { Gives::Figures } else { Gives::Range };
-    let identity = identity_of(server, &spec).await?;
+    let identity = identity_of(server, trace.id, &spec).await?;
     let spec = submission_for(server, trace, (spec, identity), gives).await?.spec;
     if spec != run.submission.spec {
         server.control.propose(Command::Restate { fence: attempt.fence, spec }).await?;

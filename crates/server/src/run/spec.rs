@@ -238,7 +238,7 @@ pub async fn submit_for(
             return Ok(run.id);
         }
     }
-    let identity = identity_of(server, &spec).await?;
+    let identity = identity_of(server, trace.id, &spec).await?;
     let known = known::published(&server.control.catalogue(), trace.id, (&spec, &identity), gives)?;
     let submission = match known.filter(|_| !fresh) {
         Some(run) => run.submission.clone(),
@@ -262,16 +262,26 @@ pub(crate) async fn published(
     scenario: &Scenario,
 ) -> Result<Option<RunId>, ApiError> {
     let spec = Spec { scenario: scenario.clone(), ..Spec::default() };
-    let identity = identity_of(server, &spec).await?;
+    let identity = identity_of(server, trace, &spec).await?;
     let run =
         known::published(&server.control.catalogue(), trace, (&spec, &identity), Gives::Range)?;
     Ok(run.map(|run| run.id))
 }
 
 /// That of a spec's scenario.
-pub(super) async fn identity_of(server: &Arc<Server>, spec: &Spec) -> Result<String, ApiError> {
+pub(super) async fn identity_of(
+    server: &Arc<Server>,
+    trace: TraceId,
+    spec: &Spec,
+) -> Result<String, ApiError> {
     let (bytes, scenario) = (Scenario::reading_bytes(spec.text_bytes()?), spec.scenario.clone());
-    within(server, bytes, move || scenario.identity()).await?.map_err(failure)
+    let identity = within(server, bytes, move || scenario.identity()).await?.map_err(failure)?;
+    Ok(crate::topology::add_to_identity(
+        &server.control.catalogue(),
+        trace,
+        &spec.scenario,
+        identity,
+    ))
 }
 
 /// Checks a spec against its trace, and completes it as this release would run it.
