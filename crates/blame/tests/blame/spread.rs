@@ -125,9 +125,9 @@ fn holders(built: &Built) -> Server {
 #[test]
 fn holders_share_the_prices_of_a_run_that_is_one_segment() {
     for pattern in [Pattern::Ocean, Pattern::SplitUncut] {
-        let mut spec = Spec::new(pattern, 96, 60, 5);
+        let mut spec = Spec::new(pattern, 128, 240, 5);
         spec.stalls.push(Stall { rank: RankId(77), step: Step(30), length: Nanos(300 * MS) });
-        let recorded = Built::windowed(&spec.in_memory(), Some(8_000));
+        let recorded = Built::windowed(&spec.in_memory(), Some(20_000));
         for flags in [
             &[("jitter", "node=1,share=2%")][..],
             &[("jitter", "share=5%"), ("slow-compute", "rank=3,by=17%")],
