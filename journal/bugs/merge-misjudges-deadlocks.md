@@ -1,4 +1,4 @@
-# `--merge` misjudges deadlocks (open)
+# `--merge` misjudges deadlocks
 
 **Found by** the model that wrote `--merge`, and by the judge.
 
@@ -40,8 +40,6 @@ A generator of programs that post in any order (`ripplecast-judge merges`) then 
 
 A real job counts as deadlocked if it has not ended in 10 s. Seeds 0..199, and 1000 under Open MPI, guided the fix.
 
-**Limits.** A request is followed until two more exchanges have been made, or for a step if its call is not selected. The sends of one `MPI_Startall` all end with the first.
-
 **Reopened again** by another reader (a model), with seven programs on three ranks under Open MPI. Each was recorded with messages of up to 200 bytes, and then really run with 32 of them merged.
 
 | Program | Really | `--merge` on the recording |
@@ -60,7 +58,9 @@ A real job counts as deadlocked if it has not ended in 10 s. Seeds 0..199, and 1
 - **A reply names a send by its call,** so the sends of one `MPI_Startall` share a stand-in. Each needs its own.
 - One table was also refused falsely with two `MPI_Isend`, when the wait after the barrier lasted as long as the receive. That was not traced. Requests that stay open over more than two groups were not tried.
 
-**Expected failures.** `merge-misjudges-deadlocks.recorded.py` and `merge-misjudges-deadlocks.startall.py` in `tests/known_issues/explanations`.
+**Third fix.** The build now says which `before halo` blocks lie [within an exchange](../exchanges.md). A tile still does not say which of one call's sends a wait completes, so only the last of those waits is sure to need the replies.
+The high end has them in the first, and a circle there gives a note. A merged send is followed until it completes, however many groups later. The table with two `MPI_Isend` was not kept, and so not tried again.
+`changes::so_does_one_whose_work_and_pauses_the_recorder_names_alike` and `exchanges::the_sends_of_one_startall_may_be_waited_for_apart` show the first two.
 
 **The refusal of the judge's program 8143 was right.** Rank 3 makes seven exchanges a step, and rank 0 six, so their groups of three fall apart. The judge had counted a seventh for rank 0: a wait for no requests, which makes no call. It now counts only exchanges that have calls.
 

@@ -246,7 +246,9 @@ impl Run {
                     && is_of_kind(row.action.op)
                     && self.summary.region_path(row.action.region) == evidence.region_path
             });
-            events.extend(rows.map(|row| (row.event, sign * sheet.priced.body_ns[row.entry])));
+            events.extend(rows.map(|row| {
+                (row.action.own_event(row.event), sign * sheet.priced.body_ns[row.entry])
+            }));
         }
         Ok(Some(events))
     }

@@ -75,7 +75,7 @@ impl Piece {
         Self {
             place: call.place,
             phase: call.phase,
-            event: call.event,
+            event: call.action.own_event(call.event),
             op: call.action.op,
             region: call.action.region,
             gap: false,

@@ -5,7 +5,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use ripplecast_sim::Walk;
-use ripplecast_tile::{Edit, Phase, RegionId, WindowId};
+use ripplecast_tile::{Edit, Label, Phase, RegionId, WindowId};
 use ripplecast_trace::{Nanos, Op, RankId};
 
 use crate::{Result, Run};
@@ -24,6 +24,7 @@ pub struct Timed {
     pub awaited: RankId,
     /// With what it is, if a changed program adds it. It then has no events.
     pub edit: Edit,
+    pub label: Label,
     pub op: Op,
     pub region: RegionId,
 }
@@ -61,6 +62,7 @@ pub struct Retimer<'a> {
 
 #[derive(Clone, Copy, Default)]
 struct Opened {
+    label: Label,
     start: Nanos,
     waited: Nanos,
     awaited: RankId,
@@ -114,7 +116,8 @@ impl Retimer<'_> {
                         continue;
                     }
                     if !call.action.resumes {
-                        *opened = Opened { start: Nanos(call.start_ns), ..Opened::default() };
+                        let (start, label) = (Nanos(call.start_ns), call.action.label);
+                        *opened = Opened { start, label, ..Opened::default() };
                     }
                     if let Some(need) = call.can_wait().then(|| call.awaited()).flatten() {
                         opened.waited += need.arrival.time - Nanos(call.start_ns);
@@ -125,7 +128,8 @@ impl Retimer<'_> {
                             own.first_event = call.event;
                         }
                         let (end, events) = (Nanos(call.end_ns), call.action.events);
-                        let (Opened { start, waited, awaited }, phase) = (*opened, call.phase);
+                        let (Opened { start, waited, awaited, label }, phase) =
+                            (*opened, call.phase);
                         own.entries.push(Timed {
                             start,
                             end,
@@ -135,6 +139,7 @@ impl Retimer<'_> {
                             waited,
                             awaited,
                             edit: call.action.edit,
+                            label,
                             op: call.action.op,
                             region: call.action.region,
                         });

@@ -9,7 +9,9 @@ use std::sync::{Arc, OnceLock};
 use ripplecast_sim::{
     Arrival, PhaseOutline, ShardDetail, Walk, Walked, WindowDetail, WindowOutline,
 };
-use ripplecast_tile::{Action, Link, LinkKind, Phase, ShardId, Tile, WindowId, WorkKind};
+use ripplecast_tile::{
+    Action, Completion, Link, LinkKind, Phase, ShardId, Tile, WindowId, WorkKind,
+};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
@@ -130,6 +132,10 @@ impl Call<'_> {
         let ShardDetail { tile, slots, .. } = self.shard;
         let edges = self.first_edge..self.first_edge + self.action.edges as usize;
         edges.map(|edge| (tile.link_of(edge), slots[tile.edge_slot[edge] as usize]))
+    }
+
+    pub fn completed(&self) -> &[Completion] {
+        self.shard.tile.completed_by(self.action)
     }
 
     /// The need that set the call's end, if its own start did not.

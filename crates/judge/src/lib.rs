@@ -41,7 +41,8 @@ mod vain;
 pub use answers::Answers;
 pub use case::Case;
 pub use changed::{
-    ChangeScore, MergeScore, Verdict, save_changes, score_changes, score_merge, summarise_changes,
+    ChangeScore, Halo, MergeScore, Style, Verdict, save_changes, score_changes, score_merge,
+    summarise_changes,
 };
 pub use check::{Checker, Claim, FalseClaim, Rows};
 pub use counts::Counts;

@@ -14,6 +14,7 @@ mod digest;
 mod divided;
 mod effects;
 mod engine;
+pub mod exchange;
 mod leeway;
 mod link_change;
 mod local;

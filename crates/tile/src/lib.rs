@@ -53,10 +53,11 @@ pub use ripplecast_trace::evidence::{Evidence, Parameter};
 pub use slots::Filled;
 pub use template::{TileTemplate, TileTimes, WindowTemplate, encode_window};
 pub use tile::{
-    Action, Arrival, Completion, Edit, Group, Inlet, Link, LinkKind, Outlet, Recorded, Seen, Span,
-    Tile, Track, WaitKind, WorkKind,
+    Action, Arrival, Completion, Edit, Group, Inlet, Label, Link, LinkKind, Outlet, Recorded, Seen,
+    Span, Tile, Track, WaitKind, WorkKind,
 };
 pub use transfers::{
-    LinkCosts, OwnCost, SLOWEST_LATENCY_NS, SLOWEST_PER_BYTE_FS, Scatter, SlowNode, Transfers,
+    Attendance, LinkCosts, OwnCost, SLOWEST_LATENCY_NS, SLOWEST_PER_BYTE_FS, Scatter, SlowNode,
+    Transfers,
 };
 pub use wiring::Wiring;

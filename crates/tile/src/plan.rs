@@ -212,6 +212,9 @@ pub struct GraphPlan {
     /// Other costs that explain the trace as well. They give a prediction its range.
     pub rivals: Vec<Network>,
     pub transfers: Transfers,
+    pub attendance: crate::Attendance,
+    /// By region, if a step's last call lies there: the millionths of the time until the next call that are usually in that step.
+    pub step_ends: Vec<Option<u32>>,
     /// Whether model costs keep the stalls of calls within a node. Only a calibration sets it.
     #[serde(skip)]
     pub keeps_node_stalls: bool,

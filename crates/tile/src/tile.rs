@@ -59,9 +59,26 @@ pub struct Action {
     pub comm: u32,
     /// How many transfers its start opens: sends, receives and parts in collectives.
     pub opens: u32,
+    /// How many of those no call waits for, since their requests are freed, cancelled or never ended.
+    pub detached: u32,
     /// If it is a wait or test that completes any, one more than their index in `Tile::completions`.
+    /// Both pieces of a divided one have it.
     pub completes: u32,
+    /// Whether it is compute or a local call between two calls of one exchange, though the recorder's
+    /// region for it does not say so.
+    pub is_within_exchange: bool,
     pub edit: Edit,
+    pub label: Label,
+}
+
+/// What an edited entry belongs to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Label {
+    /// For a call of a merged or postponed exchange: the place of its clause, and whether it is the first.
+    pub clause: u8,
+    pub begins: bool,
+    /// For an added entry that has an earlier event's time: how many events have ended from that one on.
+    pub back: u32,
 }
 
 /// A transfer that a wait or test completes. Edges do not tell, since an eager message has none from its receive's post.
@@ -96,6 +113,13 @@ impl Action {
     /// Only the opening piece of a divided event has none.
     pub fn has_residual(&self) -> bool {
         self.events > 0 || self.edit == Edit::Added
+    }
+
+    /// The event that it is, or has its time from, if `next` is the first that has yet to end.
+    /// A wait that no recorded call had goes by the event before it.
+    pub fn own_event(&self, next: u64) -> u64 {
+        let is_new = self.edit == Edit::Added && self.op == Op::Wait;
+        next.saturating_sub(self.label.back.max(is_new.into()).into())
     }
 
     /// Whether its start sends to another node. Then it posts.

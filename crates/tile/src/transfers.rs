@@ -70,6 +70,17 @@ pub struct Transfers {
     pub slow_nodes: Vec<SlowNode>,
 }
 
+/// Which transfers the job's library moves only while their ranks are in MPI.
+///
+/// Each has a value for the high end and one for the likeliest replay. At the low end none does, since a late post may do the work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attendance {
+    /// On a node and between nodes: the least size from which a message that has a handshake needs its receiver, if any does.
+    pub message_bytes: [[Option<u64>; 2]; 2],
+    /// Whether a collective's later rounds need its members.
+    pub collectives: [bool; 2],
+}
+
 /// All that prices a graph's edges. It stands for its fitted network.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LinkCosts {

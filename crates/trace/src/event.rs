@@ -261,6 +261,12 @@ impl Op {
         }
     }
 
+    pub fn is_point_to_point(self) -> bool {
+        use Op::*;
+        matches!(self, Send | Ssend | Bsend | Isend | Issend | Ibsend | Recv | Irecv)
+            || matches!(self, Sendrecv | Start | Wait | Test | Probe)
+    }
+
     /// Its name in event tables, answers and exports.
     pub fn word(self) -> &'static str {
         match self {

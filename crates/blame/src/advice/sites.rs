@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use ripplecast_sim::exchange::{Cue, Exchange, Standing};
 use ripplecast_tile::{GraphPlan, Phase, RegionId, WindowId};
 use ripplecast_trace::{Collective, Op, RankId};
 use rustc_hash::FxHashMap;
@@ -60,8 +61,6 @@ struct Visit<'a> {
     phase: Phase,
     comm: u32,
     calls: Vec<(Op, RegionId)>,
-    has_requests: bool,
-    has_waited: bool,
     ns: i64,
     own_ns: i64,
     /// The compute since its last call.
@@ -72,6 +71,7 @@ struct Visit<'a> {
 
 #[derive(Default)]
 struct Track<'a> {
+    exchange: Exchange,
     visit: Option<Visit<'a>>,
     phase: Option<Phase>,
     /// The last step in which it was at each site.
@@ -79,12 +79,9 @@ struct Track<'a> {
 }
 
 fn kind_of(op: Op) -> Option<Kind> {
-    use Op::*;
     match op {
-        Send | Ssend | Bsend | Isend | Issend | Ibsend | Recv | Irecv | Sendrecv | Start | Wait
-        | Test | Probe => Some(Kind::Exchange),
-        Collective(kind) => Some(Kind::Collective(kind)),
-        _ => None,
+        Op::Collective(kind) => Some(Kind::Collective(kind)),
+        _ => op.is_point_to_point().then_some(Kind::Exchange),
     }
 }
 
@@ -107,23 +104,30 @@ impl<'a> Sites<'a> {
         if group.step_index(call.phase).is_none() && !plan.main_group().steps.is_empty() {
             return self.leave(rank, track);
         }
-        self.rank_steps += i64::from(track.phase.replace(call.phase) != Some(call.phase));
+        if track.phase.replace(call.phase) != Some(call.phase) {
+            self.rank_steps += 1;
+            track.exchange.take(Cue::NextStep);
+        }
         self.total_ns += call.end_ns - call.before_ns;
+        let (kind, path) = (kind_of(op), &*plan.regions[call.action.region.index()].path);
+        // The advice will name the region that holds the exchange's calls.
+        let holds =
+            |visit: &Visit| !visit.path.is_empty() && around(visit.path, path) == visit.path;
+        let is_inside = track.visit.as_ref().is_some_and(holds);
+        let standing = track.exchange.take(Cue::of(
+            call.action,
+            call.completed(),
+            [kind.is_some(), is_inside],
+        ));
         if let Some(visit) = &mut track.visit {
             visit.after_ns +=
                 call.start_ns - call.before_ns + if op == Op::Compute { ns } else { 0 };
         }
-        if matches!(op, Op::Compute | Op::Flush | Op::OffCpu(_) | Op::Resume) {
+        if standing == Standing::NoCall {
             return;
         }
-        let (kind, path) = (kind_of(op), &*plan.regions[call.action.region.index()].path);
         let waits = matches!(op, Op::Wait | Op::Test);
-        let goes_on = track.visit.as_ref().is_some_and(|visit| {
-            let is_in_a_row = (waits || !visit.has_waited) && visit.after_ns <= visit.ns;
-            call.action.resumes
-                || (visit.kind, kind) == (Kind::Exchange, Some(Kind::Exchange))
-                    && (visit.has_requests || is_in_a_row)
-        });
+        let goes_on = standing == Standing::Continues && track.visit.is_some();
         if !goes_on {
             self.leave(rank, track);
         }
@@ -137,8 +141,6 @@ impl<'a> Sites<'a> {
             phase: call.phase,
             comm: call.action.comm,
             calls: Vec::new(),
-            has_requests: false,
-            has_waited: false,
             ns: 0,
             own_ns: 0,
             after_ns: 0,
@@ -150,11 +152,6 @@ impl<'a> Sites<'a> {
         }
         (visit.ns, visit.own_ns, visit.after_ns) = (visit.ns + ns, visit.own_ns + own_ns, 0);
         visit.longest = visit.longest.max((ns, call.event));
-        if op == Op::Wait || op == Op::Test && call.can_wait() {
-            (visit.has_requests, visit.has_waited) = (false, true);
-        }
-        visit.has_requests |=
-            matches!(op, Op::Isend | Op::Issend | Op::Ibsend | Op::Irecv | Op::Start);
     }
 
     fn leave(&mut self, rank: RankId, track: &mut Track<'a>) {

@@ -80,7 +80,8 @@ impl Run {
         self.each_sheet((windows, shard), &has, |window, sheet| {
             for row in track_rows(&sheet.tile, track) {
                 if row.phase == phase && has(row.action.region) {
-                    let (place, event) = (Place { window, rank, entry: row.entry }, row.event);
+                    let place = Place { window, rank, entry: row.entry };
+                    let event = row.action.own_event(row.event);
                     let parts = [
                         (TimeKind::Compute, true, sheet.priced.gap_ns[row.entry]),
                         (

@@ -148,10 +148,22 @@ fn a_merge_that_runs_is_not_refused() {
 /// 32 KB waits for its receive.
 #[test]
 fn a_merge_that_takes_blocking_sends_past_the_eager_limit_deadlocks() {
+    merged_ring_deadlocks(&[
+        ("compute", "work", 1_000, 0),
+        ("send", "halo", 2, 8_192),
+        ("recv", "halo", 8, 8_192),
+    ]);
+}
+
+#[test]
+fn so_does_one_whose_work_and_pauses_the_recorder_names_alike() {
+    let [work, pause] = [1_000, 1].map(|us| ("compute", "before halo", us, 0));
+    merged_ring_deadlocks(&[work, ("send", "halo", 2, 8_192), pause, ("recv", "halo", 8, 8_192)]);
+}
+
+fn merged_ring_deadlocks(halo: &[(&str, &str, i64, u64)]) {
     let (site, mut table) =
         (Site::embedded(), "rank,node,step,op,region,start_ns,end_ns,peer,bytes\n".to_owned());
-    let halo =
-        [("compute", "work", 1_000, 0), ("send", "halo", 2, 8_192), ("recv", "halo", 8, 8_192)];
     let outputs: [&[_]; 2] = [
         &[("send", "output", 2_030, 32_768)],
         &[("compute", "work", 2_000, 0), ("recv", "output", 30, 32_768)],

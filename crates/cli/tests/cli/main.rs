@@ -14,6 +14,7 @@ mod diff;
 mod difference;
 mod embedded;
 mod end_to_end;
+mod exchanges;
 mod export_files;
 mod exports;
 mod failed_looks;

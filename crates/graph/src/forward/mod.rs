@@ -216,6 +216,7 @@ impl<W: Workers> Try<'_, W> {
         let mut reuse = Reuse::default();
         if let Some(earlier) = earlier {
             recipe.habits = earlier.recipe.habits.clone();
+            recipe.plan.attendance = recipe.habits.attendance();
             recipe.warm_up_windows = earlier.recipe.warm_up_windows;
             recipe.partners = SurveySpec::default();
             reuse = earlier.reuse(&recipe, &ends, &regions);

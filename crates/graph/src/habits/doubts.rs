@@ -4,6 +4,7 @@
 //! It is *ruled out* if the library was measured to lack it, or if a sampled call did without it.
 //! Any other is *possible*, whether or not the likeliest graph has it.
 
+use ripplecast_tile::Attendance;
 use ripplecast_trace::{Collective, Op};
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +57,19 @@ impl Habits {
     pub fn surely_awaits_move(&self, side: Side, off_node: bool, bytes: u64) -> bool {
         let is_measured = !off_node && self.library.needs_calls() && side != Side::Sender;
         self.messages[usize::from(off_node)][side as usize].holds(bytes, is_measured)
+    }
+
+    /// The same for the transfers of a changed program. A generated trace has no library, and leaves it open.
+    pub fn attendance(&self) -> Attendance {
+        let (is_likely, is_possible) =
+            (self.library.needs_calls(), self.library.may_need_calls() || self.is_exact());
+        let message_bytes = [false, true].map(|off_node| {
+            let shown = self.messages[usize::from(off_node)][Side::Receiver as usize];
+            let least = shown.free_bytes.map_or(0, |free| free.saturating_add(1));
+            [is_possible, is_likely]
+                .map(|by_default| shown.holds(least, by_default).then_some(least))
+        });
+        Attendance { message_bytes, collectives: [is_possible || self.has_moves, self.has_moves] }
     }
 
     /// Whether neither the trace nor the library tells if a send of this size waits for its receive.

@@ -126,6 +126,20 @@ impl Batch {
         self.step.push(call.step);
     }
 
+    pub(super) fn push_front(&mut self, call: &Call) {
+        self.kind.insert(0, self.kinds.number(call.kind));
+        self.start.insert(0, Nanos(call.start_ns));
+        self.end.insert(0, Nanos(call.end_ns));
+        self.step.insert(0, call.step);
+    }
+
+    /// Takes the last call, which must have no halves.
+    pub(super) fn pop(&mut self) -> Call {
+        let call = self.call(self.kind.len() - 1);
+        _ = (self.kind.pop(), self.start.pop(), self.end.pop(), self.step.pop());
+        call
+    }
+
     /// Leaves room for as many. What it gives has nothing but the calls' columns.
     pub(super) fn take_calls(&mut self) -> Self {
         fn take<T>(column: &mut Vec<T>) -> Vec<T> {

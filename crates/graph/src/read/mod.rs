@@ -17,6 +17,7 @@ mod repeats;
 mod requests;
 mod resume;
 mod routes;
+mod rows;
 mod source;
 mod usual;
 mod vain;
@@ -41,6 +42,7 @@ pub(crate) use self::resume::LooseEnds;
 use self::resume::{Trail, UNENDED_CLASSES};
 pub(crate) use self::routes::{Counter, Role, Route, SPARSE};
 use self::routes::{NAMELESS, VOID};
+use self::rows::Rows;
 pub use self::source::Chunks;
 pub(crate) use self::source::{Reading, Source};
 use self::usual::LoopWork;
@@ -80,6 +82,7 @@ pub(crate) struct Reader<'a> {
     listening: Listening,
     files: FileCalls,
     devices: DeviceWaits,
+    rows: Rows,
     pub counters: Vec<Counter>,
     /// By channel, with all bits flipped for the sending side.
     counter_of: FxHashMap<u64, u32>,
@@ -121,6 +124,7 @@ impl<'a> Reader<'a> {
             listening: Listening::default(),
             files: FileCalls::default(),
             devices: DeviceWaits::default(),
+            rows: Rows::default(),
             counters,
             counter_of,
             reserved,
@@ -180,6 +184,7 @@ impl<'a> Reader<'a> {
                 self.batch.clear_calls();
                 self.batch.begins_chunk = false;
                 self.polling.finish(&mut self.batch);
+                self.rows.mark(&mut self.batch, false);
                 return Ok(!self.batch.kind.is_empty());
             }
             self.trail.read_chunk(&self.body);
@@ -215,6 +220,7 @@ impl<'a> Reader<'a> {
         }
         self.files.mark(&mut self.batch);
         self.devices.mark(&mut self.batch);
+        self.rows.mark(&mut self.batch, true);
         self.note_loose_ends();
         Ok(true)
     }
@@ -276,6 +282,7 @@ impl<'a> Reader<'a> {
         }
         self.has_polls = body.shapes.iter().any(|shape| polling::polls(shape.op));
         self.polling.learn_regions(&body.notes.regions);
+        self.rows.learn_regions(&body.notes.regions);
         self.body = body;
         Ok(true)
     }

@@ -53,6 +53,11 @@ impl Kind {
     }
 }
 
+/// If it is a region that the recorder calls "before X": its key, and that of X.
+pub(super) fn lead_up(path: &str) -> Option<(RegionKey, RegionKey)> {
+    Some((RegionKey::of(path), RegionKey::of(path.strip_prefix("before ")?)))
+}
+
 /// Whether a path ends in a nap, as in `main/usleep` or `std::this_thread::sleep_for(...)`.
 fn naps(path: &str) -> bool {
     let name = path.rsplit('/').next().and_then(|name| name.split(['(', '<']).next());
@@ -79,6 +84,8 @@ pub(crate) struct Doubt {
     pub device: Option<ripplecast_trace::DeviceWork>,
     /// As in an [`Action`](ripplecast_tile::Action).
     pub last_pause_us: u32,
+    /// As in an [`Action`](ripplecast_tile::Action).
+    pub is_within_exchange: bool,
     /// It ends a file request.
     pub file: Option<super::FileWait>,
 }
@@ -151,10 +158,7 @@ impl Polling {
     }
 
     pub fn learn_regions(&mut self, paths: &[String]) {
-        let keys = |path: &String| {
-            Some((RegionKey::of(path), RegionKey::of(path.strip_prefix("before ")?)))
-        };
-        self.leads_to.extend(paths.iter().filter_map(keys));
+        self.leads_to.extend(paths.iter().filter_map(|path| lead_up(path)));
         self.naps.extend(paths.iter().filter(|path| naps(path)).map(|path| RegionKey::of(path)));
     }
 

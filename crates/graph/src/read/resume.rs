@@ -105,9 +105,13 @@ impl Reader<'_> {
         });
     }
 
-    /// At the rank's end: since when its calls may yet turn out to be part of a polling loop.
+    /// At the rank's end: since when its calls may yet turn out to be part of a polling loop or of a row.
     pub fn unsettled_ns(&self) -> Option<i64> {
-        self.polling.undecided_since_ns.into_iter().chain(self.loop_work.undecided_since_ns).min()
+        let Self { polling, loop_work, rows, .. } = self;
+        [polling.undecided_since_ns, loop_work.undecided_since_ns, rows.undecided_since_ns]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn chunks_read(&self) -> u32 {
@@ -138,7 +142,7 @@ impl Reader<'_> {
         let ordinal = self.batch.first_ordinal + self.batch.halves.len() as u32;
         let state = (
             (&self.trail, &self.requests, &self.polling, &self.files, &self.devices),
-            (&self.cancelled, &self.listening, &self.loop_work),
+            (&self.cancelled, &self.listening, &self.loop_work, &self.rows),
             (&self.counters, &self.counter_of, &self.reserved, self.events, ordinal),
             (self.has_loose_receives, self.let_go, self.most_let_go, self.nameless),
             &self.source.labeller_before,
@@ -153,7 +157,7 @@ impl Reader<'_> {
         let labeller;
         (
             (self.trail, self.requests, self.polling, self.files, self.devices),
-            (self.cancelled, self.listening, self.loop_work),
+            (self.cancelled, self.listening, self.loop_work, self.rows),
             (self.counters, self.counter_of, self.reserved, self.events, self.batch.first_ordinal),
             (self.has_loose_receives, self.let_go, self.most_let_go, self.nameless),
             labeller,

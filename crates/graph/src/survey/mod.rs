@@ -13,6 +13,7 @@ mod lulls;
 mod partners;
 mod rank;
 mod samples;
+mod step_ends;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -193,6 +194,7 @@ pub struct Survey {
     pub(crate) has_idle_polls: bool,
     pub(crate) has_mixed_waits: bool,
     pub(crate) pauses: ripplecast_tile::Pauses,
+    pub(crate) step_ends: step_ends::StepEnds,
     pub(crate) vain_probing: Waits,
     pub(crate) polled_work: Waits,
     /// The sum of the channels of all sends, less those of all receives. Zero if all match.
@@ -331,6 +333,7 @@ impl Survey {
         self.has_idle_polls |= other.has_idle_polls;
         self.has_mixed_waits |= other.has_mixed_waits;
         self.pauses.merge(other.pauses);
+        self.step_ends.merge(other.step_ends);
         self.long_pauses += other.long_pauses;
         self.vain_probing.merge(other.vain_probing);
         self.polled_work.merge(other.polled_work);

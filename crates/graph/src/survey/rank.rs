@@ -14,6 +14,7 @@ use super::forward::size_bit;
 use super::holding::{Follower, Holding};
 use super::links::LinkFinder;
 use super::samples::{Ends, Samples, posting_call};
+use super::step_ends::StepEndFinder;
 use super::{Meeting, RankSurvey, RegionUse, Survey, SurveySpec, binds, synchronises};
 use crate::census::{Channel, Counts};
 use crate::read::{Batch, Counter, Keys, Kind, Reader, Reading, Role, Route, SPARSE, Source};
@@ -95,6 +96,7 @@ pub(super) struct Surveyor<'a> {
     ends: Ends,
     follower: Follower,
     blocks: BlockFinder,
+    step_ends: StepEndFinder,
     contacts: Contacts,
     links: LinkFinder,
     /// By communicator, in a forward survey.
@@ -128,6 +130,7 @@ impl<'a> Surveyor<'a> {
             ends: Ends::default(),
             follower: Follower::default(),
             blocks: BlockFinder::default(),
+            step_ends: StepEndFinder::default(),
             contacts: Contacts::default(),
             links: LinkFinder::default(),
             meetings: FxHashMap::default(),
@@ -144,7 +147,7 @@ impl<'a> Surveyor<'a> {
         let state = (
             (paths, regions, collectives, holding.without_evidence()),
             (&found.steps, &found.counters, &found.orders, found.polling_loops, found.balance),
-            (found.unsized_shares, &found.sizes),
+            (found.unsized_shares, &found.sizes, &self.step_ends),
             (&self.rank, self.step, &self.meter, self.end_ns, self.next_mark, self.open_requests),
             (self.ends.most_closes, &self.blocks, &self.contacts, &self.links, &self.meetings),
         );
@@ -157,7 +160,7 @@ impl<'a> Surveyor<'a> {
         (
             (*paths, *regions, *collectives, *holding),
             (found.steps, found.counters, found.orders, found.polling_loops, found.balance),
-            (found.unsized_shares, found.sizes),
+            (found.unsized_shares, found.sizes, self.step_ends),
             (self.rank, self.step, self.meter, self.end_ns, self.next_mark, self.open_requests),
             (self.ends.most_closes, self.blocks, self.contacts, self.links, self.meetings),
         ) = postcard::from_bytes(saved).ok()?;
@@ -283,7 +286,9 @@ impl<'a> Surveyor<'a> {
         for (step, own) in batch.steps(0..calls) {
             if step != self.step {
                 self.enter_step(step);
+                self.step_ends.end_step(self.end_ns);
             }
+            self.step_ends.read(batch, own.clone());
             self.rank.last_step_calls += own.len() as u64;
             self.end_ns = batch.end[own.end - 1].0;
             self.blocks.read(batch, step, own);
@@ -436,6 +441,7 @@ impl<'a> Surveyor<'a> {
         self.rank.most_let_go = reader.most_let_go;
         self.rank.contacts = self.contacts.finish();
         self.rank.links = self.links.finish(self.rank.first_step, self.rank.last_step);
+        self.found.step_ends = std::mem::take(&mut self.step_ends.found);
         let blocks = self.blocks.finish();
         self.rank.blocks = FxBuildHasher.hash_one(&blocks);
         self.found.blocks.insert(self.rank.blocks, blocks);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ripplecast_tile::{Action, Completion, Edit};
+use ripplecast_tile::{Action, Completion, Edit, Label};
 use ripplecast_trace::Op;
 use rustc_hash::FxHashMap;
 
@@ -59,8 +59,10 @@ impl Words {
     #[inline(always)]
     fn of(action: &Action, op_code: u8) -> Self {
         let pair = |low: u32, high: u32| u64::from(low) | u64::from(high) << 32;
-        let flags =
-            u32::from(action.resumes) << 8 | u32::from(action.unlinked) << 9 | action.ties << 10;
+        let flags = u32::from(action.resumes) << 8
+            | u32::from(action.unlinked) << 9
+            | u32::from(action.is_within_exchange) << 10
+            | action.ties << 11;
         Self([
             pair(action.region.0, action.events),
             pair(u32::from(op_code) | flags, action.edges),
@@ -68,15 +70,15 @@ impl Words {
             // A polling loop sends nothing.
             action.off_node_bytes | u64::from(action.last_pause_us),
             pair(action.comm, action.completes),
-            action.opens.into(),
+            pair(action.opens, action.detached),
         ])
     }
 }
 
 /// The messages that a call starts: all, those that leave the node, and the bytes of those. Then the
-/// communicator of its collective.
+/// communicator of its collective, and how many of its transfers are detached.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Sends(pub u32, pub u32, pub u64, pub u32);
+pub(super) struct Sends(pub u32, pub u32, pub u64, pub u32, pub u32);
 
 impl Sends {
     #[inline(always)]
@@ -84,10 +86,11 @@ impl Sends {
         let collective = opened.first().filter(|half| matches!(half.role, Role::Collective(_)));
         let id = collective.map_or(0, |half| communicators[half.comm as usize].id);
         let comm = if id == 0 { 0 } else { (crate::table::mix(id, 0) >> 32) as u32 | 1 };
-        opened.iter().fold(Self(0, 0, 0, comm), |Self(all, far, bytes, _), half| {
+        opened.iter().fold(Self(0, 0, 0, comm, 0), |Self(all, far, bytes, _, detached), half| {
             let (sends, leaves) = (half.role.sends(), half.role.sends() & half.off_node);
             let bytes = bytes.saturating_add(u64::from(leaves) * half.bytes);
-            Self(all + u32::from(sends), far + u32::from(leaves), bytes, comm)
+            let detached = detached + u32::from(half.closed_by == 0);
+            Self(all + u32::from(sends), far + u32::from(leaves), bytes, comm, detached)
         })
     }
 }
@@ -128,7 +131,8 @@ impl Completions {
 pub(super) fn whole(kind: &Kind, linked: Linked, sent: Sends) -> Action {
     let (&Kind { op, region, events, opens, .. }, Linked { edges, unlinked, completes }) =
         (kind, linked);
-    let (Sends(sends, off_node_sends, off_node_bytes, comm), resumes, posts) = (sent, false, false);
+    let (Sends(sends, off_node_sends, off_node_bytes, comm, detached), resumes, posts) =
+        (sent, false, false);
     Action {
         op,
         region,
@@ -144,8 +148,11 @@ pub(super) fn whole(kind: &Kind, linked: Linked, sent: Sends) -> Action {
         ties: 0,
         comm,
         opens,
+        detached,
         completes,
+        is_within_exchange: kind.is_within_exchange,
         edit: Edit::None,
+        label: Label::default(),
     }
 }
 
@@ -163,7 +170,8 @@ impl Actions {
     pub fn of_whole(&mut self, (index, kind): (usize, &Kind), linked: Linked, sent: Sends) -> u32 {
         let pair = |low: u32, high: u32| u64::from(low) | u64::from(high) << 32;
         let edges = linked.edges << 1 | u32::from(linked.unlinked);
-        let own = [pair(edges, sent.3), pair(sent.0, sent.1), sent.2, linked.completes.into()];
+        let own =
+            [pair(edges, sent.3), pair(sent.0, sent.1), sent.2, pair(linked.completes, sent.4)];
         let ([a, b, c, d], number) = self.latest[index];
         if (a ^ own[0]) | (b ^ own[1]) | (c ^ own[2]) | (d ^ own[3]) == 0 {
             return number;

@@ -36,6 +36,7 @@ pub(super) struct Kind {
     pub most_us: Option<u32>,
     pub is_heard: bool,
     pub precedes_callback: bool,
+    pub is_within_exchange: bool,
     pub file: Option<FileWait>,
     pub device: Option<ripplecast_trace::DeviceWork>,
 }
@@ -76,6 +77,7 @@ impl Kind {
             most_us: doubt.most_us,
             is_heard: doubt.is_heard && closes > 0,
             precedes_callback: doubt.precedes_callback,
+            is_within_exchange: doubt.is_within_exchange,
             file: doubt.file,
             device: doubt.device,
         }
@@ -86,6 +88,12 @@ impl Kind {
         !matches!(self.op, Op::Bsend | Op::Ibsend | Op::Named(_))
             && !self.op.is_file_call()
             && self.closes > 0
+    }
+
+    /// Whether it ends requests of earlier calls. A wait for messages and a file counts as a file call.
+    #[inline(always)]
+    pub fn completes(&self) -> bool {
+        self.closes > 0 && (matches!(self.op, Op::Wait | Op::Test) || self.file.is_some())
     }
 
     /// Whether a call of this kind can get an edge.

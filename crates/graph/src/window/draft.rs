@@ -3,7 +3,7 @@
 use ripplecast_tile::{
     Action, Arrival, Durations, End, Link, Recorded, RegionId, Seen, Shard, Tile,
 };
-use ripplecast_trace::{Nanos, Op, RankId};
+use ripplecast_trace::{Nanos, RankId};
 use rustc_hash::FxHashMap;
 
 use super::actions::{Actions, Completions, Linked, Sends, whole};
@@ -219,12 +219,19 @@ impl<'a> Drafter<'a> {
                 close += kind.closes as usize;
             }
             let opened = halves.split_off(..kind.opens as usize).unwrap_or_default();
-            if kind.closes > 0 && matches!(kind.op, Op::Wait | Op::Test) {
+            if kind.completes() {
                 let closes = close - kind.closes as usize..close;
                 linked.completes = completions.of(track, closes, halves.len());
             }
             let sent = Sends::of(opened, &window.recipe.communicators);
-            if linked.edges | linked.completes | sent.0 | sent.3 | u32::from(linked.unlinked) != 0 {
+            if linked.edges
+                | linked.completes
+                | sent.0
+                | sent.3
+                | sent.4
+                | u32::from(linked.unlinked)
+                != 0
+            {
                 own[index] =
                     anchor.draft.actions.of_whole((own[index] as usize, kind), linked, sent);
             }
@@ -243,7 +250,11 @@ impl<'a> Drafter<'a> {
         if let Some(call) = calls.get(done) {
             let kind = &kinds[call.kind()];
             let sent = Sends::of(halves, &window.recipe.communicators);
-            let action = Action { events: 0, ..whole(kind, Linked::default(), sent) };
+            let mut linked = Linked::default();
+            if kind.completes() {
+                linked.completes = completions.of(track, close..close + kind.closes as usize, 0);
+            }
+            let action = Action { events: 0, ..whole(kind, linked, sent) };
             all_actions[first + done] = draft.actions.number(action, kind);
             residuals_ns[done] = 0;
         }

@@ -185,7 +185,8 @@ fn divide_loops(tile: &mut Tile, worked: &[usize]) {
                 unlinked: false,
                 ..action
             };
-            let last = Action { events: 1, resumes: false, posts: false, opens: 0, ..action };
+            let last =
+                Action { events: 1, resumes: false, posts: false, opens: 0, detached: 0, ..action };
             actions.extend([first, last].map(&mut number));
             gaps_ns.push(residual_ns);
             residuals_ns.extend([0, 0]);

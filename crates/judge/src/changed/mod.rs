@@ -1,6 +1,7 @@
 //! Scores the what-ifs that change a program or its placement. The truth is the program run again with the change.
 
 mod deadlocks;
+mod halos;
 mod rewrite;
 
 use std::collections::BTreeMap;
@@ -11,6 +12,7 @@ use anyhow::Result;
 use fastrand::Rng;
 
 pub use self::deadlocks::{MergeScore, Verdict, score_merge};
+pub use self::halos::{Halo, Style};
 use crate::execute::try_execute;
 use crate::generate::pick;
 use crate::machine::Link;

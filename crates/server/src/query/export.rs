@@ -19,7 +19,7 @@ use ripplecast_formats::export::{
 };
 use ripplecast_graph::Finding;
 use ripplecast_store::SealedTrace;
-use ripplecast_tile::{GraphPlan, Phase};
+use ripplecast_tile::{GraphPlan, Label, Phase};
 use ripplecast_trace::setup::{KEPT_RANKS, OVERLAPPING_CALLS};
 use ripplecast_trace::{Chunk, ChunkBody, Event, Nanos, Op, RankId, RegionKey, Step, host};
 
@@ -387,10 +387,11 @@ impl Export<'_> {
             let wait = (timed.waited > Nanos::ZERO).then_some((timed.waited, timed.awaited));
             let is_shown = timed.events == 0 && (timed.op == Op::Wait || timed.end > timed.start);
             if let Some(changed) = changed.as_mut().filter(|_| is_shown) {
-                let (Timed { op, edit, .. }, number, parts) = (timed, next_event, Vec::new());
+                let (Timed { op, edit, label, .. }, number, parts) =
+                    (timed, next_event, Vec::new());
                 let region = RegionKey::of(&plan.regions[timed.region.index()].path);
                 let times = [timed.start, timed.end].map(|time| time + plan.origin);
-                let row = Row { number, op, region, parts, step, times, wait, edit };
+                let row = Row { number, op, region, parts, step, times, wait, edit, label };
                 changed.take(row, writer).map_err(unwritten)?;
             }
             for within in 0..timed.events {
@@ -427,8 +428,18 @@ impl Export<'_> {
                     let (Event { op, region, .. }, parts) = (event, event.parts.to_vec());
                     let (number, edit) =
                         (next_event - u64::from(timed.events - within), timed.edit);
-                    let row =
-                        Row { number, op, region, parts, step, times: [start, end], wait, edit };
+                    let label = Label { begins: timed.label.begins && within == 0, ..timed.label };
+                    let row = Row {
+                        number,
+                        op,
+                        region,
+                        parts,
+                        step,
+                        times: [start, end],
+                        wait,
+                        edit,
+                        label,
+                    };
                     changed.take(row, writer).map_err(unwritten)?;
                 } else {
                     wait.inspect(|&(waited, awaited)| writer.wait(waited, awaited));

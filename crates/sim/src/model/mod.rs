@@ -312,7 +312,11 @@ impl Model {
         let mut rules = Vec::new();
         let (mut patterns, mut restarts) = (Vec::new(), Vec::new());
         for (selector, change, times) in &changes.rules {
-            let selection = selector.select(&plan)?;
+            let mut selection = selector.select(&plan)?;
+            // The wait that has an overlapped call's time may lie in a later step.
+            if matches!(change, Change::Shorten { .. }) && changes.edits.overlaps() {
+                selection.add_later_steps(&plan);
+            }
             // The plan says where a rank has blocks only for one name or path.
             if matches!(change, Change::Delay { .. }) && selector.lists_paths(&plan) {
                 return refuse("--delay takes one path in `only`; give a --delay for each");

@@ -4,92 +4,38 @@
 //! are chained into the [`Counters`] with which any window begins.
 
 use ripplecast_tile::{Action, Tile};
-use ripplecast_trace::{Op, RankId};
+use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
 use super::editor::{Calls, Editor};
-use super::entry::is_call;
+use crate::exchange::{Cue, Exchange, Standing};
 use crate::scenario::reshaping::CallChange;
 
-/// How far a rank is in an exchange.
+/// A rank's latest exchange, and the phase of its last entry unless that is over.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) enum Progress {
-    #[default]
-    Outside,
-    /// It has requests open.
-    Posted,
-    /// It has made only blocking calls, in this phase.
-    Blocked(i32),
-    Waited,
-}
-
-/// Where an entry stands among the selected exchanges.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Standing {
-    NoCall,
-    OtherCall,
-    Begins,
-    Continues,
-    /// A wait that other calls or compute part from the exchange that it ends.
-    LateWait,
-}
-
-impl Standing {
-    pub fn is_selected(self) -> bool {
-        !matches!(self, Self::NoCall | Self::OtherCall)
-    }
+pub(super) struct Progress {
+    pub exchange: Exchange,
+    phase: i32,
 }
 
 impl Progress {
-    /// Blocking calls stay in a row over compute in the regions that the clause names, such as packing.
     #[inline]
-    pub fn take(
-        &mut self,
-        calls: &Calls,
-        (action, phase): (&Action, i32),
-        is_selected: bool,
-    ) -> Standing {
-        if matches!(*self, Self::Blocked(own) if own != phase) {
-            *self = Self::Outside;
+    pub fn take(&mut self, cue: Cue, phase: i32) -> Standing {
+        if phase != self.phase && !self.is_over() {
+            self.exchange.take(Cue::NextStep);
         }
-        let (op, before) = (action.op, *self);
-        // A local call, such as `MPI_Pack`, counts as compute.
-        if !is_call(op) || op == Op::Other {
-            let parts = matches!(op, Op::Compute | Op::Other)
-                && !calls.selection.names_region(action.region);
-            *self = if parts && before != Self::Posted { Self::Outside } else { before };
-            return Standing::NoCall;
-        }
-        let waits = matches!(op, Op::Wait | Op::Test);
-        let standing = match before {
-            Self::Outside if action.resumes => return Standing::OtherCall,
-            _ if action.resumes && op != Op::Test => return Standing::Continues,
-            _ if action.resumes => Standing::Continues,
-            Self::Posted if waits => Standing::Continues,
-            _ if !is_selected => Standing::OtherCall,
-            _ if matches!(op, Op::Collective(_)) => Standing::Begins,
-            Self::Outside if waits => Standing::LateWait,
-            Self::Outside | Self::Waited if !waits => Standing::Begins,
-            _ => Standing::Continues,
-        };
-        *self = match op {
-            _ if standing == Standing::OtherCall => Self::Outside,
-            // A test may have failed.
-            Op::Test if before == Self::Posted && action.edges | action.completes == 0 => before,
-            Op::Wait | Op::Test | Op::Collective(_) => Self::Waited,
-            Op::Isend | Op::Issend | Op::Ibsend | Op::Irecv | Op::Start | Op::Icollective(_) => {
-                Self::Posted
-            }
-            _ if before == Self::Posted => before,
-            _ => Self::Blocked(phase),
-        };
+        let standing = self.exchange.take(cue);
+        self.phase = if self.is_over() { 0 } else { phase };
         standing
     }
 
+    #[inline]
+    pub fn is_over(&self) -> bool {
+        self.exchange == Exchange::default()
+    }
+
     pub fn rebase(&mut self, by: i32) {
-        if let Self::Blocked(phase) = self {
-            *phase -= by;
-        }
+        self.phase -= if self.is_over() { 0 } else { by };
     }
 }
 
@@ -136,8 +82,9 @@ impl Counter {
 pub(super) enum Sum {
     #[default]
     Nothing,
-    /// For each way to begin, how many exchanges begin and how it ends.
-    Exchanges { first_phase: i32, from: [(u32, Progress); 4] },
+    /// Its cues and their phases, up to a call that begins an exchange whatever came before. If it has such a
+    /// call: how many more begin, and how it ends.
+    Exchanges { head: Vec<(Cue, i32)>, rest: Option<(u32, Progress)> },
     /// How it ends if it begins with none. If it has one phase, that adds to what came before.
     Turns { only_phase: Option<i32>, end: Counter },
 }
@@ -145,8 +92,8 @@ pub(super) enum Sum {
 impl Sum {
     fn of<'a>(
         calls: &Calls,
-        rank: RankId,
-        mut entries: impl Iterator<Item = (&'a Action, i32)> + Clone,
+        (tile, rank): (&Tile, RankId),
+        entries: impl Iterator<Item = (&'a Action, i32)> + Clone,
         base: u32,
     ) -> Self {
         let Some((_, first_phase)) = entries.clone().next() else { return Self::Nothing };
@@ -154,24 +101,34 @@ impl Sum {
             |(action, phase)| calls.selects(rank, action, base.wrapping_add_signed(phase));
         match calls.change {
             CallChange::Merge { .. } => {
-                use Progress::*;
-                let mut from = [Outside, Posted, Blocked(first_phase), Waited].map(|it| (0, it));
-                let take = |(begun, progress): &mut (u32, Progress), entry| {
-                    *begun +=
-                        u32::from(progress.take(calls, entry, selects(entry)) == Standing::Begins);
-                };
-                // The four soon go alike.
-                while from.iter().any(|own| own.1 != from[0].1)
-                    && let Some(entry) = entries.next()
-                {
-                    from.iter_mut().for_each(|own| take(own, entry));
+                let mut cues = entries.map(|it| (calls.cue((it.0, tile), selects(it)), it.1));
+                let (mut head, mut longest) = (Vec::<(Cue, i32)>::new(), Exchange::LONGEST);
+                for (cue, phase) in cues.by_ref() {
+                    let before = head.last_mut().filter(|it| it.1 == phase);
+                    match before.and_then(|it| Some((it.0.then(cue)?, it))) {
+                        Some((both, before)) => before.0 = both,
+                        None => {
+                            if head.last().is_some_and(|it| it.1 != phase) {
+                                longest.take(Cue::NextStep);
+                            }
+                            head.push((cue, phase));
+                        }
+                    }
+                    if longest.take(cue) == Standing::Begins {
+                        let mut end = Progress { exchange: longest, phase };
+                        let begun =
+                            cues.filter(|it| end.take(it.0, it.1) == Standing::Begins).count();
+                        return Self::Exchanges { head, rest: Some((begun as u32, end)) };
+                    }
+                    // What these do depends on where the exchange began.
+                    if matches!(
+                        cue,
+                        Cue::Wait { is_selected: false, .. } | Cue::Post { awaited: 0, .. }
+                    ) {
+                        longest = Exchange::LONGEST;
+                    }
                 }
-                if from.iter().all(|own| own.1 == from[0].1) {
-                    let mut rest = (0, from[0].1);
-                    entries.for_each(|entry| take(&mut rest, entry));
-                    from = from.map(|own| (own.0 + rest.0, rest.1));
-                }
-                Self::Exchanges { first_phase, from }
+                Self::Exchanges { head, rest: None }
             }
             CallChange::Drop { keep: Some(keep) } => {
                 let (mut end, mut only_phase) = (Counter::default(), Some(first_phase));
@@ -191,14 +148,13 @@ impl Sum {
     /// Says whether any exchange begins.
     fn apply(&self, change: CallChange, counter: &mut Counter) -> bool {
         match (self, change) {
-            (Self::Exchanges { first_phase, from }, CallChange::Merge { every }) => {
-                let begun;
-                (begun, counter.progress) = from[match counter.progress {
-                    Progress::Posted => 1,
-                    Progress::Blocked(phase) if phase == *first_phase => 2,
-                    Progress::Waited => 3,
-                    _ => 0,
-                }];
+            (Self::Exchanges { head, rest }, CallChange::Merge { every }) => {
+                let begins =
+                    |it: &&(Cue, i32)| counter.progress.take(it.0, it.1) == Standing::Begins;
+                let mut begun = head.iter().filter(begins).count() as u32;
+                if let Some((more, end)) = *rest {
+                    (begun, counter.progress) = (begun + more, end);
+                }
                 let count = u64::from(counter.postponed) + u64::from(begun);
                 counter.postponed = (count % u64::from(every)) as u32;
                 return begun > 0;
@@ -295,7 +251,7 @@ impl Sums {
                     let phase = span.phase.0.wrapping_sub(base) as i32;
                     own.iter().map(move |&at| (&tile.actions[at as usize], phase))
                 });
-                Sum::of(calls, rank, entries, base)
+                Sum::of(calls, (tile, rank), entries, base)
             });
             each.collect()
         };

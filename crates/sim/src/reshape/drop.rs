@@ -1,22 +1,75 @@
 //! `--drop`: the selected collectives are not made.
 
 use ripplecast_tile::remap::Share;
-use ripplecast_tile::{Edit, LinkKind};
+use ripplecast_tile::{Edit, End, Link, LinkKind, Tile};
 use ripplecast_trace::Op;
 
 use super::counts::Counter;
 use super::editor::{Deadlock, Editor, Findings, Nodes, Place};
-use super::entry::{Actions, Dropped, Entry, Post, Vertex};
+use super::entry::{Actions, Dropped, Edge, Entry, Post, Vertex};
 use crate::scenario::reshaping::CallChange;
 
-/// Marks the calls that are dropped, and their posts. `is_dropping` says whether the rank's divided call is.
+/// What a rank has dropped, and has yet to end.
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Dropping {
+    /// Whether its divided call is dropped.
+    has_call: bool,
+    /// The numbers of the transfers of its dropped requests, ascending. The next window's first is 0.
+    requests: Vec<i64>,
+}
+
+impl Dropping {
+    /// Drops the waits that complete only dropped requests.
+    fn drop_waits(
+        &mut self,
+        (entries, actions, tile): (&mut [Entry], &Actions, &Tile),
+        vertices: &mut [Vertex],
+    ) {
+        let mut next = 0;
+        for entry in entries {
+            let action = &actions[entry];
+            if entry.edit == Edit::Dropped
+                && matches!(action.op, Op::Icollective(_))
+                && action.detached == 0
+            {
+                self.requests.extend(next..next + i64::from(action.opens));
+            }
+            next += i64::from(action.opens);
+            let completed = tile.completed_by(action);
+            let mut dropped = 0;
+            for own in completed {
+                let Ok(at) = self.requests.binary_search(&(next - 1 - i64::from(own.back))) else {
+                    continue;
+                };
+                dropped += 1;
+                if action.has_residual() {
+                    self.requests.remove(at);
+                }
+            }
+            if dropped > 0 && dropped == completed.len() {
+                drop_call(entry, false, vertices);
+            }
+        }
+        self.requests.iter_mut().for_each(|number| *number -= next);
+    }
+}
+
+fn drop_call(entry: &mut Entry, did_not_block: bool, vertices: &mut [Vertex]) {
+    (entry.edit, entry.residual) = (Edit::Dropped, Share::NONE);
+    if let Some(post) = entry.posts.get(Post::Own) {
+        let mark = &mut vertices[post as usize].mark;
+        (mark.dropped, mark.did_not_block) = (Dropped::Wholly, did_not_block);
+    }
+}
+
+/// Marks the calls that are dropped, and their posts. `tile` is the recorded one.
 pub(super) fn mark(
     (editor, place): (&Editor, &Place),
-    (counters, is_dropping): (&mut [Counter], &mut bool),
-    (entries, actions): (&mut [Entry], &Actions),
+    (counters, dropping): (&mut [Counter], &mut Dropping),
+    (entries, actions, tile): (&mut [Entry], &Actions, &Tile),
     (vertices, findings): (&mut [Vertex], &mut Findings),
 ) {
-    let was_dropping = *is_dropping;
+    let was_dropping = dropping.has_call;
     for (at, (calls, counter)) in editor.calls.iter().zip(counters).enumerate() {
         let CallChange::Drop { keep } = calls.change else { continue };
         for entry in entries.iter_mut() {
@@ -32,24 +85,23 @@ pub(super) fn mark(
                 Some(keep) => !counter.turn((action.comm, phase), 1, keep),
             };
             if is_dropped {
-                (entry.edit, entry.residual) = (Edit::Dropped, Share::NONE);
-                if let Some(post) = entry.posts.get(Post::Own) {
-                    let mark = &mut vertices[post as usize].mark;
-                    mark.dropped = Dropped::Wholly;
-                    mark.did_not_block = matches!(action.op, Op::Icollective(_));
-                }
+                drop_call(entry, matches!(action.op, Op::Icollective(_)), vertices);
             }
         }
         // Without a count, the closing piece tells for itself.
         if let Some(last) = entries.last().filter(|_| keep.is_some()) {
-            *is_dropping = last.edit == Edit::Dropped && actions[last].events == 0;
+            dropping.has_call = last.edit == Edit::Dropped && actions[last].events == 0;
         }
+    }
+    if editor.drops() {
+        dropping.drop_waits((entries, actions, tile), vertices);
     }
 }
 
-/// Takes out the edges into dropped calls, and those from them.
+/// Takes out the edges into dropped calls, and those from them. One that needed only some call of that rank
+/// stays, but for the low `end`, and will need its [next](super::progress).
 pub(super) fn edit(
-    place: &Place,
+    (place, end): (&Place, Option<End>),
     (entries, actions): (&mut [Entry], &Actions),
     nodes: &Nodes,
     findings: &mut Findings,
@@ -74,11 +126,21 @@ pub(super) fn edit(
             );
         }
         // A request that is dropped needs nobody to move it either.
-        entry.edges.list().retain(|edge| {
-            !is_dropped
-                && nodes.source(edge).mark.dropped != Dropped::Wholly
-                && !of_requests.contains(&edge.link)
-        });
+        let mut stays = |edge: &Edge| {
+            let mark = nodes.source(edge).mark;
+            match edge.link.kind {
+                LinkKind::Progress | LinkKind::Buffers => {
+                    mark.dropped == Dropped::No || findings.choose(end, |end| end != Some(End::Low))
+                }
+                LinkKind::Relay(group) => {
+                    let link = Link { kind: LinkKind::Collective(group), ..edge.link };
+                    !(of_requests.contains(&link)
+                        || mark.dropped == Dropped::Wholly && mark.did_not_block)
+                }
+                _ => mark.dropped != Dropped::Wholly && !of_requests.contains(&edge.link),
+            }
+        };
+        entry.edges.list().retain(|edge| !is_dropped && stays(edge));
         if entry.edges.is_empty() && !of_requests.is_empty() {
             entry.residual = Share::NONE;
         }

@@ -1,12 +1,13 @@
 //! A scenario's edits, applied to a trace.
 
-use ripplecast_tile::{Action, End, GraphPlan, Phase, RegionId};
+use ripplecast_tile::{Action, Attendance, End, GraphPlan, Phase, RegionId, Tile};
 use ripplecast_trace::{Op, RankId};
 use serde::{Deserialize, Serialize};
 
-use super::entry::{Edge, Node, Vertex, Vertices};
+use super::entry::{Edge, Move, Node, Vertex, Vertices};
 use super::handshake::Reply;
 use super::prices::Prices;
+use crate::exchange::Cue;
 use crate::scenario::reshaping::{CallChange, Edits};
 use crate::scenario::select::Selection;
 use crate::scenario::{ScenarioError, refuse};
@@ -28,6 +29,13 @@ impl Calls {
             && self.ops.as_ref().is_none_or(|ops| ops.contains(&action.op))
             && self.selection.has_rank(rank)
             && self.selection.has_any_phase(Phase(phase), Phase(phase))
+    }
+
+    /// That of an entry of a recorded tile.
+    #[inline]
+    pub fn cue(&self, (action, tile): (&Action, &Tile), is_selected: bool) -> Cue {
+        let is_inside = self.selection.names_region(action.region);
+        Cue::of(action, tile.completed_by(action), [is_selected, is_inside])
     }
 
     /// Whether what it does to a call depends on the calls before.
@@ -52,6 +60,9 @@ pub(super) struct Editor {
     /// The end of the range whose edges it makes. Its lengths and costs serve all.
     pub end: Option<End>,
     pub prices: Prices,
+    pub attendance: Attendance,
+    /// As in the plan. It is empty if calls go, since the work up to the next call is then another.
+    pub step_ends: Vec<Option<u32>>,
 }
 
 impl Editor {
@@ -73,8 +84,11 @@ impl Editor {
             }
             calls.push(own);
         }
+        let keeps_calls = calls.iter().all(|it| matches!(it.change, CallChange::Overlap { .. }));
         Ok(Self {
             calls,
+            attendance: placed.attendance,
+            step_ends: if keeps_calls { placed.step_ends.clone() } else { Vec::new() },
             end,
             prices: Prices::new(placed, if only_sure_edges { Some(End::Low) } else { end }),
         })
@@ -207,9 +221,16 @@ pub(super) struct Nodes<'a> {
     pub shard: u32,
     pub added: Vec<Vertex>,
     pub replies: Vec<Reply>,
+    /// The posts that get a [move](super::progress).
+    pub moves: Vec<(u32, Move)>,
 }
 
-impl Nodes<'_> {
+impl<'a> Nodes<'a> {
+    pub fn new(known: &'a Vertices, shard: usize) -> Self {
+        let (added, replies, moves) = Default::default();
+        Self { known, shard: shard as u32, added, replies, moves }
+    }
+
     pub fn add(&mut self, vertex: Vertex) -> Node {
         self.added.push(vertex);
         let id = self.known.0[self.shard as usize].len() + self.added.len() - 1;

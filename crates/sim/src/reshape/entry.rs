@@ -1,7 +1,7 @@
 //! A window's graph in a form that can be edited. It has no times, only where they come from.
 
 use ripplecast_tile::remap::{Cost, Share, Source, Table};
-use ripplecast_tile::{Action, Edit, Link, RegionId};
+use ripplecast_tile::{Action, Edit, Label, Link, RegionId};
 use ripplecast_trace::{Op, RankId};
 
 /// A time that edges can start from.
@@ -45,6 +45,16 @@ pub(super) struct Mark {
     pub sets_out: Option<u32>,
     /// Whether it is a merged send, which its receiver may [reply](super::handshake) to.
     pub may_outgrow: bool,
+    pub moved: Option<Move>,
+}
+
+/// Where a rank, or the last of a join's, next [drives its library](super::progress).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Move {
+    /// A node of the same shard.
+    pub id: u32,
+    /// Whether the flag says that the library moves nothing by itself.
+    pub is_told: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -111,8 +121,6 @@ pub(super) struct Edge {
     pub is_sent: bool,
     /// Whether it only stands in for the [replies](super::handshake) to a send.
     pub is_stand_in: bool,
-    /// Whether it sums postponed messages that were each over the eager limit.
-    pub sums_large: bool,
 }
 
 /// An entry's edges. Most entries have none, and a window has millions.
@@ -167,14 +175,16 @@ pub(super) enum Post {
     Postponed,
     /// A merged message's sender may wait for it.
     Receive,
+    /// It is a [`Move`].
+    Move,
 }
 
 /// By [`Post`], a node of the entry's shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Posts([u32; 3]);
+pub(super) struct Posts([u32; 4]);
 
 impl Posts {
-    pub const NONE: Self = Self([u32::MAX; 3]);
+    pub const NONE: Self = Self([u32::MAX; 4]);
 
     #[inline]
     pub fn get(self, post: Post) -> Option<u32> {
@@ -194,14 +204,14 @@ impl Posts {
     /// A bit for each [`Post`] that it has.
     #[inline]
     pub fn kinds(self) -> u8 {
-        (0..3).fold(0, |kinds, at| kinds | u8::from(self.0[at] != u32::MAX) << at)
+        (0..4).fold(0, |kinds, at| kinds | u8::from(self.0[at] != u32::MAX) << at)
     }
 
     /// Takes the next of some ids for each of its kinds.
     #[inline]
     pub fn of(kinds: u8, ids: &mut impl Iterator<Item = u32>) -> Self {
         Self(
-            [1, 2, 4]
+            [1, 2, 4, 8]
                 .map(|bit| if kinds & bit == 0 { None } else { ids.next() }.unwrap_or(u32::MAX)),
         )
     }
@@ -220,6 +230,8 @@ pub(super) struct Entry {
     pub clause: u8,
     /// Whether it is the first call of such an exchange.
     pub begins: bool,
+    /// If an overlap has just started it: whether the flag says that the library moves it meanwhile. It is not packed.
+    pub start: Option<Option<bool>>,
     /// Counted from the window's base.
     pub phase: i32,
     /// The recorded entry of whose lengths it has those shares.
@@ -261,8 +273,11 @@ impl Actions {
             ties: 0,
             comm: 0,
             opens: 0,
+            detached: 0,
             completes: 0,
+            is_within_exchange: false,
             edit: Edit::Added,
+            label: Label::default(),
         });
         let (source, gap, residual) = (Source::NONE, Share::NONE, Share::NONE);
         let (posts, edges) = (Posts::NONE, Edges::default());
@@ -271,6 +286,7 @@ impl Actions {
             edit: Edit::Added,
             clause: 0,
             begins: false,
+            start: None,
             phase,
             source,
             gap,

@@ -27,7 +27,7 @@ pub(super) fn may_outgrow(action: &Action) -> bool {
 
 pub(super) fn stand_in(from: Node) -> Edge {
     let (link, peer) = (Link::new(LinkKind::Rendezvous, false, 0), RankId::NONE);
-    Edge { from, link, cost: Cost::ZERO, peer, is_sent: true, is_stand_in: true, sums_large: false }
+    Edge { from, link, cost: Cost::ZERO, peer, is_sent: true, is_stand_in: true }
 }
 
 /// A received message that has grown.

@@ -8,7 +8,7 @@ use ripplecast_trace::Op;
 use rustc_hash::FxHashMap;
 
 use super::editor::Deadlock;
-use super::entry::{Actions, ByNode, Edges, Entry, Node, Origin, Posts, Vertices};
+use super::entry::{Actions, ByNode, Edges, Entry, Node, Origin, Post, Posts, Vertices};
 use super::lines::Lines;
 
 /// A shard, and a track in it.
@@ -150,7 +150,12 @@ pub(super) fn take_held(
     let Some(first) = held.first_mut() else { return Default::default() };
     let whole = actions[first];
     if first.edit == Edit::Added {
-        // Only its own edges start there.
+        if let moved @ Some(_) = first.posts.get(Post::Move) {
+            let start = actions.added(Op::Compute, whole.region, first.phase);
+            entries.push_mut(start).posts.set(Post::Move, moved);
+            first.posts.set(Post::Move, None);
+        }
+        // Only its own edges start at the others.
         first.posts.ids().for_each(unready);
     } else if !whole.resumes {
         let action = actions.0.number(&Action { events: 0, ..whole });

@@ -16,8 +16,8 @@ pub(super) struct Way {
     pub shares: [Share; 2],
     pub edges: u32,
     pub edit: Edit,
-    clause: u8,
-    begins: bool,
+    pub clause: u8,
+    pub begins: bool,
     /// As [`Posts::kinds`] gives them.
     posts: u8,
 }
@@ -36,7 +36,6 @@ pub(super) struct EdgeWay {
     pub cost: Cost,
     pub is_stand_in: bool,
     is_sent: bool,
-    sums_large: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -92,12 +91,9 @@ impl Lines {
             if posts != 0 {
                 line.posts.extend(entry.posts.ids());
             }
-            for &Edge { from, link, mut cost, peer, is_sent, is_stand_in, sums_large } in
-                entry.edges.iter()
-            {
+            for &Edge { from, link, mut cost, peer, is_sent, is_stand_in } in entry.edges.iter() {
                 let indices = cost.take_indices();
-                let way =
-                    edge_ways.number(&EdgeWay { link, cost, is_stand_in, is_sent, sums_large });
+                let way = edge_ways.number(&EdgeWay { link, cost, is_stand_in, is_sent });
                 line.edges.push(PackedEdge { from, way, indices, peer });
             }
         }
@@ -114,10 +110,10 @@ impl Lines {
         let (mut packed, mut ids, mut edges) =
             (line.entries.iter(), line.posts.iter().copied(), line.edges.iter());
         let edge = |&PackedEdge { from, way, indices, peer }: &PackedEdge| {
-            let EdgeWay { link, mut cost, is_stand_in, is_sent, sums_large } =
+            let EdgeWay { link, mut cost, is_stand_in, is_sent } =
                 self.edge_ways.items[way as usize];
             cost.set_indices(indices);
-            Edge { from, link, cost, peer, is_sent, is_stand_in, sums_large }
+            Edge { from, link, cost, peer, is_sent, is_stand_in }
         };
         for &(phase, count) in &line.spans {
             entries.extend(packed.by_ref().take(count as usize).map(|&[way, index]| {
@@ -129,7 +125,20 @@ impl Lines {
                 };
                 let (source, posts) =
                     (way.source.with_index(index), Posts::of(way.posts, &mut ids));
-                Entry { action, edit, clause, begins, phase, source, gap, residual, posts, edges }
+                let start = None;
+                Entry {
+                    action,
+                    edit,
+                    clause,
+                    begins,
+                    start,
+                    phase,
+                    source,
+                    gap,
+                    residual,
+                    posts,
+                    edges,
+                }
             }));
         }
     }

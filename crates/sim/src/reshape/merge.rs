@@ -3,17 +3,21 @@
 //! The calls of the others are *postponed*. Their messages set out with the first call of the last exchange.
 //! The receiver adds their bytes to its message from the same peer, or else waits for them as that exchange ends.
 
+use std::collections::BTreeMap;
+
 use ripplecast_tile::remap::Cost;
 use ripplecast_tile::{Action, Edit, End, Link, LinkKind, RegionId, Tile};
 use ripplecast_trace::{Op, RankId};
+use rustc_hash::FxHashMap;
 
-use super::counts::{Counter, Progress, Standing};
+use super::counts::{Counter, Progress};
 use super::editor::{Calls, Findings, Nodes, Place};
 use super::entry::{Actions, Edge, Entry, Node, Origin, Post, Vertex};
 use super::handshake::{Grown, may_outgrow, shake, stand_in};
 use super::polls::FailedPoll;
 use super::prices::Priced;
 use super::requests::{Requests, start_of};
+use crate::exchange::Standing;
 use crate::scenario::reshaping::CallChange;
 
 /// What a rank has postponed under one clause.
@@ -21,8 +25,8 @@ use crate::scenario::reshaping::CallChange;
 pub(super) struct Postponed {
     /// The node at which the messages that it owes will set out.
     pub sets_out: Option<u32>,
-    /// One edge for each peer, kind and side of the eager limit, with the bytes of all its messages.
-    pub edges: Vec<Edge>,
+    /// One edge for each way and side of the eager limit, with the bytes of all its messages.
+    pub edges: BTreeMap<(Way, bool), Edge>,
     /// That of the exchange that is being made.
     region: RegionId,
     /// That exchange's start, and the node at which what it owed has set out.
@@ -30,17 +34,26 @@ pub(super) struct Postponed {
     pub set_out: Option<u32>,
     /// The region of the wait that ends it, if that has been put off until its receives complete.
     pub owes_wait: Option<RegionId>,
-    turns: Vec<Turn>,
+    turns: BTreeMap<RankId, Turns>,
     poll: FailedPoll,
 }
 
-/// The messages from one peer that come in the same turn in each exchange of a group.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Turn {
-    peer: RankId,
-    bytes: u64,
-    /// Whether the current exchange has had its own.
-    is_taken: bool,
+/// A peer, a kind of edge that moves data, and whether the rank sends.
+type Way = (RankId, u8, bool);
+
+fn way_of(edge: &Edge) -> Option<Way> {
+    use LinkKind::*;
+    let kind = [Message, Rendezvous, Synchronous, Pull].iter().position(|&it| it == edge.link.kind);
+    Some((edge.peer, kind? as u8, edge.is_sent))
+}
+
+/// The messages from one peer. Some come in the same turn in each exchange of a group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Turns {
+    /// By turn.
+    bytes: Vec<u64>,
+    /// How many the current exchange has had.
+    taken: usize,
 }
 
 impl Postponed {
@@ -49,12 +62,11 @@ impl Postponed {
         if link.kind != LinkKind::Message {
             return link.bytes;
         }
-        let known = self.turns.iter().position(|it| it.peer == peer && !it.is_taken);
-        let at = known.unwrap_or(self.turns.len());
-        self.turns.extend(known.is_none().then_some(Turn { peer, bytes: 0, is_taken: false }));
-        let own = &mut self.turns[at];
-        (own.bytes, own.is_taken) = (own.bytes.saturating_add(link.bytes), true);
-        own.bytes
+        let Turns { bytes, taken } = self.turns.entry(peer).or_default();
+        *taken += 1;
+        bytes.resize(bytes.len().max(*taken), 0);
+        bytes[*taken - 1] = bytes[*taken - 1].saturating_add(link.bytes);
+        bytes[*taken - 1]
     }
 }
 
@@ -63,7 +75,7 @@ impl Postponed {
 pub(super) fn mark(
     (calls, clause, place): (&Calls, usize, &Place),
     (counter, own, has_last): (&mut Counter, &mut Postponed, bool),
-    (entries, actions): (&mut Vec<Entry>, &mut Actions),
+    (entries, actions, tile): (&mut Vec<Entry>, &mut Actions, &Tile),
     (vertices, findings): (&mut Vec<Vertex>, &mut Findings),
 ) {
     let CallChange::Merge { every } = calls.change else { return };
@@ -73,7 +85,7 @@ pub(super) fn mark(
         }
         let is_selected =
             action.op != Op::Compute && calls.selects(place.rank, action, place.phase(entry.phase));
-        progress.take(calls, (action, entry.phase), is_selected)
+        progress.take(calls.cue((action, tile), is_selected), entry.phase)
     };
     let mut ahead = counter.progress;
     let begins = entries.iter().filter(|it| take(&mut ahead, it, &actions[it]) == Standing::Begins);
@@ -81,10 +93,10 @@ pub(super) fn mark(
     let mut waits = Vec::new();
     for (at, entry) in entries.iter_mut().enumerate() {
         let (action, is_making) =
-            (&actions[entry], counter.progress != Progress::Outside && counter.postponed == 0);
+            (&actions[entry], counter.progress.exchange.lasts() && counter.postponed == 0);
         let standing = take(&mut counter.progress, entry, action);
-        let goes_on = matches!(standing, Standing::Continues | Standing::NoCall);
-        if is_making && !(goes_on && counter.progress != Progress::Outside) {
+        let exchange = counter.progress.exchange;
+        if is_making && (standing == Standing::Begins || !exchange.lasts()) {
             waits.push((at, std::mem::take(&mut own.region), entry.phase));
         }
         if standing == Standing::Begins {
@@ -92,9 +104,8 @@ pub(super) fn mark(
             counter.postponed = if left == 0 { 0 } else { (counter.postponed + 1) % every };
             entry.posts.set(Post::Postponed, own.sets_out.take_if(|_| counter.postponed == 0));
         }
-        let is_open = !matches!(counter.progress, Progress::Outside | Progress::Waited);
-        own.poll.take((entry, action), is_open && counter.postponed > 0, findings);
-        if standing.is_selected() {
+        own.poll.take((entry, action), exchange.is_pending() && counter.postponed > 0, findings);
+        if standing.is_selected() && entry.edit != Edit::Dropped {
             findings.selected |= 1 << clause;
             findings.has_ends = [true; 2];
             entry.clause = clause as u8;
@@ -133,15 +144,6 @@ fn insert(entries: &mut Vec<Entry>, more: Vec<(usize, Entry)>) {
     }
 }
 
-fn moves_data(edge: &Edge) -> bool {
-    use LinkKind::*;
-    matches!(edge.link.kind, Message | Rendezvous | Synchronous | Pull)
-}
-
-fn is_same_way(edge: &Edge, other: &Edge) -> bool {
-    (edge.peer, edge.link.kind, edge.is_sent) == (other.peer, other.link.kind, other.is_sent)
-}
-
 /// Moves the edges of postponed calls to the exchanges that are made. `all` is by clause, and `tile` is the recorded one.
 pub(super) fn edit(
     (place, priced): (&Place, &mut Priced),
@@ -156,21 +158,28 @@ pub(super) fn edit(
                 let Some(id) = nodes.source(edge).mark.sets_out else { return true };
                 edge.from = Node { id, ..edge.from };
                 // A call that is not made moves nothing along.
-                moves_data(edge) || edge.link.kind == LinkKind::Probe
+                way_of(edge).is_some() || edge.link.kind == LinkKind::Probe
             });
         }
         let own = &mut all[usize::from(entry.clause)];
         if entry.begins {
             let wait = own.owed_wait((entry.phase, actions), (place, priced), (nodes, findings));
             waits.extend(wait.map(|wait| (kept, wait)));
-            own.turns.iter_mut().for_each(|turn| turn.is_taken = false);
+            own.turns.values_mut().for_each(|turns| turns.taken = 0);
         }
         let action = &actions[entry];
         requests.begin((entry, action), place.rank, nodes);
-        let (posts, stand_ins) =
-            requests.end((entry, action), tile.completed_by(action), nodes.shard);
+        let (posts, stand_ins) = requests.end(
+            (entry, action),
+            tile.completed_by(action),
+            (nodes.shard, priced.prices.end(), findings),
+        );
         match entry.edit {
-            Edit::Postponed => own.postpone(entry, priced),
+            Edit::Postponed => {
+                own.postpone((entry, action.op), priced);
+                // A wait that ends a file request too is still made for that.
+                entry.edit = if action.op.is_file_call() { Edit::None } else { entry.edit };
+            }
             Edit::Merged => {
                 if entry.begins {
                     own.began = Some(start_of((entry, action), place.rank, nodes));
@@ -206,19 +215,23 @@ pub(super) fn edit(
 
 impl Postponed {
     /// Takes the edges of a call that is not made.
-    fn postpone(&mut self, entry: &mut Entry, priced: &Priced) {
+    fn postpone(&mut self, (entry, op): (&mut Entry, Op), priced: &Priced) {
         let mut edges = entry.edges.take();
-        for edge in edges.extract_if(.., |it| !it.link.is_collective()).filter(moves_data) {
+        let is_of_message =
+            |it: &mut Edge| !it.link.is_collective() && it.link.kind != LinkKind::File;
+        for edge in edges.extract_if(.., is_of_message) {
+            let Some(way) = way_of(&edge) else { continue };
             self.take_turn(&edge);
-            let sums_large = priced.prices.is_large(&edge.link);
-            let earlier = (self.edges).extract_if(.., |other| {
-                is_same_way(&edge, other) && other.sums_large == sums_large
-            });
-            let link = Link { bytes: bytes_with(&edge, earlier), queued_bytes: 0, ..edge.link };
-            self.edges.push(Edge { link, cost: Cost::ZERO, sums_large, ..edge });
+            let key = (way, priced.prices.is_large(&edge.link));
+            let bytes = bytes_with(edge.link.bytes, self.edges.remove(&key));
+            let link = Link { bytes, queued_bytes: 0, ..edge.link };
+            self.edges.insert(key, Edge { link, cost: Cost::ZERO, ..edge });
         }
-        // The calls' own time may be for their bytes, which must still be copied.
-        (entry.edges, entry.residual) = (edges.into(), entry.residual.only_at(End::High));
+        entry.edges = edges.into();
+        // The calls' own time may be for their bytes, which must still be copied. A file's time stays.
+        if !op.is_file_call() {
+            entry.residual = entry.residual.only_at(End::High);
+        }
     }
 
     /// Adds postponed bytes to the messages of a call that is made. `posts` are those of their receives.
@@ -230,22 +243,32 @@ impl Postponed {
     ) {
         let (mut edges, mut pulls, mut posts) = (Vec::new(), Vec::new(), posts.into_iter());
         let recorded = entry.edges.take();
-        for (at, &(mut edge)) in recorded.iter().enumerate() {
+        // By way: the bytes of the sends, until the first has taken them, and the place of the latest receive.
+        let (mut sent, mut received) =
+            (FxHashMap::<Way, u64>::default(), FxHashMap::<Way, usize>::default());
+        for (way, edge) in
+            recorded.iter().filter_map(|it| Some((way_of(it).filter(|way| way.2)?, it)))
+        {
+            let bytes = sent.entry(way).or_default();
+            *bytes = bytes.saturating_add(edge.link.bytes);
+        }
+        for mut edge in recorded {
             let apart_bytes = self.take_turn(&edge);
-            let is_same = |other: &Edge| moves_data(other) && is_same_way(&edge, other);
-            // A sender has edges for its large messages alone, so their bytes join a large one at both ends.
-            let is_large = priced.prices.is_large(&edge.link);
-            let joined =
-                self.edges.extract_if(.., |it| is_same(it) && (is_large || !it.sums_large));
-            let bytes = if !edge.is_sent {
-                bytes_with(&edge, joined.chain(edges.extract_if(.., |it| is_same(it))))
-            } else if recorded[..at].iter().any(is_same) {
-                bytes_with(&edge, joined)
-            } else {
-                // The bytes move from the peer's first receive on, which may be long before its last.
-                let later = recorded[at + 1..].iter().copied().filter(is_same);
-                bytes_with(&edge, joined.chain(later))
-            };
+            let mut bytes = edge.link.bytes;
+            if let Some(way) = way_of(&edge) {
+                bytes = match edge.is_sent {
+                    // The bytes move from the peer's first receive on, which may be long before its last.
+                    true => sent.remove(&way).unwrap_or(bytes),
+                    false => {
+                        let earlier = received.insert(way, edges.len());
+                        bytes_with(bytes, earlier.and_then(|at| Option::take(&mut edges[at])))
+                    }
+                };
+                // A sender has edges for its large messages alone, so their bytes join a large one at both ends.
+                let sides = &[false, true][..1 + usize::from(priced.prices.is_large(&edge.link))];
+                bytes =
+                    bytes_with(bytes, sides.iter().filter_map(|&it| self.edges.remove(&(way, it))));
+            }
             edge.cost.add(priced.growth_ns(&edge.link, bytes));
             let recorded_bytes = std::mem::replace(&mut edge.link.bytes, bytes);
             if edge.link.kind == LinkKind::Message {
@@ -253,10 +276,9 @@ impl Postponed {
                 let grown = Grown { edge: &edge, recorded_bytes, apart_bytes, posted };
                 pulls.extend(shake(grown, (place, priced), (nodes, findings)));
             }
-            edges.push(edge);
+            edges.push(Some(edge));
         }
-        edges.append(&mut pulls);
-        entry.edges = edges.into();
+        entry.edges = Vec::from_iter(edges.into_iter().flatten().chain(pulls)).into();
     }
 
     /// Ends a group, and gives the edges of its last wait. They are for messages that joined no others, which do not block.
@@ -265,7 +287,8 @@ impl Postponed {
         (place, priced): (&Place, &mut Priced),
         (nodes, findings): (&mut Nodes, &mut Findings),
     ) -> Vec<Edge> {
-        let (mut edges, posted) = (std::mem::take(&mut self.edges), self.began.take());
+        let (mut edges, posted) =
+            (Vec::from_iter(std::mem::take(&mut self.edges).into_values()), self.began.take());
         for at in 0..edges.len() {
             edges[at].cost.more_ns = priced.cost_ns(&edges[at].link);
             let (edge, apart_bytes) = (&edges[at], edges[at].link.bytes);
@@ -274,7 +297,7 @@ impl Postponed {
             edges.extend(pull);
         }
         edges.extend(self.set_out.take().map(|id| stand_in(Node { shard: nodes.shard, id })));
-        (self.turns, self.owes_wait) = (Vec::new(), None);
+        (self.turns, self.owes_wait) = Default::default();
         edges
     }
 
@@ -291,6 +314,6 @@ impl Postponed {
     }
 }
 
-fn bytes_with(edge: &Edge, others: impl Iterator<Item = Edge>) -> u64 {
-    others.fold(edge.link.bytes, |sum, it| sum.saturating_add(it.link.bytes))
+fn bytes_with(bytes: u64, others: impl IntoIterator<Item = Edge>) -> u64 {
+    others.into_iter().fold(bytes, |sum, it| sum.saturating_add(it.link.bytes))
 }

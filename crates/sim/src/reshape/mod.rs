@@ -20,6 +20,7 @@ mod overlap;
 mod placement;
 mod polls;
 mod prices;
+mod progress;
 mod read;
 mod requests;
 mod search;

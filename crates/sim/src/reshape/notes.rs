@@ -12,7 +12,7 @@ pub(super) fn of(
     [recorded, placed]: [&GraphPlan; 2],
     findings: &Findings,
 ) -> Vec<String> {
-    let mut notes = Vec::new();
+    let (mut notes, [_, is_likely_attended]) = (Vec::new(), recorded.attendance.collectives);
     for calls in &editor.calls {
         let note = match calls.change {
             CallChange::Overlap { share, moves_meanwhile } => format!(
@@ -29,6 +29,9 @@ pub(super) fn of(
                         ", and that the library moves large messages and collectives meanwhile.",
                     Some(false) =>
                         ", and that the library moves large messages and collectives only in its calls.",
+                    None if is_likely_attended =>
+                        ". The figure is for a library like the recorded one, which moves large messages and collectives only \
+                        in its calls. The range reaches to one that moves them meanwhile, as progress=async does.",
                     None =>
                         ". The trace does not show whether the library moves large messages and collectives \
                         meanwhile, so the range holds both; say which with progress=async or progress=in-calls.",

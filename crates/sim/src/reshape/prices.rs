@@ -158,15 +158,6 @@ impl Prices {
         link.bytes > self.costs.path(link.off_node).eager_bytes
     }
 
-    /// Whether a library may move its data only while its rank is in MPI.
-    pub fn may_need_its_rank(&self, link: &Link) -> bool {
-        match link.kind {
-            LinkKind::Message => self.is_large(link),
-            LinkKind::Rendezvous | LinkKind::Collective(_) => true,
-            _ => false,
-        }
-    }
-
     /// The largest message that is sent without a handshake.
     fn eager_bytes(&self, off_node: bool, end: Option<End>) -> u64 {
         let ([least, most], path) =

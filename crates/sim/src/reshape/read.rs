@@ -75,7 +75,6 @@ impl Recorded {
             peer: RankId::NONE,
             is_sent: false,
             is_stand_in: false,
-            sums_large: false,
         }
     }
 
@@ -112,6 +111,7 @@ impl Recorded {
                         edit: Edit::None,
                         clause: 0,
                         begins: false,
+                        start: None,
                         phase,
                         source,
                         gap,
@@ -174,7 +174,7 @@ pub(super) fn find_peers(edges: &mut [Edge], vertices: &Vertices) {
     }
 }
 
-/// Gives each join the marks of its inputs, and takes out those that are dropped. Lists the joins, each after its inputs.
+/// Gives each join the marks of its inputs. Lists the joins, each after its inputs.
 pub(super) fn mark_joins(vertices: &mut Vertices) -> Vec<Node> {
     let (mut order, mut is_known, mut path) = (Vec::new(), vertices.table(false), Vec::new());
     for shard in 0..vertices.0.len() as u32 {
@@ -195,24 +195,36 @@ pub(super) fn mark_joins(vertices: &mut Vertices) -> Vec<Node> {
                 }
                 let marks =
                     inputs.iter().map(|&it| vertices.get(it).mark).chain([vertices.get(join).mark]);
-                let is_kept = |&it: &Node| vertices.get(it).mark.dropped != Dropped::Wholly;
-                let kept: Box<[Node]> = inputs.iter().copied().filter(is_kept).collect();
+                let is_dropped = |&it: &Node| vertices.get(it).mark.dropped == Dropped::Wholly;
                 let mark = Mark {
                     dropped: match marks.clone().all(|it| it.dropped == Dropped::No) {
                         true => Dropped::No,
-                        false if kept.is_empty() => Dropped::Wholly,
+                        false if inputs.iter().all(is_dropped) => Dropped::Wholly,
                         false => Dropped::Partly,
                     },
                     did_not_block: marks.clone().any(|it| it.did_not_block),
                     comm: marks.map(|it| it.comm).find(|&it| it != 0).unwrap_or(0),
+                    moved: vertices.get(join).mark.moved,
                     ..Mark::default()
                 };
-                order.extend((!kept.is_empty()).then_some(join));
-                let own = &mut vertices.0[join.shard as usize][join.id as usize];
-                (own.mark, own.origin) =
-                    (mark, if kept.is_empty() { Origin::Gone } else { Origin::Join(kept) });
+                order.push(join);
+                vertices.0[join.shard as usize][join.id as usize].mark = mark;
             }
         }
     }
     order
+}
+
+/// Takes the dropped inputs out of some joins, and the joins that have no others out of the list.
+pub(super) fn prune_joins(vertices: &mut Vertices, joins: &mut Vec<Node>) {
+    joins.retain(|&join| {
+        let dropped = vertices.get(join).mark.dropped;
+        if dropped != Dropped::No {
+            let is_kept = |&it: &Node| vertices.get(it).mark.dropped != Dropped::Wholly;
+            let kept: Box<[Node]> = vertices.inputs(join).iter().copied().filter(is_kept).collect();
+            vertices.0[join.shard as usize][join.id as usize].origin =
+                if kept.is_empty() { Origin::Gone } else { Origin::Join(kept) };
+        }
+        dropped != Dropped::Wholly
+    });
 }

@@ -1,9 +1,9 @@
 //! Follows a rank's transfers from the calls that post them to those that complete them, for a merge's [handshakes](super::handshake).
 
-use ripplecast_tile::{Action, Completion, Edit};
+use ripplecast_tile::{Action, Completion, Edit, End};
 use ripplecast_trace::{Op, RankId};
 
-use super::editor::Nodes;
+use super::editor::{Findings, Nodes};
 use super::entry::{Edge, Entry, Node, Origin, Post, Vertex};
 use super::handshake::{may_outgrow, stand_in};
 
@@ -15,6 +15,8 @@ struct Posted {
     count: u32,
     /// How many of them have yet to complete.
     left: u32,
+    /// How many of its sends have completed, and how many it has.
+    sends: [u32; 2],
     /// Whether the call completes them itself.
     blocks: bool,
     /// Its start, if it posts a receive, and if it starts a merged send.
@@ -33,9 +35,10 @@ enum Owner {
 }
 
 impl Posted {
-    /// A request may be freed, or stay open for the whole job. To keep it would give each window a state of its own.
+    /// A receive may stay open for the whole job. To keep it would give each window a state of its own, so it then counts as posted long before.
     fn is_kept(&self, phase: i32) -> bool {
-        self.left > 0 && self.age < 2 && !matches!(self.owner, Owner::Phase(own) if phase - own > 1)
+        let is_recent = self.age < 2 && !matches!(self.owner, Owner::Phase(own) if phase - own > 1);
+        self.left > 0 && (is_recent || self.send.is_some())
     }
 }
 
@@ -72,7 +75,7 @@ impl Requests {
     ) {
         let is_made = entry.edit == Edit::Merged;
         if is_made && entry.begins {
-            self.all.iter_mut().for_each(|it| it.age += 1);
+            self.all.iter_mut().for_each(|it| it.age = (it.age + 1).min(2));
             self.all.retain(|it| it.is_kept(entry.phase));
         }
         let (first, count) = (self.next, action.opens);
@@ -93,7 +96,8 @@ impl Requests {
             self.all.push(Posted {
                 first,
                 count,
-                left: count,
+                left: count - action.detached,
+                sends: [0, action.sends],
                 blocks,
                 receive,
                 send,
@@ -105,12 +109,15 @@ impl Requests {
 
     /// Takes the end of that entry, with what it has `completed` if it is a wait or test. Gives where the receive of each of its
     /// messages was posted, and the stand-ins of its sends.
+    ///
+    /// A tile does not say which of one call's sends a wait completes. So only the last of those waits is sure to need the replies,
+    /// and the high `end` has them in the first.
     #[inline]
     pub fn end(
         &mut self,
         (entry, action): (&Entry, &Action),
         completed: &[Completion],
-        shard: u32,
+        (shard, end, findings): (u32, Option<End>, &mut Findings),
     ) -> (Vec<Option<u32>>, Vec<Edge>) {
         let (mut posts, mut sends) = (Vec::new(), Vec::new());
         if action.has_residual() && entry.edit == Edit::Merged {
@@ -118,7 +125,9 @@ impl Requests {
             posts.extend(own.as_ref().map(|it| it.receive));
             sends.extend(own.and_then(|it| it.send));
         }
-        for &Completion { back, has_message } in completed {
+        let mut begun = Vec::new();
+        for &Completion { back, has_message } in completed.iter().filter(|_| action.has_residual())
+        {
             let number = self.next - 1 - i64::from(back);
             let at = self.all.partition_point(|it| it.first + i64::from(it.count) <= number);
             let own =
@@ -128,8 +137,16 @@ impl Requests {
             }
             if let Some(own) = own {
                 own.left -= 1;
-                sends.extend(own.send.take_if(|_| !has_message && entry.edit != Edit::Postponed));
+                own.sends[0] += u32::from(!has_message);
+                begun.extend((!has_message && entry.edit != Edit::Postponed).then_some(at));
             }
+        }
+        for at in begun {
+            let Posted { sends: [done, all], left, send, .. } = &mut self.all[at];
+            let is_last = done >= all || *left == 0;
+            sends.extend(
+                send.take_if(|_| findings.choose(end, |end| is_last || end == Some(End::High))),
+            );
         }
         (posts, sends.into_iter().map(|id| stand_in(Node { shard, id })).collect())
     }

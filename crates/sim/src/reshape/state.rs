@@ -6,7 +6,8 @@ use std::hash::{Hash, Hasher};
 use ripplecast_tile::remap::Table;
 use ripplecast_tile::{Action, GraphPlan, Seen};
 
-use super::counts::{Counter, Counters, Progress, Runs};
+use super::counts::{Counter, Counters, Runs};
+use super::drop::Dropping;
 use super::entry::{Actions, ByNode, Dropped, Edge, Entry, Node, Origin, Vertex, Vertices};
 use super::handshake::Reply;
 use super::merge::Postponed;
@@ -21,8 +22,10 @@ pub(super) struct TrackState {
     pub counters: Vec<Counter>,
     pub postponed: Vec<Postponed>,
     pub requests: Requests,
-    pub is_dropping: bool,
+    pub dropping: Dropping,
     pub started: Started,
+    /// The [move](super::progress) that it has yet to make.
+    pub next_move: Option<u32>,
     /// Edited entries that wait for something in a later window.
     pub held: Vec<Entry>,
     /// What the rank began before those, in the phase of the first.
@@ -78,7 +81,7 @@ impl TrackState {
     pub fn open_sends(&self) -> impl Iterator<Item = u32> {
         let of_merges =
             self.postponed.iter().flat_map(|own| own.set_out.into_iter().chain(own.sets_out));
-        let later = self.started.later.iter().flat_map(|entry| entry.edges.iter());
+        let later = self.started.later.iter().flat_map(|it| it.entry.edges.iter());
         of_merges
             .chain(self.requests.sends())
             .chain(later.filter(|it| it.is_stand_in).map(|it| it.from.id))
@@ -126,12 +129,17 @@ impl State {
     pub fn bytes(&self) -> usize {
         let entry = |it: &Entry| size_of::<Entry>() + size_of_val(&it.edges[..]);
         let track = |it: &TrackState| {
-            let edges: usize = it.postponed.iter().map(|own| size_of_val(&own.edges[..])).sum();
+            let edges: usize =
+                it.postponed.iter().map(|own| own.edges.len() * size_of::<Edge>()).sum();
             let lists = size_of_val(&it.counters[..]) + size_of_val(&it.postponed[..]);
             size_of::<TrackState>()
                 + lists
                 + edges
-                + it.held.iter().chain(&it.started.later).map(entry).sum::<usize>()
+                + it.held
+                    .iter()
+                    .chain(it.started.later.iter().map(|it| &it.entry))
+                    .map(entry)
+                    .sum::<usize>()
         };
         let shard = |it: &ShardState| {
             size_of_val(&it.vertices[..])
@@ -168,7 +176,7 @@ impl<'a> Keeper<'a> {
         Node { id: self.ids[node], ..node }
     }
 
-    fn keep_edges(&mut self, edges: &mut [Edge]) {
+    fn keep_edges<'e>(&mut self, edges: impl Iterator<Item = &'e mut Edge>) {
         for edge in edges {
             edge.from = self.keep(edge.from);
             (edge.cost.edge, edge.cost.work.0) = (edge.cost.edge.aged(), edge.cost.work.0.aged());
@@ -178,28 +186,33 @@ impl<'a> Keeper<'a> {
     /// Makes a shard's state that of the next window, whose base is later `by` so much.
     pub fn hand_on(&mut self, (shard, actions): (u32, &Actions), state: &mut ShardState, by: i32) {
         let mut kept = Table::default();
-        for TrackState { counters, postponed, requests, started, held, phase, .. } in
+        for TrackState { counters, postponed, requests, started, next_move, held, phase, .. } in
             &mut state.tracks
         {
             let is_open = !started.later.is_empty()
+                || next_move.is_some()
                 || postponed.iter().any(|it| it.owes_wait.is_some())
-                || counters.iter().any(|it| it.progress != Progress::Outside);
+                || counters.iter().any(|it| !it.progress.is_over());
             *phase = if is_open { *phase - by } else { 0 };
             counters.iter_mut().for_each(|own| own.rebase(by));
             started.progress.rebase(by);
+            started.phase -= if started.later.is_empty() { 0 } else { by };
             held.iter_mut().for_each(|entry| entry.phase -= by);
-            for entry in held.iter_mut().chain(&mut started.later) {
+            for entry in held.iter_mut().chain(started.later.iter_mut().map(|it| &mut it.entry)) {
                 (entry.action, entry.source) = (kept.number(&actions[entry]), entry.source.aged());
                 entry.posts.ids_mut().for_each(|id| *id = self.keep(Node { shard, id: *id }).id);
-                self.keep_edges(&mut entry.edges);
+                self.keep_edges(entry.edges.iter_mut());
             }
             requests.rebase(by);
-            requests.ids().for_each(|id| *id = self.keep(Node { shard, id: *id }).id);
+            requests
+                .ids()
+                .chain(next_move)
+                .for_each(|id| *id = self.keep(Node { shard, id: *id }).id);
             for own in postponed {
                 let ids =
                     [&mut own.sets_out, &mut own.set_out, &mut own.began].into_iter().flatten();
                 ids.for_each(|id| *id = self.keep(Node { shard, id: *id }).id);
-                self.keep_edges(&mut own.edges);
+                self.keep_edges(own.edges.values_mut());
             }
         }
         for reply in &mut state.replies {
@@ -212,7 +225,8 @@ impl<'a> Keeper<'a> {
     pub fn finish(mut self, is_ready: impl Fn(Node) -> bool) -> Vec<(Vec<Vertex>, Vec<Node>)> {
         let vertices = self.vertices;
         while let Some(node) = self.new.pop() {
-            if let Some(id) = vertices.get(node).mark.sets_out {
+            let mark = vertices.get(node).mark;
+            for id in mark.sets_out.into_iter().chain(mark.moved.map(|it| it.id)) {
                 self.keep(Node { id, ..node });
             }
             for &input in vertices.inputs(node).iter().filter(|_| !is_ready(node)) {
@@ -226,6 +240,7 @@ impl<'a> Keeper<'a> {
                 let (mut own, new) =
                     (vertices.get(node).clone(), |it: Node| Node { id: self.ids[it], ..it });
                 own.mark.sets_out = own.mark.sets_out.map(|id| new(Node { shard, id }).id);
+                own.mark.moved.iter_mut().for_each(|it| it.id = new(Node { shard, id: it.id }).id);
                 match &mut own.origin {
                     origin if own.mark.dropped == Dropped::Wholly => *origin = Origin::Gone,
                     origin if is_ready(node) => {

@@ -10,15 +10,15 @@ use serde::{Deserialize, Serialize};
 
 use super::counts::Runs;
 use super::editor::{Editor, Findings, Nodes, Place};
-use super::entry::{Actions, ByNode, Entry, Mark, Node, Post, Vertex, Vertices};
+use super::entry::{Actions, ByNode, Dropped, Entry, Mark, Move, Node, Post, Vertex, Vertices};
 use super::handshake::{self, Reply};
 use super::hold::{Reach, take_held};
 use super::lines::Lines;
 use super::prices::{Links, Priced};
-use super::read::{Recorded, find_peers, mark_joins, slot_nodes};
+use super::read::{Recorded, find_peers, mark_joins, prune_joins, slot_nodes};
 use super::state::{Keeper, ShardState, State, TrackState};
 use super::write::{self, Edited};
-use super::{drop, merge};
+use super::{drop, merge, progress};
 use crate::SimError;
 
 /// All that the editing of a window depends on, but for its tiles and the state before.
@@ -72,6 +72,9 @@ impl Step {
             }
     }
 }
+
+/// The vertices that a shard adds, and the moves of its posts.
+type Added = (Vec<Vertex>, Vec<(u32, Move)>);
 
 /// One shard while its window is being edited.
 struct Shard<'a> {
@@ -141,31 +144,41 @@ impl Setting<'_> {
             let (state, actions) = (&mut state.tracks[track], &mut lines.actions);
             state.phase = entries.last().map_or(state.phase, |last| last.phase);
             let place = &self.place(at, track, state);
-            let own = (&mut state.counters[..], &mut state.is_dropping);
-            drop::mark((editor, place), own, (entries, actions), (vertices, findings));
+            let own = (&mut state.counters[..], &mut state.dropping);
+            drop::mark(
+                (editor, place),
+                own,
+                (entries, actions, &recorded.tile),
+                (vertices, findings),
+            );
             for (clause, calls) in editor.calls.iter().enumerate() {
                 let own = (
                     &mut state.counters[clause],
                     &mut state.postponed[clause],
                     has_last[clause][first + track],
                 );
-                merge::mark((calls, clause, place), own, (entries, actions), (vertices, findings));
+                merge::mark(
+                    (calls, clause, place),
+                    own,
+                    (entries, actions, &recorded.tile),
+                    (vertices, findings),
+                );
             }
             lines.pack(track, entries);
         });
         lines
     }
 
-    /// Changes a shard's edges, and reads its entries unless they have been `marked`. Gives the vertices that it adds, and its replies.
+    /// Changes a shard's edges, and reads its entries unless they have been `marked`. Gives what it adds to the window.
     fn edit(
         &self,
         (at, known): (usize, &Vertices),
         shard: &mut Shard,
         marked: Option<Lines>,
-    ) -> (Lines, (Vec<Vertex>, Vec<Reply>)) {
+    ) -> (Lines, (Added, Vec<Reply>)) {
         let (editor, Shard { recorded, nodes: slots, before, state, findings }) =
             (self.editor, shard);
-        let mut nodes = Nodes { known, shard: at as u32, added: Vec::new(), replies: Vec::new() };
+        let mut nodes = Nodes::new(known, at);
         let (mut priced, has_links) = (Priced::new(&editor.prices), editor.prices.links.is_some());
         let (tracks, is_marked) = (state.tracks.len(), marked.is_some());
         let mut edit = |track: usize, entries: &mut Vec<Entry>, actions: &mut Actions| {
@@ -173,7 +186,7 @@ impl Setting<'_> {
             state.phase = entries.last().filter(|_| !is_marked).map_or(state.phase, |it| it.phase);
             let place = &self.place(at, track, state);
             if editor.drops() {
-                drop::edit(place, (entries, actions), &nodes, findings);
+                drop::edit((place, editor.end), (entries, actions), &nodes, findings);
             }
             if has_links || editor.merges() {
                 for entry in entries.iter_mut().filter(|it| !it.edges.is_empty()) {
@@ -202,7 +215,10 @@ impl Setting<'_> {
                     );
                 }
             }
-            state.started.edit((editor, place), (entries, actions), (&mut nodes, findings));
+            let own = (&mut *entries, &mut *actions, &recorded.tile);
+            state.started.edit((editor, place), own, (&mut nodes, findings));
+            let own = (place.rank, place.last_phase);
+            progress::mark(own, &mut state.next_move, (entries, actions), &mut nodes);
             if !state.held.is_empty() {
                 entries.splice(0..0, std::mem::take(&mut state.held));
             }
@@ -219,7 +235,7 @@ impl Setting<'_> {
                 lines.pack(track, entries);
             });
         }
-        (lines, (nodes.added, nodes.replies))
+        (lines, ((nodes.added, nodes.moves), nodes.replies))
     }
 
     /// Where only links change: prices a shard's edges, and leaves all else as it is.
@@ -229,7 +245,7 @@ impl Setting<'_> {
         shard: &mut Shard,
     ) -> Result<Relink, TileError> {
         let Shard { recorded, nodes: slots, findings, .. } = shard;
-        let nodes = Nodes { known, shard: at as u32, added: Vec::new(), replies: Vec::new() };
+        let nodes = Nodes::new(known, at);
         let (tile, mut priced) = (&recorded.tile, Priced::new(&self.editor.prices));
         let (mut all, mut edges) = (Vec::with_capacity(tile.edge_slot.len()), Vec::new());
         let mut links = Table::default();
@@ -260,8 +276,12 @@ impl Setting<'_> {
         }
         let mut is_open = vertices.table(false);
         for shard in shards.iter().filter(|_| !self.is_last()) {
-            let postponed =
-                shard.state.tracks.iter().flat_map(|it| &it.postponed).flat_map(|it| &it.edges);
+            let postponed = shard
+                .state
+                .tracks
+                .iter()
+                .flat_map(|it| &it.postponed)
+                .flat_map(|it| it.edges.values());
             for node in shard.carry().chain(postponed.map(|it| it.from)) {
                 is_open[Node { id: vertices.get(node).mark.sets_out.unwrap_or(node.id), ..node }] =
                     true;
@@ -414,21 +434,35 @@ impl Setting<'_> {
         let marked: Vec<_> = each
             .map(|(at, (own, vertices))| marks.then(|| self.mark((at, &has_last), own, vertices)))
             .collect();
-        let joins = mark_joins(&mut vertices);
+        let mut joins = mark_joins(&mut vertices);
         let each = shards.par_iter_mut().zip(marked).enumerate();
         let (mut lines, (added, replies)): (Vec<_>, (Vec<_>, _)) =
             each.map(|(at, (own, marked))| self.edit((at, &vertices), own, marked)).unzip();
-        vertices.0.iter_mut().zip(added).for_each(|(own, added)| own.extend(added));
-        let mut is_ready = if editor.merges() {
+        for (own, (added, moves)) in vertices.0.iter_mut().zip(added) {
+            own.extend(added);
+            moves.into_iter().for_each(|(post, moved)| own[post as usize].mark.moved = Some(moved));
+        }
+        if editor.merges() {
             self.reply(&vertices, (&mut shards, &mut lines), replies);
-            self.hold((&vertices, &joins), (&mut shards, &mut lines))
-        } else {
+        }
+        let mut has_joins =
+            joins.iter().any(|&it| vertices.get(it).mark.dropped != Dropped::Wholly);
+        let mut is_ready = if editor.calls.is_empty() {
             vertices.table(true)
+        } else {
+            progress::join_moves(&mut vertices, &mut joins);
+            prune_joins(&mut vertices, &mut joins);
+            let each = shards.par_iter_mut().zip(&mut lines);
+            let each = each.map(|(own, lines)| {
+                progress::await_moves(editor, &vertices, lines, &mut own.findings)
+            });
+            has_joins |= each.reduce(|| false, |a, b| a | b);
+            self.hold((&vertices, &joins), (&mut shards, &mut lines))
         };
         for (shard, own) in (0..).zip(&shards) {
             let later = own.state.tracks.iter().flat_map(|it| &it.started.later);
             later
-                .filter_map(|it| it.posts.get(Post::Own))
+                .filter_map(|it| it.entry.posts.get(Post::Own))
                 .for_each(|id| is_ready[Node { shard, id }] = false);
         }
 
@@ -463,10 +497,8 @@ impl Setting<'_> {
             *own = [own[0].min(first), own[1].max(last)];
         }
         phases.retain(|[first, last]| first <= last);
-        let (outcome, findings) = (
-            Outcome { cut, phases, events, carried, has_joins: !joins.is_empty() },
-            findings_of(&mut shards),
-        );
+        let (outcome, findings) =
+            (Outcome { cut, phases, events, carried, has_joins }, findings_of(&mut shards));
         if !wants_tiles || findings.deadlock.is_some() {
             return Ok(Step { after: after(shards), outcome, findings, tiles: Tiles::None });
         }

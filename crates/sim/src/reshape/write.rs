@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use ripplecast_tile::remap::{Draft, Places, Sources, Table};
 use ripplecast_tile::{
-    Action, Arrival, Edit, Inlet, Outlet, Phase, Seen, ShardId, Span, Tile, Track,
+    Action, Arrival, Edit, Inlet, Label, Outlet, Phase, Seen, ShardId, Span, Tile, Track,
 };
 use ripplecast_trace::Nanos;
 
@@ -129,7 +129,10 @@ fn draft(
                 .get_or_insert_with(|| {
                     let (edit, edges) = (way.edit, way.edges);
                     let known = known.0.items[way.action as usize];
-                    let mut action = Action { posts, edges, edit, opens: 0, completes: 0, ..known };
+                    let label = Label { clause: way.clause, begins: way.begins, ..known.label };
+                    let (opens, detached, completes) = Default::default();
+                    let mut action =
+                        Action { posts, edges, edit, opens, detached, completes, label, ..known };
                     if matches!(edit, Edit::Dropped | Edit::Postponed) {
                         (action.sends, action.off_node_sends, action.off_node_bytes) = (0, 0, 0);
                         action.unlinked = false;

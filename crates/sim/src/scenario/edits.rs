@@ -227,7 +227,16 @@ impl Place<'_> {
                 let has_block = rule.has_compute && plan.has_blocks(self.rank, step, is_selected);
                 (self.delayed(rule, has_block), !has_block, ns)
             }
-            Change::Shorten { event, gap, ns } => (self.entry_of(event, gap), gap, -ns),
+            Change::Shorten { event, gap: false, ns }
+                if let Some(wait) = self.added_for(event, Op::Wait) =>
+            {
+                return self.shorten_wait(wait, ns, lengths);
+            }
+            Change::Shorten { event, gap, ns } => {
+                let all = if gap { &self.tile.gap } else { &self.tile.residual };
+                let moved = self.added_for(event, Op::Compute).filter(|&at| all.get_ns(at) > 0);
+                (moved.or_else(|| self.entry_of(event, gap)), gap, -ns)
+            }
             Change::ShortenCompute { share } => {
                 let less = |ns| ns - libm::round(ns as f64 * share).min(ns as f64) as i64;
                 return self.change_each(rule, lengths, |ns| less(ns).max(0));
@@ -296,10 +305,29 @@ impl Place<'_> {
         (!tile.action_of(entry).resumes).then_some(entry)
     }
 
-    /// The entry that has an event's body or the gap before it, if it is here.
-    fn entry_of(&self, event: u64, gap: bool) -> Option<usize> {
-        let (tile, first) = (self.tile, self.entries.start);
-        let events = self.events.get_or_init(|| {
+    /// The wait or the block to which an overlap has moved an event's time, if it is here.
+    fn added_for(&self, event: u64, op: Op) -> Option<usize> {
+        self.own.clone().find(|&entry| {
+            let action = self.tile.action_of(entry);
+            (action.op == op && action.label.back > 0)
+                && action.own_event(self.events()[entry - self.entries.start]) == event
+        })
+    }
+
+    /// Such a wait has that time as its residual, or else in each of its edges.
+    fn shorten_wait(&self, wait: usize, ns: i64, lengths: &mut Lengths) {
+        let edges = |entry: usize| self.tile.action_of(entry).edges as usize;
+        let (first, residual_ns) = ((0..wait).map(edges).sum(), &mut lengths.residual_ns[wait]);
+        let all_ns = match residual_ns {
+            0 => &mut lengths.cost_ns[first..][..edges(wait)],
+            _ => std::slice::from_mut(residual_ns),
+        };
+        all_ns.iter_mut().filter(|own| **own > 0).for_each(|own| *own = (*own - ns).max(0));
+    }
+
+    fn events(&self) -> &[u64] {
+        let tile = self.tile;
+        self.events.get_or_init(|| {
             let mut next = tile.tracks[self.track].first_event;
             let counts = self.entries.clone().map(|entry| tile.action_of(entry).events).chain([0]);
             let after = |count| {
@@ -307,12 +335,19 @@ impl Place<'_> {
                 next - u64::from(count)
             };
             counts.map(after).collect()
-        });
+        })
+    }
+
+    /// The entry that has an event's body or the gap before it, if it is here.
+    fn entry_of(&self, event: u64, gap: bool) -> Option<usize> {
+        let (tile, first, events) = (self.tile, self.entries.start, self.events());
         let [from, to] =
             [event, event.saturating_add(1)].map(|it| events.partition_point(|&own| own < it));
+        // An overlap puts the gap before the rank's next call into a block of its own.
+        let has_gap = |it: &Action| !it.resumes && (it.edit != Edit::Added || it.op == Op::Compute);
         let entry = match gap {
             true => (first + from..self.entries.end.min(first + to))
-                .find(|&at| !tile.action_of(at).resumes)?,
+                .find(|&at| has_gap(tile.action_of(at)))?,
             false => first + to.checked_sub(1)?,
         };
         self.own.contains(&entry).then_some(entry)

@@ -37,9 +37,9 @@ impl CallChange {
     pub fn takes(self, op: Op) -> bool {
         let is_collective = matches!(op, Op::Collective(_) | Op::Icollective(_));
         match self {
-            Self::Overlap { .. } => is_collective || is_point_to_point(op),
+            Self::Overlap { .. } => is_collective || op.is_point_to_point(),
             Self::Drop { .. } => is_collective,
-            Self::Merge { .. } => is_point_to_point(op),
+            Self::Merge { .. } => op.is_point_to_point(),
         }
     }
 
@@ -50,12 +50,6 @@ impl CallChange {
             Self::Merge { .. } => "point-to-point call",
         }
     }
-}
-
-fn is_point_to_point(op: Op) -> bool {
-    use Op::*;
-    matches!(op, Send | Ssend | Bsend | Isend | Issend | Ibsend | Recv | Irecv)
-        || matches!(op, Sendrecv | Start | Wait | Test | Probe)
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -108,6 +102,10 @@ pub(crate) struct Edits {
 impl Edits {
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
+    }
+
+    pub fn overlaps(&self) -> bool {
+        self.calls.iter().any(|own| matches!(own.change, CallChange::Overlap { .. }))
     }
 
     pub fn divides_compute(&self) -> bool {

@@ -148,6 +148,14 @@ impl Selection {
         self.phases.as_ref().is_none_or(|ranges| ranges.windows(2).all(goes_on))
     }
 
+    pub fn add_later_steps(&mut self, plan: &GraphPlan) {
+        let onwards = |own: RangeInclusive<Phase>| {
+            *own.start()..=plan.groups[plan.group_at(*own.end())].shut_down()
+        };
+        self.phases =
+            self.phases.take().map(|all| disjoint(all.into_iter().map(onwards).collect()));
+    }
+
     pub fn has_any_phase(&self, first: Phase, last: Phase) -> bool {
         self.phases.as_ref().is_none_or(|ranges| overlaps(ranges, &(first..=last)))
     }

@@ -90,6 +90,17 @@ impl Share {
         }
     }
 
+    /// Takes what a [split](Self::split) has left. Gives what lies between that split and one at so many millionths, and the rest.
+    pub fn split_rest(self, millionths: u32) -> [Self; 2] {
+        let with = |millionths: i32| Self(millionths << 4 | self.0 & 15);
+        match (-self.millionths(), millionths as i32) {
+            _ if self.is_whole() => self.split(millionths),
+            (taken, until) if taken <= 0 || until <= taken => [with(0), self],
+            _ if millionths == Self::MILLION => [self, with(0)],
+            (taken, until) => [with(until - taken), with(-until)],
+        }
+    }
+
     #[must_use]
     pub fn only_at(self, end: End) -> Self {
         Self(self.0 | 14 & !(2 << end as i32))

@@ -1,0 +1,382 @@
+//! What `--overlap`, `--merge` and `--drop` make of a job's calls, and the laws that any such run obeys.
+
+use fastrand::Rng;
+use ripplecast_judge::{Halo, Machine, Scale, Style, execute, generate};
+use serde_json::Value;
+
+use crate::support::{Site, int};
+
+fn import(site: &Site, name: &str, table: &str) {
+    std::fs::write(site.path("t.csv"), table).unwrap();
+    site.json(&format!("import t.csv --name {name} --keep-clocks"));
+}
+
+/// The export must be a trace with nothing to repair, which replays to the run's total.
+fn check_export(site: &Site, run: &Value) -> Result<(), String> {
+    let id = run["run"].as_str().unwrap();
+    site.text(&format!("export {id} --format csv -o {id}.csv"));
+    let again = site.command(&format!("import {id}.csv --name of-{id} --json")).output().unwrap();
+    let said = String::from_utf8_lossy(&again.stdout);
+    let faults = [
+        "\"clock_repaired\"",
+        "\"calls_shifted\"",
+        "\"name\":\"unmatched\"",
+        "\"name\": \"unmatched\"",
+    ];
+    if !again.status.success() || faults.iter().any(|it| said.contains(it)) {
+        return Err(format!(
+            "its export is unsound: {}",
+            said.split_whitespace().collect::<String>()
+        ));
+    }
+    let total = &site.json(&format!("run of-{id}"))["total_ns"];
+    (*total == run["total_ns"])
+        .then_some(())
+        .ok_or(format!("its export takes {total}, not {}", run["total_ns"]))
+}
+
+fn changes_any_halo_as_its_author_would(is_recorded: bool) {
+    let site = Site::embedded();
+    for style in Style::ALL {
+        let (halo, name) = (Halo::new(style, is_recorded), format!("{style:?}"));
+        let (table, recorded_ns) = halo.run();
+        import(&site, &name, &table);
+        for (flags, changed) in [
+            ("--overlap region=halo", Halo { overlaps: true, ..halo }),
+            ("--merge region=halo,every=2", Halo { every: 2, ..halo }),
+            (
+                "--merge region=halo,every=4 --overlap region=halo",
+                Halo { every: 4, overlaps: true, ..halo },
+            ),
+        ] {
+            let (run, true_ns) = (site.json(&format!("run {name} {flags}")), changed.run().1);
+            let off_ns = (int(&run["total_ns"]) - true_ns).abs();
+            assert!(
+                10 * off_ns < recorded_ns - true_ns,
+                "{name} {flags}: {} for {true_ns}",
+                run["total_ns"]
+            );
+            assert_eq!(check_export(&site, &run), Ok(()), "{name} {flags}");
+        }
+        let advice = site.json(&format!("advise {name}")).to_string();
+        assert!(advice.contains("exchanges in halo (3 a step)"), "{name}: {advice}");
+    }
+}
+
+#[test]
+fn any_halo_in_a_table_is_one_exchange() {
+    changes_any_halo_as_its_author_would(false);
+}
+
+#[test]
+fn any_recorded_halo_is_one_exchange() {
+    changes_any_halo_as_its_author_would(true);
+}
+
+fn random_flags(rng: &mut Rng) -> String {
+    let share = rng.choice([0, 30, 80, 100, 100]).unwrap();
+    let progress = rng.choice(["", "", ",progress=async", ",progress=in-calls"]).unwrap();
+    let mut all = vec![
+        format!("--overlap region=halo,share={share}%{progress}"),
+        format!("--overlap region=sum,share={share}%{progress}"),
+        format!("--merge region=halo,every={}", rng.u32(2..6)),
+        format!("--drop region=sum{}", rng.choice(["", ",keep=2"]).unwrap()),
+        "--slow-compute rank=1,by=20%".to_owned(),
+    ];
+    rng.shuffle(&mut all);
+    all[..rng.usize(1..4)].join(" ")
+}
+
+#[test]
+fn any_changed_run_answers_lies_in_its_range_and_exports_a_trace() {
+    let seeds = std::env::var("RIPPLECAST_TEST_SEEDS").map_or(10, |text| text.parse().unwrap());
+    let (site, mut broken, mut runs) = (Site::embedded(), Vec::new(), 0);
+    for seed in 0..seeds {
+        let program = generate(seed, Scale { ranks: 4..=12, steps: 6..=10, ..Scale::SIMULATED });
+        import(
+            &site,
+            &format!("t{seed}"),
+            &execute(&program, &Machine::draw(seed), None).table.csv(),
+        );
+        let rng = &mut Rng::with_seed(seed);
+        for line in (0..3).map(|_| format!("run t{seed} {}", random_flags(rng))) {
+            let output = site.command(&format!("{line} --json")).output().unwrap();
+            let run: Value = serde_json::from_slice(&output.stdout).unwrap();
+            let Some(id) = run["run"].as_str() else {
+                assert_eq!(run["error"]["kind"], "invalid", "{line}: {run}");
+                continue;
+            };
+            runs += 1;
+            for question in ["steps", "waits", "stalls", "diagnose", "why --step 3"] {
+                let output = site.command(&format!("{question} {id}")).output().unwrap();
+                let error = String::from_utf8_lossy(&output.stderr);
+                broken.extend(
+                    (!output.status.success()).then(|| format!("{line}: {question}: {error}")),
+                );
+            }
+            if let Some([low, high]) =
+                run["range"]["total_ns"].as_array().map(|it| [int(&it[0]), int(&it[1])])
+            {
+                assert!((low..=high).contains(&int(&run["total_ns"])), "{line}: {run}");
+            }
+            broken.extend(check_export(&site, &run).err().map(|cause| format!("{line}: {cause}")));
+        }
+    }
+    assert!(broken.is_empty() && runs >= seeds, "{runs} runs: {broken:#?}");
+}
+
+/// A ring of four. Each step has `before_ms` of work, a halo that does not block, and 6 ms of work or else a sum and that.
+/// Rank 2 loses 300 ms in the `stalled` region of step 5.
+fn ring(before_ms: i64, has_sum: bool, stalled: &str) -> String {
+    let (mut rows, mut now_ns) = (vec![String::new(); 4], [0; 4]);
+    for step in 0..12 {
+        let mut add =
+            |op: &str, region: &str, rest: &dyn Fn(usize) -> String, ns: i64, meets: bool| {
+                let began_ns = now_ns;
+                for rank in 0..4 {
+                    let awaited =
+                        if op == "wait" { vec![rank, (rank + 3) % 4] } else { vec![0, 1, 2, 3] };
+                    let ready_ns = if meets {
+                        awaited.iter().map(|&it| began_ns[it]).max().unwrap()
+                    } else {
+                        began_ns[rank]
+                    };
+                    let is_stalled = (rank, step) == (2, 5) && stalled == format!("{region} {op}");
+                    now_ns[rank] = ready_ns + ns + 300_000_000 * i64::from(is_stalled);
+                    rows[rank] += &format!(
+                        "{rank},{rank},{step},{op},{region},{},{},{}\n",
+                        began_ns[rank],
+                        now_ns[rank],
+                        rest(rank)
+                    );
+                }
+            };
+        let none = |_| ",,".to_owned();
+        add("compute", "first", &none, before_ms * 1_000_000, false);
+        add("irecv", "halo", &|rank| format!("{},8,0", (rank + 3) % 4), 300, false);
+        add("isend", "halo", &|rank| format!("{},8,1", (rank + 1) % 4), 300, false);
+        add("wait", "halo", &|_| ",,0 1".to_owned(), 3_000, true);
+        if has_sum {
+            add("allreduce", "sum", &|_| ",8,".to_owned(), 9_000, true);
+        }
+        add("compute", "last", &none, 6_000_000, false);
+    }
+    "rank,node,step,op,region,start_ns,end_ns,peer,bytes,request\n".to_owned() + &rows.concat()
+}
+
+#[test]
+fn an_overlap_of_no_work_changes_no_step() {
+    let site = Site::embedded();
+    import(&site, "t", &ring(4, false, "last compute"));
+    let (recorded, run) = (site.json("run t"), site.json("run t --overlap region=halo,share=0%"));
+    assert_eq!(
+        (&run["digest"], &run["step_times"]),
+        (&recorded["digest"], &recorded["step_times"])
+    );
+}
+
+#[test]
+fn a_divided_block_keeps_its_step_and_its_event() {
+    let site = Site::embedded();
+    import(&site, "t", &ring(4, false, "last compute"));
+    let origin = |run: &str| {
+        let origin = &site.json(&format!("why {run} --step 5"))["origin"];
+        ["rank", "step", "event"].map(|field| int(&origin[field]))
+    };
+    for share in [1, 50, 80] {
+        let run = site.json(&format!("run t --overlap region=halo,share={share}%"));
+        let id = run["run"].as_str().unwrap();
+        assert_eq!(origin(id), origin("t"), "{share}%");
+        let slowed = site.json(&format!(
+            "run t --overlap region=halo,share={share}% --slow-compute step=8,region=last,by=100%"
+        ));
+        assert!(
+            (int(&slowed["total_ns"]) - int(&run["total_ns"]) - 6_000_000).abs() < 50_000,
+            "{share}%"
+        );
+        let steps = site.json(&format!("steps {}", slowed["run"].as_str().unwrap()));
+        assert!(
+            (int(&steps["steps"][8]["duration_ns"]) - 16_000_000).abs() < 50_000,
+            "{share}%: {steps}"
+        );
+    }
+}
+
+#[test]
+fn a_stall_in_an_overlapped_call_is_removed() {
+    let site = Site::embedded();
+    for (has_sum, region, op) in [(false, "halo", "wait"), (true, "sum", "allreduce")] {
+        import(&site, op, &ring(4, has_sum, &format!("{region} {op}")));
+        import(&site, region, &ring(4, has_sum, ""));
+        let sound = site.json(&format!("run {region} --overlap region={region}"));
+        let mended =
+            site.json(&format!("run {op} --overlap region={region} --remove-stall step=5"));
+        for total in [&mended["total_ns"], &mended["range"]["total_ns"][1]]
+            .into_iter()
+            .filter(|it| !it.is_null())
+        {
+            assert!((int(total) - int(&sound["total_ns"])).abs() < 1_000_000, "{op}: {mended}");
+        }
+    }
+}
+
+/// Two ranks take turns to work for 10 ms in place of 2. `calls` gives a rank's rows for a step, with their ends in microseconds from its start.
+fn turns(
+    calls: impl Fn(i64, [i64; 2]) -> Vec<(&'static str, &'static str, i64, String)>,
+) -> String {
+    let mut table = "rank,node,step,op,region,start_ns,end_ns,peer,tag,bytes,request\n".to_owned();
+    for rank in 0..2 {
+        let mut now_ns = 0;
+        for step in 0..20 {
+            let work_us = [rank, 1 - rank].map(|it| if it == step % 2 { 10_000 } else { 2_000 });
+            let (rows, start_ns) = (calls(rank, work_us), now_ns);
+            for (op, region, end_us, rest) in rows {
+                let end_ns = start_ns + 1_000 * end_us;
+                table += &format!("{rank},{rank},{step},{op},{region},{now_ns},{end_ns},{rest}\n");
+                now_ns = end_ns;
+            }
+        }
+    }
+    table
+}
+
+/// Each rank's send ends only once the other is in MPI again, so neither gets ahead: 20 steps take 200 ms, and not 120.
+#[test]
+fn a_large_message_needs_its_partner_in_mpi() {
+    let (site, none) = (Site::embedded(), || ",,,".to_owned());
+    let posts = |rank: i64, at_us: i64| {
+        let message = |request| format!("{},0,1000000,{request}", 1 - rank);
+        [("irecv", "halo", at_us + 1, message(0)), ("isend", "halo", at_us + 2, message(1))]
+    };
+    let waiting = turns(|rank, [own_us, _]| {
+        let mut rows = vec![("compute", "work", own_us, none())];
+        rows.extend(posts(rank, own_us));
+        rows.push(("wait", "halo", 10_100, ",,,0 1".to_owned()));
+        rows
+    });
+    import(&site, "waiting", &waiting);
+    let total_ms = |line: &str| {
+        let run = site.json(line);
+        [&run["total_ns"], &run["range"]["total_ns"][1]]
+            .map(|it| it.as_i64().unwrap_or(0) / 1_000_000)
+    };
+    assert!(total_ms("run waiting --overlap region=halo,progress=async")[0] < 135);
+    assert!(total_ms("run waiting --overlap region=halo,progress=in-calls")[0] >= 190);
+    assert!(total_ms("run waiting --overlap region=halo")[1] >= 190);
+
+    let meeting = turns(|rank, [own_us, other_us]| {
+        let mut rows = Vec::from(posts(rank, 0));
+        rows.push(("barrier", "sync", 200, ",,0,".to_owned()));
+        rows.push(("compute", "work", 200 + own_us, none()));
+        rows.push(("wait", "halo", 201 + own_us, ",,,0 1".to_owned()));
+        rows.push(("allreduce", "sum", 210 + own_us.max(other_us), ",,8,".to_owned()));
+        rows
+    });
+    import(&site, "meeting", &meeting);
+    assert!(total_ms("run meeting --drop call=barrier,allreduce")[1] >= 190);
+}
+
+/// The library moves the sum only once both ranks wait for it.
+#[test]
+fn a_dropped_request_is_not_waited_for() {
+    let site = Site::embedded();
+    let table = turns(|_, [own_us, _]| {
+        let post = ("iallreduce", "sum", 1, ",,8000000,0".to_owned());
+        vec![
+            post,
+            ("compute", "work", own_us, ",,,".to_owned()),
+            ("wait", "sum", 10_100, ",,,0".to_owned()),
+        ]
+    });
+    import(&site, "t", &table);
+    let run = site.json("run t --drop call=iallreduce");
+    assert_eq!(int(&run["total_ns"]) / 1_000_000, 119, "{run}");
+    assert_eq!(
+        site.json(&format!("waits {}", run["run"].as_str().unwrap()))["total"]["waiting_ns"],
+        0
+    );
+}
+
+/// The table of ranks whose calls in each of 20 steps are given with their lengths in microseconds.
+fn looped(ranks: &[Vec<(&str, &str, i64, &str)>]) -> String {
+    let mut table = "rank,node,step,op,region,start_ns,end_ns,peer,tag,bytes,request\n".to_owned();
+    for (rank, calls) in ranks.iter().enumerate() {
+        let mut now_ns = 0;
+        for (step, (op, region, us, rest)) in
+            (0..20).flat_map(|step| calls.iter().map(move |it| (step, it)))
+        {
+            table += &format!(
+                "{rank},{rank},{step},{op},{region},{now_ns},{},{rest}\n",
+                now_ns + 1_000 * us
+            );
+            now_ns += 1_000 * us;
+        }
+    }
+    table
+}
+
+/// Rank 0 waits for its second send only after a barrier, after which rank 2 receives it. A send of 32 KB is seen to wait.
+#[test]
+fn the_sends_of_one_startall_may_be_waited_for_apart() {
+    let (site, work) = (Site::embedded(), |us| ("compute", "work", us, ",,,"));
+    let sends = ",,,send:peer=1:tag=0:bytes=8192:request=1 send:peer=2:tag=0:bytes=8192:request=2";
+    let (receive, barrier) = (("recv", "halo", 10, "0,0,8192,"), ("barrier", "sync", 5, ",,0,"));
+    let waits = [",,,1", ",,,2"].map(|request| ("wait", "halo", 1, request));
+    let ranks = [
+        (
+            vec![work(1_000), ("start", "halo", 9, sends), waits[0], barrier, waits[1], work(9)],
+            vec![("send", "output", 2_030, "1,5,32768,")],
+        ),
+        (
+            vec![work(1_000), receive, barrier, work(10)],
+            vec![work(2_000), ("recv", "output", 30, "0,5,32768,")],
+        ),
+        (vec![work(1_010), barrier, receive], vec![work(2_030)]),
+    ];
+    import(&site, "t", &looped(&ranks.map(|(halo, output)| [halo.repeat(8), output].concat())));
+    site.json("run t --merge region=halo,every=8");
+}
+
+/// Each halo has its own peer, size and `every`.
+#[test]
+fn the_export_of_two_merges_keeps_their_messages_apart() {
+    let (site, work) = (Site::embedded(), ("compute", "work", 1_000, ",,,"));
+    let swap =
+        |peer: usize, bytes| format!("{peer},0,{bytes},recv:peer={peer}:tag=0:bytes={bytes}");
+    let rests = Vec::from_iter((0..4).map(|rank| [swap(rank ^ 1, 1_000), swap(rank ^ 2, 64)]));
+    let calls = rests
+        .iter()
+        .map(|[u, t]| vec![work, ("sendrecv", "halo_u", 9, u), work, ("sendrecv", "halo_t", 9, t)]);
+    import(&site, "t", &looped(&Vec::from_iter(calls)));
+    let run = site.json("run t --merge region=halo_u,every=4 --merge region=halo_t,every=2");
+    assert_eq!(check_export(&site, &run), Ok(()));
+    let table =
+        std::fs::read_to_string(site.path(&format!("{}.csv", run["run"].as_str().unwrap())))
+            .unwrap();
+    for (region, bytes, count) in [("halo_u", ",4000,", 4 * 5), ("halo_t", ",128,", 4 * 10)] {
+        let rows =
+            Vec::from_iter(table.lines().filter(|row| row.contains(&format!("sendrecv,{region}"))));
+        assert!(rows.len() == count && rows.iter().all(|row| row.contains(bytes)), "{rows:#?}");
+    }
+}
+
+/// One wait ends the halo and the last step's write.
+#[test]
+fn a_wait_that_ends_a_file_request_too_belongs_to_its_exchange() {
+    let site = Site::embedded();
+    let rests = [1, 0].map(|peer| [1, 2].map(|request| format!("{peer},0,8,{request}")));
+    let calls = rests.each_ref().map(|[from, to]| {
+        vec![
+            ("MPI_File_iwrite_at", "save", 5, ",,4096,0"),
+            ("compute", "work", 1_000, ",,,"),
+            ("irecv", "halo", 1, from),
+            ("isend", "halo", 1, to),
+            ("wait", "halo", 20, ",,,0 1 2"),
+            ("allreduce", "sum", 9, ",,8,"),
+        ]
+    });
+    import(&site, "t", &looped(&calls));
+    for flags in ["--merge every=2", "--overlap region=halo"] {
+        assert_eq!(check_export(&site, &site.json(&format!("run t {flags}"))), Ok(()), "{flags}");
+    }
+}

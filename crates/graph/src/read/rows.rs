@@ -1,0 +1,140 @@
+//! Marks the recorder's `before X` blocks that lie within an exchange.
+//!
+//! It gives that name to all the time before a call in X, whether that is a step's work or the instant between two
+//! calls of one halo. Lengths do not tell them apart on every rank alike, and the calls do: a halo sends to each
+//! neighbour once, and receives from each once. So a *row* of calls in one region goes on until one repeats a *way*.
+
+use ripplecast_trace::{Op, RegionKey, Step};
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+
+use super::{Batch, Call, Half, Kind, Role, Route};
+
+/// A peer, and what the rank does with it: 0 for a send, 1 for a receive and 2 for a probe.
+type Way = (u32, u8);
+
+/// In place of a row's number, marks a way with which a row has begun. It will begin the next, too.
+const OPENS_ROWS: u64 = u64::MAX;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Rows {
+    /// The regions `before X`.
+    lead_ups: FxHashSet<RegionKey>,
+    /// Those of the last call, if it is in a row.
+    place: Option<(RegionKey, Step)>,
+    /// The number of the latest row that has had each way in this place.
+    ways: FxHashMap<Way, u64>,
+    row: u64,
+    /// How many requests the row has open.
+    open: u32,
+    /// The peer and the tag of the last call, if that was a first swap with one peer.
+    swap: Option<(u32, i32)>,
+    /// A block that ended a batch, and so has yet to meet its call.
+    held: Option<Call>,
+    /// Its start, if it was held at the rank's end.
+    pub undecided_since_ns: Option<i64>,
+}
+
+fn way_of(route: &Route) -> Option<Way> {
+    match route.role {
+        role if role.sends() => Some((route.peer, 0)),
+        Role::Recv => Some((route.peer, 1)),
+        Role::Probe => Some((route.peer, 2)),
+        _ => None,
+    }
+}
+
+impl Rows {
+    pub fn learn_regions(&mut self, paths: &[String]) {
+        self.lead_ups
+            .extend(paths.iter().filter_map(|path| Some(super::polling::lead_up(path)?.0)));
+    }
+
+    /// Unless the rank `goes_on`, it holds nothing back.
+    pub fn mark(&mut self, batch: &mut Batch, goes_on: bool) {
+        if self.lead_ups.is_empty() {
+            return;
+        }
+        if let Some(call) = self.held.take() {
+            batch.push_front(&call);
+        }
+        let leads_up = |it: &Kind| it.op == Op::Compute && self.lead_ups.contains(&it.region);
+        // By kind: none unless it is such a block, and then its marked twin once that has a number.
+        let mut twins =
+            Vec::from_iter(batch.kinds.items.iter().map(|it| leads_up(it).then_some(None)));
+        let (mut block, mut first_half) = (None::<usize>, 0);
+        for index in 0..batch.kind.len() {
+            let number = batch.kind[index] as usize;
+            let kind = &batch.kinds.items[number];
+            let halves = &batch.halves[first_half..][..kind.opens as usize];
+            first_half += halves.len();
+            if twins[number].is_some() {
+                block = Some(index);
+                continue;
+            }
+            let is_within = self.take((kind, batch.step[index]), halves, &batch.routes);
+            if is_within && kind.op == Op::Other {
+                batch.kind[index] = within(batch, number);
+            }
+            if let Some(block) = block.take().filter(|_| is_within) {
+                let number = batch.kind[block] as usize;
+                let twin = twins[number].as_mut().expect("it leads up to a call");
+                batch.kind[block] = *twin.get_or_insert_with(|| within(batch, number));
+            }
+        }
+        let is_undecided = block.is_some() && self.place.is_some();
+        self.undecided_since_ns = block.filter(|_| is_undecided).map(|at| batch.start[at].0);
+        self.held = (is_undecided && goes_on).then(|| batch.pop());
+    }
+
+    /// Takes any event but such a block, and says whether it goes on with a row.
+    fn take(&mut self, (kind, step): (&Kind, Step), halves: &[Half], routes: &[Route]) -> bool {
+        let is_there = self.place == Some((kind.region, step));
+        match kind.op {
+            Op::Flush | Op::OffCpu(_) | Op::Resume => return false,
+            Op::Other | Op::Compute if is_there => return true,
+            op if op.is_point_to_point() => {}
+            _ => {
+                self.place = None;
+                return false;
+            }
+        }
+        // Requests keep a row going from the function that posts them to the one that waits.
+        let goes_on = is_there || self.open > 0 && self.place.is_some_and(|it| it.1 == step);
+        if !goes_on {
+            self.ways.clear();
+            (self.open, self.swap) = (0, None);
+        }
+        self.place = Some((kind.region, step));
+        let awaited = halves.iter().filter(|half| !half.detached).count() as u32;
+        self.open = (self.open + awaited).saturating_sub(kind.closes);
+
+        let routes = halves.iter().map(|half| &routes[half.route as usize]);
+        let ways = routes.clone().filter_map(way_of);
+        // With two ranks in a periodic dimension, both neighbours are one peer.
+        let swap = match (kind.op, routes.clone().next(), routes.clone().nth(1)) {
+            (Op::Sendrecv, Some(one), Some(other)) if one.peer == other.peer => {
+                Some((one.peer, one.tag))
+            }
+            _ => None,
+        };
+        let earlier = std::mem::replace(&mut self.swap, swap);
+        if swap.zip(earlier).is_some_and(|(own, other)| own.0 == other.0 && own.1 != other.1) {
+            self.swap = None;
+            return true;
+        }
+        let is_known =
+            |way| self.ways.get(&way).is_some_and(|&it| it == self.row || it == OPENS_ROWS);
+        let repeats = ways.clone().any(is_known);
+        let mark = if repeats || self.ways.is_empty() { OPENS_ROWS } else { self.row };
+        self.row += u64::from(repeats);
+        self.ways.extend(ways.map(|way| (way, mark)));
+        goes_on && !repeats
+    }
+}
+
+fn within(batch: &mut Batch, number: usize) -> u32 {
+    let mut kind = batch.kinds.items[number];
+    kind.doubt.is_within_exchange = true;
+    batch.kinds.number(kind)
+}

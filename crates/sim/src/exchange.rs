@@ -1,0 +1,259 @@
+//! What an exchange is. `--overlap`, `--merge`, their exports and `advise` all go by this.
+//!
+//! It begins with a rank's selected point-to-point call, and lasts while any of its requests is open. Without
+//! requests, blocking calls are one exchange until work outside its regions, another call or a step's end parts them.
+//! No rule looks at a length, so ranks that make the same calls have the same exchanges.
+
+use ripplecast_tile::{Action, Completion};
+use ripplecast_trace::Op;
+use serde::{Deserialize, Serialize};
+
+/// What an entry means to a rank's exchanges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cue {
+    /// Such as packing, or time off the processor.
+    Pause,
+    Work,
+    NextStep,
+    OtherCall,
+    /// The closing piece of a divided call.
+    Rest,
+    /// A selected one, with the requests that it opens. It is an exchange by itself.
+    Collective(u32),
+    /// A call that opens transfers, of which later calls wait for `awaited`.
+    Post {
+        opens: u32,
+        awaited: u32,
+        sends: u32,
+    },
+    Send,
+    /// It takes 1 message, or none if it is a probe.
+    Receive(i32),
+    Swap,
+    /// A wait or a test. `nearest` is the least [`Completion::back`].
+    Wait {
+        completes: u32,
+        nearest: u32,
+        is_selected: bool,
+        may_fail: bool,
+    },
+}
+
+impl Cue {
+    /// Takes a recorded entry with what it completes, whether it is selected, and whether its region is one of the exchange's.
+    #[inline]
+    pub fn of(
+        action: &Action,
+        completed: &[Completion],
+        [is_selected, is_inside]: [bool; 2],
+    ) -> Self {
+        let awaited = action.opens - action.detached;
+        match action.op {
+            Op::Flush | Op::OffCpu(_) | Op::Resume => Self::Pause,
+            // A local call, such as `MPI_Pack`, counts as compute.
+            Op::Compute | Op::Other if is_inside || action.is_within_exchange => Self::Pause,
+            Op::Compute | Op::Other => Self::Work,
+            _ if action.resumes => Self::Rest,
+            op if matches!(op, Op::Wait | Op::Test) || !completed.is_empty() => Self::Wait {
+                completes: completed.len() as u32,
+                nearest: completed.iter().map(|it| it.back).min().unwrap_or(0),
+                is_selected,
+                may_fail: op == Op::Test,
+            },
+            _ if !is_selected => Self::OtherCall,
+            Op::Collective(_) => Self::Collective(0),
+            Op::Icollective(_) => Self::Collective(awaited),
+            Op::Send | Op::Ssend | Op::Bsend => Self::Send,
+            Op::Recv | Op::Probe => Self::Receive((action.op == Op::Recv).into()),
+            Op::Sendrecv => Self::Swap,
+            _ => Self::Post { opens: action.opens, awaited, sends: action.sends },
+        }
+    }
+
+    /// One that does the same as this and the next.
+    pub(crate) fn then(self, next: Self) -> Option<Self> {
+        match (self, next) {
+            (_, Self::Pause | Self::Rest) => Some(self),
+            (Self::Work, Self::Work) | (Self::OtherCall, Self::OtherCall | Self::Work) => {
+                Some(self)
+            }
+            (
+                Self::Post { opens, awaited: awaited @ 1.., sends },
+                Self::Post { opens: more, awaited: others, sends: later },
+            ) => Some(Self::Post {
+                opens: opens.saturating_add(more),
+                awaited: awaited.saturating_add(others),
+                sends: sends.saturating_add(later),
+            }),
+            _ => None,
+        }
+    }
+}
+
+/// Where an entry stands among the selected exchanges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    NoCall,
+    OtherCall,
+    Begins,
+    Continues,
+    /// It belongs to an exchange that the rank had left, as a wait after a barrier does.
+    Returns,
+}
+
+impl Standing {
+    pub fn is_selected(self) -> bool {
+        !matches!(self, Self::NoCall | Self::OtherCall)
+    }
+}
+
+/// What a rank has done since its exchange's last call.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+enum Since {
+    Nothing,
+    Work,
+    #[default]
+    OtherCall,
+}
+
+/// How far an exchange has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+enum Stage {
+    /// It has opened a request, and has had nothing since.
+    Posted,
+    /// It has begun with a send that blocks.
+    Sent,
+    Received,
+    #[default]
+    Waited,
+}
+
+/// A rank's latest exchange.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Exchange {
+    stage: Stage,
+    since: Since,
+    /// Its requests, less those that it has completed. One that posts the next exchange's receives completes its own instead.
+    open: u32,
+    /// How many of the rank's latest transfers are its own, while any is open.
+    own: u32,
+    /// Likewise, how many more messages it has sent than it has posted receives for.
+    unanswered: i64,
+}
+
+impl Exchange {
+    /// One that goes on for longer than any other would. A call that begins a new one after this does so after any.
+    pub(crate) const LONGEST: Self = Self {
+        stage: Stage::Posted,
+        since: Since::Nothing,
+        open: u32::MAX / 2,
+        own: 0,
+        unanswered: i64::MAX / 2,
+    };
+
+    /// Takes the rank's next entry.
+    #[inline]
+    pub fn take(&mut self, cue: Cue) -> Standing {
+        let standing = self.standing(cue);
+        if standing == Standing::Begins {
+            *self = Self { stage: Stage::Sent, ..Self::default() };
+        }
+        let mut transfers = 1;
+        match cue {
+            Cue::Pause | Cue::Rest => return standing,
+            Cue::Work | Cue::NextStep => {
+                self.since = self.since.max(Since::Work);
+                // What it still has open then is a later exchange's, or a send that nobody needs.
+                self.open *= u32::from(cue == Cue::Work || !self.has_had_any());
+                transfers = 0;
+            }
+            _ if standing == Standing::OtherCall => {
+                (self.since, self.own, transfers) = (Since::OtherCall, 0, 0)
+            }
+            Cue::Collective(0) => self.stage = Stage::Waited,
+            Cue::Collective(awaited) => {
+                (self.stage, self.open, transfers) = (Stage::Posted, awaited, awaited)
+            }
+            Cue::Post { opens, awaited, sends } => {
+                self.unanswered += 2 * i64::from(sends) - i64::from(opens);
+                self.stage =
+                    if awaited == 0 && self.has_had_any() { self.stage } else { Stage::Posted };
+                (self.open, transfers) = (self.open.saturating_add(awaited), opens);
+            }
+            Cue::OtherCall => {}
+            Cue::Send => self.unanswered += 1,
+            Cue::Receive(count) => {
+                (self.stage, self.unanswered) =
+                    (Stage::Received, self.unanswered - i64::from(count))
+            }
+            Cue::Swap => (self.stage, transfers) = (Stage::Received, 2),
+            Cue::Wait { completes, may_fail, .. } => {
+                if completes > 0 || self.open == 0 && !(may_fail && self.stage == Stage::Posted) {
+                    self.stage = Stage::Waited;
+                }
+                (self.open, transfers) = (self.open.saturating_sub(completes), 0);
+            }
+        }
+        if standing.is_selected() {
+            self.since = Since::Nothing;
+        }
+        self.own = if self.open > 0 { self.own.saturating_add(transfers) } else { 0 };
+        self.unanswered *= i64::from(self.open > 0);
+        if self.open == 0 && self.since != Since::Nothing && self.stage != Stage::Posted {
+            *self = Self::default();
+        }
+        standing
+    }
+
+    #[inline]
+    fn standing(&self, cue: Cue) -> Standing {
+        let is_parted = self.since != Since::Nothing;
+        let begins = match cue {
+            Cue::Pause | Cue::Work | Cue::NextStep => return Standing::NoCall,
+            Cue::OtherCall => return Standing::OtherCall,
+            Cue::Rest if is_parted => return Standing::OtherCall,
+            Cue::Rest => return Standing::Continues,
+            Cue::Wait { is_selected: false, nearest, .. } if nearest >= self.own => {
+                return Standing::OtherCall;
+            }
+            Cue::Wait { .. } => false,
+            Cue::Collective(_) => true,
+            // Sends whose requests were freed still have their receives to come.
+            Cue::Receive(_) if self.stage == Stage::Posted => false,
+            Cue::Receive(_) if self.open > 0 => {
+                is_parted && self.stage == Stage::Waited && self.unanswered <= 0
+            }
+            _ if self.open == 0 => is_parted || self.stage == Stage::Waited,
+            // A request may stay open for many exchanges.
+            _ => is_parted && self.has_had_any(),
+        };
+        match self.since {
+            _ if begins => Standing::Begins,
+            Since::OtherCall => Standing::Returns,
+            _ => Standing::Continues,
+        }
+    }
+
+    /// Whether it has received or completed anything since its last post.
+    fn has_had_any(&self) -> bool {
+        matches!(self.stage, Stage::Received | Stage::Waited)
+    }
+
+    /// Whether the next call may be its own, though that is no wait.
+    pub fn lasts(&self) -> bool {
+        self.open > 0 || self.since == Since::Nothing
+    }
+
+    /// Whether the rank has yet to get all that it has come for, and has made no other call.
+    pub fn is_pending(&self) -> bool {
+        self.since != Since::OtherCall
+            && (self.open > 0 || self.lasts() && self.stage != Stage::Waited)
+    }
+
+    /// Whether it has requests open, and has waited for none. Work that comes then needs none of their data.
+    pub fn is_in_flight(&self) -> bool {
+        self.open > 0 && !self.has_had_any()
+    }
+}
