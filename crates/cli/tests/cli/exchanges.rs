@@ -91,7 +91,8 @@ fn random_flags(rng: &mut Rng) -> String {
 fn any_changed_run_answers_lies_in_its_range_and_exports_a_trace() {
     let seeds = std::env::var("RIPPLECAST_TEST_SEEDS").map_or(10, |text| text.parse().unwrap());
     let (site, mut broken, mut runs) = (Site::embedded(), Vec::new(), 0);
-    for seed in 0..seeds {
+    // The first has matched probes.
+    for seed in [49].into_iter().filter(|&it| it >= seeds).chain(0..seeds) {
         let program = generate(seed, Scale { ranks: 4..=12, steps: 6..=10, ..Scale::SIMULATED });
         import(
             &site,

@@ -1,6 +1,6 @@
 //! Turns a rank's recorded events into those of the changed program, so that its export is a sound trace.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use ripplecast_formats::export::TimelineWriter;
@@ -80,6 +80,8 @@ pub(super) struct ChangedRank {
     /// The requests that have another number, since the job used theirs again before that wait.
     renumbered: BTreeMap<u64, u64>,
     requests: u64,
+    /// The messages whose matched probes an overlap has left out. Plain receives take them.
+    unprobed: BTreeSet<u64>,
     /// Rows before which calls may yet be added, or an added wait that may go on.
     held: Vec<Row>,
 }
@@ -103,6 +105,11 @@ impl ChangedRank {
         if matches!(row.edit, Edit::Dropped | Edit::Postponed) {
             self.leave_out(row);
             return Ok(());
+        }
+        for part in row.parts.iter_mut().filter(|part| part.kind == PartKind::MatchedRecv) {
+            if part.request.is_some_and(|message| self.unprobed.remove(&message)) {
+                part.kind = PartKind::Recv;
+            }
         }
         let had_parts = !row.parts.is_empty();
         let ended_early = if row.is_merged() { self.join(&mut row) } else { Vec::new() };
@@ -249,7 +256,8 @@ impl ChangedRank {
     fn start(&mut self, row: &mut Row) {
         let ends = row.parts.extract_if(.., |part| part.kind.ends_request());
         self.awaited.extend(ends.filter_map(|part| Some((part.request?, part))));
-        row.parts.retain(|part| part.kind != PartKind::Probe);
+        let is_probe = |it: &mut Part| matches!(it.kind, PartKind::Probe | PartKind::MatchedProbe);
+        self.unprobed.extend(row.parts.extract_if(.., is_probe).filter_map(|part| part.request));
         for part in row.parts.iter_mut().filter(|part| part.request.is_none()) {
             use PartKind::*;
             let blocks =
