@@ -1,7 +1,7 @@
-"""One unmarked function swaps with two peers, with work between, and `--overlap` takes both for one exchange.
+"""`--overlap` takes one function's swaps with two peers for one exchange, with work between them.
 
-The rows are as the recorder writes them: all work is `before halo`. The same job with that work in a
-region of its own has two exchanges, each of which is hidden behind one block.
+The rows are as the recorder writes them: all work is `before halo`. The same job with that work in
+a region of its own has two exchanges, each of which is hidden behind one block.
 """
 
 import random
