@@ -15,7 +15,7 @@ While a server of 0.7.0 is a member, a new server tries the wrapper on its own c
 
 A trace with no topology may still get its first. Otherwise nothing could mend the runs of a restored backup of 0.7.0, whose ids belong to that trace. No run can rest on a missing topology, and the keys of answers have its hash.
 At first its copies took it over. A trial restore showed that one with a file of its own could then not be mended, so they now stay without.
-An import that joins a sealed trace gives its topology before its chunks are compared, so another job's with the same name and header can still leave its own there.
+An import that joins a sealed trace holds its topology back until its chunks have been compared, since it may be another job's. A plain `POST /v1/uploads` gives it at once.
 
 Labels and the step length, which is a label, are fixed by the seal, and their command was already under the rules for late calls. A host map is part of its scenario's text, and so of its run's identity. Neither needed a change.
 

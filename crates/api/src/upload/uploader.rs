@@ -17,7 +17,7 @@ use super::{
     Acknowledgement, BatchWriter, DiscardRequest, MAX_BATCH_ITEMS, SealReply, SealRequest,
     UploadInfo, UploadRequest,
 };
-use crate::{ApiError, Client, Deleted, ErrorKind, Provenance, TraceId, request_key};
+use crate::{ApiError, Client, Deleted, ErrorKind, Provenance, TraceId, TraceState, request_key};
 
 /// A cluster that is only busy is waited for this many times as long as one that is silent.
 const BUSY_ROUNDS: usize = 10;
@@ -87,6 +87,8 @@ struct Begun {
     partial: bool,
     /// Zero if the trace has none, or if this client cannot reach their members.
     copysets: u32,
+    /// The request with the topology, if that waits until a sealed trace has turned out to be this job's.
+    held_back: Option<UploadRequest>,
 }
 
 pub struct Uploader {
@@ -278,7 +280,11 @@ impl Uploader {
         self.flush()?;
         let UploadInfo { id, sealed, .. } = self.begun()?.info;
         let request = SealRequest { cut, keep_failure: !sealed };
-        self.client.post(&format!("/v1/uploads/{id}/seal"), &request)
+        let reply: SealReply = self.client.post(&format!("/v1/uploads/{id}/seal"), &request)?;
+        if let Some(request) = self.begun()?.held_back.as_ref().filter(|_| reply.sealed) {
+            self.client.post::<UploadInfo>("/v1/uploads", request)?;
+        }
+        Ok(reply)
     }
 
     fn begun(&self) -> Result<&Begun, ApiError> {
@@ -286,7 +292,7 @@ impl Uploader {
     }
 
     fn create(&self, header: &TraceHeader) -> Result<(), ApiError> {
-        let request = UploadRequest {
+        let mut request = UploadRequest {
             name: self.name.clone(),
             header: header.clone(),
             steps: self.steps.clone(),
@@ -297,6 +303,12 @@ impl Uploader {
             topology: self.provenance.topology.as_deref().map(str::to_owned),
             running: self.is_running,
         };
+        let is_sealed = || {
+            self.client.trace(&self.name).is_ok_and(|known| known.state != TraceState::Uploading)
+        };
+        let held_back = (request.topology.is_some() && !self.is_running && is_sealed())
+            .then(|| request.clone());
+        request.topology.take_if(|_| held_back.is_some());
         let info: UploadInfo = match self.client.post("/v1/uploads", &request) {
             // Servers of 0.6.0 and earlier refuse the field.
             Err(error) if request.running && error.kind == ErrorKind::Invalid => {
@@ -328,7 +340,7 @@ impl Uploader {
         }
         let batches = self.limits.lanes * if copysets > 0 { BATCHES_PER_LANE } else { 1 };
         let lanes = (0..batches).map(lane).collect::<Result<_, _>>()?;
-        if self.begun.set(Begun { info, partial: header.partial, copysets }).is_ok() {
+        if self.begun.set(Begun { info, partial: header.partial, copysets, held_back }).is_ok() {
             self.shared.0.lock().idle = lanes;
         }
         Ok(())

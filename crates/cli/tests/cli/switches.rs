@@ -127,6 +127,8 @@ fn a_trace_with_no_topology_gets_its_first_under_its_own_name_and_from_no_refuse
     std::fs::write(site.path("short.conf"), "SwitchName=s0 Nodes=n0").unwrap();
     site.json("import t.csv --name leaf");
     site.error("import t.csv --name leaf --label new=label --topology short.conf");
+    write(&site, "another job", STEPS, |_, _| false);
+    site.error("import t.csv --name leaf --topology short.conf");
     assert!(named(&site.json("diagnose leaf")).is_empty());
     site.json("restep leaf --name leaf --topology topology.conf");
     assert_eq!(named(&site.json("diagnose leaf")), [json!(["s1", null])]);
