@@ -4,6 +4,7 @@
 //! lose for most of the run, and how blind depends on how the run was cut into steps. [`Run::doubt`] measures what
 //! is left. No answer says "no fault" or "healthy" unless it gives `None`.
 
+mod outside;
 mod pieces;
 mod unproven;
 mod words;
@@ -117,6 +118,7 @@ impl Run {
             table.surpluses(&self.summary.plan, |it| scope.has_phase(&self.summary, it));
         let mut doubts = self.above_quickest(table, scope, surpluses);
         doubts.extend(self.slower_members(table, scope));
+        doubts.extend(self.slower_outside(table, scope));
         if claim == Claim::Healthy {
             doubts.extend(self.slower_majorities(table, scope)?);
             doubts.extend(self.above_quickest(
@@ -134,6 +136,7 @@ impl Run {
         if claim != Claim::Partial {
             let surpluses = self.surpluses_within_steps(table, scope)?;
             doubts.extend(self.above_quickest(table, scope, surpluses));
+            doubts.extend(self.above_quickest(table, scope, self.surpluses_outside(table, scope)?));
             doubts.extend(self.slowest_ranks(table, scope, claim));
             doubts.extend(self.slower_flights(scope)?);
             doubts.extend(self.slower_listeners(table, scope));

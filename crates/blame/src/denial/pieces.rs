@@ -23,10 +23,10 @@ const PATTERNS: [usize; 3] = [2, 4, 8];
 const OTHER_WORK: i64 = 4;
 
 /// A region, the call before and the call after.
-type Likeness = (RegionId, Option<Op>, Op);
+pub(super) type Likeness = (RegionId, Option<Op>, Op);
 
 /// The lowest level that so many pieces in a row keep.
-fn level_ns(pieces_ns: &[i64], count: usize) -> Option<i64> {
+pub(super) fn level_ns(pieces_ns: &[i64], count: usize) -> Option<i64> {
     pieces_ns.windows(count).filter_map(|run| run.iter().copied().max()).min()
 }
 
@@ -46,7 +46,7 @@ fn excess_ns(usual_ns: &[i64], at_end_ns: &[i64]) -> i64 {
 
 impl Run {
     /// A rank's pieces of compute in some phases, in their order. Those between two polls may be pauses.
-    fn like_pieces(
+    pub(super) fn like_pieces(
         &self,
         rank: RankId,
         phases: RangeInclusive<Phase>,

@@ -24,11 +24,11 @@ pub(super) fn readings(doubt: &Doubt) -> String {
              the network was slow for them, or it always is on their routes."
         ),
         (DoubtKind::Majority, _) => format!(
-            "The work of {who} took at least {excess} longer than that of the quicker ranks: they are slow, or \
+            "The work of {who}{place} took at least {excess} longer than that of the quicker ranks: they are slow, or \
              they have more to do."
         ),
         (DoubtKind::Rank, _) => format!(
-            "The work of {who} took about {excess} longer than that of like ranks: {}.",
+            "The work of {who}{place} took about {excess} longer than that of like ranks: {}.",
             match doubt.ranks[..] {
                 [[first, last]] if first == last => "it is slow, or it has more to do",
                 _ => "they are slow, or they have more to do",

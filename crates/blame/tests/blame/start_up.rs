@@ -1,7 +1,9 @@
-//! Work before the first step, which is named after whichever call a rank makes next.
+//! Work outside the steps. That before the first is named after whichever call a rank makes next.
 
+use ripplecast_blame::answer::DoubtKind;
 use ripplecast_trace::{RankId, Step};
 
+use crate::books::scatter_ns;
 use crate::diagnosed::diagnosis;
 use crate::job::Job;
 use crate::support::{Built, MS, US, assert_near};
@@ -39,4 +41,38 @@ fn a_longer_set_up_among_those_is_named_alone_and_priced() {
     assert_eq!(stall.ranks, [RankId(2)]);
     assert_near(stall.gain_ns.0, 700 * MS, 5 * MS);
     assert_near(stall.evidence[0].excess_ns.0, 700 * MS, 5 * MS);
+}
+
+/// Eight ranks have 50 steps, and then a loop of 40 rounds in which they go at some pace.
+fn with_second_loop(pace: impl Fn(u32, u32) -> f64) -> Built {
+    Built::new(&Job::run(8, 50, |job| {
+        job.work("relax", &[]);
+        job.allreduce();
+        for round in if job.step == 49 { 0..40 } else { 0..0 } {
+            for rank in 0..8 {
+                let ns = 10 * MS + scatter_ns([3, rank, round], 200 * US);
+                let ns = (pace(rank, round) * ns as f64) as i64;
+                job.rank(rank).step(Step::NONE.0).region("advance").compute(ns);
+            }
+            job.allreduce();
+        }
+    }))
+}
+
+#[test]
+fn a_loss_in_a_loop_after_the_steps_is_not_denied() {
+    assert!(diagnosis(&with_second_loop(|_, _| 1.)).answer.contains("No fault"));
+    for (ranks, rounds, pace, kind) in [
+        (2..8, 0..40, 1.5, DoubtKind::Majority),
+        (3..4, 0..40, 1.15, DoubtKind::Rank),
+        (0..8, 20..40, 1.5, DoubtKind::Work),
+    ] {
+        let is_slow = |rank, round| ranks.contains(&rank) && rounds.contains(&round);
+        let built = with_second_loop(|rank, round| if is_slow(rank, round) { pace } else { 1. });
+        let doubt = diagnosis(&built).doubt.unwrap();
+        assert_eq!((doubt.kind, &doubt.ranks[..]), (kind, &[[ranks.start, ranks.end - 1]][..]));
+        assert_eq!(doubt.region_path.as_deref(), Some("advance"));
+        let lost_ns = ((pace - 1.) * (rounds.len() as i64 * 10 * MS) as f64) as i64;
+        assert_near(doubt.excess_ns.0, lost_ns, lost_ns / 10);
+    }
 }
