@@ -9,7 +9,7 @@ Two searches stood in for that, and both needed one unbroken stretch of steps ab
 2. A second-order autoregression of the logarithms gives each rank's rise by generalised least squares. For a smooth load that measures the jumps at both ends, and for a drawn one the mean. Steps in which ranks both rise and fall count less.
 3. The rise of each rank's second highest load is a second measure. The two count by their precision.
 4. The ranks that stand out are dated together, and must pass the others' heaviest load by 6%.
-5. The table's findings stay if they have the same ranks, steps and size, or losses of unlike sizes. Otherwise they give way to one finding, whose range allows for three standard errors.
+5. The table's findings give way to one finding if that [explains more](choosing-between-readings.md). Its range allows for three standard errors. In 0.7.0 they stayed only if they had the same ranks, steps and size, or losses of unlike sizes.
 
 ## Options
 

@@ -18,6 +18,7 @@ mod case;
 mod changed;
 mod check;
 mod counts;
+mod course;
 mod disguise;
 mod execute;
 mod family;
@@ -46,6 +47,7 @@ pub use changed::{
 };
 pub use check::{Checker, Claim, FalseClaim, Rows};
 pub use counts::Counts;
+pub use course::{Contour, Course, Telling};
 pub use disguise::Disguise;
 pub use execute::{Execution, execute};
 pub use family::Family;

@@ -10,8 +10,8 @@ use clap::Parser;
 use rayon::prelude::*;
 use ripplecast_judge::trial::{self, JobKind, Trial};
 use ripplecast_judge::{
-    Case, Checker, Counts, Disguise, Interpreter, Mixed, Mpi, Pair, PairScore, Product, examine,
-    save_changes, score_changes, score_merge, summarise_changes,
+    Answers, Case, Checker, Counts, Course, Disguise, Interpreter, Mixed, Mpi, Pair, PairScore,
+    Product, examine, save_changes, score_changes, score_merge, summarise_changes,
 };
 
 #[derive(Parser)]
@@ -26,6 +26,12 @@ enum Command {
     },
     /// Records them one at a time: even seeds under Open MPI, and odd ones under MPICH
     Real {
+        ripplecast: PathBuf,
+        #[arg(value_parser = seeds)]
+        seeds: Range<u64>,
+    },
+    /// Scores the dates and prices that `diagnose` gives to faults of random shapes, with a line for each seed
+    Courses {
         ripplecast: PathBuf,
         #[arg(value_parser = seeds)]
         seeds: Range<u64>,
@@ -84,6 +90,9 @@ fn main() -> Result<ExitCode> {
             let interpreters = [build(Mpi::OpenMpi)?, build(Mpi::Mpich)?];
             let run = |seed| trial::real(&product, &interpreters[seed as usize % 2], seed);
             seeds.map(run).inspect(print_flaws).collect()
+        }
+        Command::Courses { ripplecast, seeds } => {
+            return courses(&Product::start(&ripplecast)?, seeds);
         }
         Command::Pairs { ripplecast, seeds } => return pairs(&Product::start(&ripplecast)?, seeds),
         Command::Changes { ripplecast, seeds } => {
@@ -185,6 +194,23 @@ fn changes(product: &Product, seeds: Range<u64>) -> Result<ExitCode> {
     let (text, meets_the_aim) = summarise_changes(&scores.concat());
     print!("\n{text}");
     Ok(u8::from(!meets_the_aim).into())
+}
+
+fn courses(product: &Product, seeds: Range<u64>) -> Result<ExitCode> {
+    let tell = |seed: u64| {
+        let (course, name) = (Course::draw(seed), format!("course-{seed}"));
+        product.import(&course.table(), &name)?;
+        let (telling, text) = course.report(&product.about(&name).diagnose()?);
+        product.ask(&["delete", &name])?;
+        println!("{text}");
+        Ok(telling)
+    };
+    let mut counts = BTreeMap::<_, usize>::new();
+    for telling in seeds.par_bridge().map(tell).collect::<Result<Vec<_>>>()? {
+        *counts.entry(telling).or_default() += 1;
+    }
+    println!("{counts:?}");
+    Ok(ExitCode::SUCCESS)
 }
 
 fn print_flaws(trial: &Trial) {

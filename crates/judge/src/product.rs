@@ -56,7 +56,7 @@ impl Product {
         About(self, name)
     }
 
-    pub(crate) fn import(&self, table: &Table, name: &str) -> Result<Value> {
+    pub fn import(&self, table: &Table, name: &str) -> Result<Value> {
         let file = tempfile::Builder::new().suffix(".csv").tempfile_in(self.folder())?;
         table.save(file.path())?;
         let words = ["import", &file.path().to_string_lossy(), "--name", name, "--repair-clocks"];

@@ -15,7 +15,7 @@ use super::beneath::Beneath;
 use super::case::Case;
 use super::lines::Line;
 use super::suspects::{Entries, Spared, Suspect};
-use super::thresholds::{DENSE_SHARE, FEWEST, ONE_REGION, OWN_WORK};
+use super::thresholds::{FEWEST, ONE_REGION, OWN_WORK};
 use super::{farm, words};
 use crate::answer::{Evidence, Finding, FindingKind, LeastEvidence, TimeSpent};
 use crate::ranges::runs;
@@ -447,7 +447,7 @@ impl Case<'_> {
         if matches!(suspect.entries, Entries::Levels { .. })
             && finding.kind == FindingKind::Slow
             && peers.master.is_none()
-            && f64::from(suspect.line.steps) >= DENSE_SHARE * steps
+            && f64::from(suspect.line.steps + FEWEST as u32) > steps
         {
             let excess_ns = by_rank.values().flatten().map(|it| it.excess_ns.0).sum::<i64>();
             finding.kept_ns = Some(Nanos(excess_ns / peers.ranks.len() as i64));

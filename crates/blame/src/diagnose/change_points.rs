@@ -23,7 +23,7 @@ const BLAME_ODDS: f64 = 30.;
 /// The least rise, and how far a rank must pass the others' heaviest load.
 const LEAST_RISE: f64 = WIDE_GAP / 2.;
 /// No load is known more closely than this.
-const LEAST_ERROR: f64 = 1e-3;
+pub(super) const LEAST_ERROR: f64 = 1e-3;
 /// The logarithm of the odds that a stretch goes on to an end of the run, against any one step near it.
 const END_ODDS: f64 = 2.;
 
@@ -31,26 +31,36 @@ const END_ODDS: f64 = 2.;
 #[derive(Debug)]
 pub(super) struct Turn {
     pub ranks: Vec<usize>,
-    pub steps: Range<usize>,
-    /// The logarithm of the factor, and its standard error.
-    pub rise: f64,
+    /// Stretches of steps that follow one another, each with the logarithm of its factor.
+    pub parts: Vec<(Range<usize>, f64)>,
+    /// The standard error of their mean.
     pub error: f64,
     /// Those of them that stand out in the other steps too.
     pub heavy: Vec<usize>,
 }
 
-fn mean(values: impl Iterator<Item = f64>) -> f64 {
+impl Turn {
+    pub fn steps(&self) -> Range<usize> {
+        self.parts[0].0.start..self.parts[self.parts.len() - 1].0.end
+    }
+
+    pub fn rise(&self) -> f64 {
+        mean(self.parts.iter().flat_map(|(steps, rise)| steps.clone().map(|_| *rise)))
+    }
+}
+
+pub(super) fn mean(values: impl Iterator<Item = f64>) -> f64 {
     let (count, sum) = values.fold((0, 0.), |(count, sum), value| (count + 1, sum + value));
     sum / f64::from(count.max(1))
 }
 
-fn quantile(values: impl Iterator<Item = f64>, share: f64) -> f64 {
+pub(super) fn quantile(values: impl Iterator<Item = f64>, share: f64) -> f64 {
     let mut values = values.collect_vec();
     let at = ((values.len() - 1) as f64 * share) as usize;
     *values.select_nth_unstable_by(at, f64::total_cmp).1
 }
 
-fn sums(values: impl Iterator<Item = f64>) -> Vec<f64> {
+pub(super) fn sums(values: impl Iterator<Item = f64>) -> Vec<f64> {
     let later = values.scan(0., |sum, value| {
         *sum += value;
         Some(*sum)
@@ -262,14 +272,14 @@ struct Risen {
 }
 
 /// By rank and step, for at least three ranks.
-pub(super) struct Loads(Vec<Vec<f64>>);
+pub(super) struct Loads(pub Vec<Vec<f64>>);
 
 impl Loads {
     /// A stall is no load, so what passes the steps around it by far more than loads change is left out.
-    pub fn new(loads_ns: &[Vec<i64>]) -> Self {
-        let least_ns = mean(loads_ns.iter().flatten().map(|&ns| ns as f64)) / 100. + 1.;
-        let logarithm = |&ns: &i64| libm::log(least_ns.max(ns as f64));
-        let all = loads_ns.iter().map(|own| own.iter().map(logarithm).collect_vec()).collect_vec();
+    pub fn new(loads: &[Vec<f64>]) -> Self {
+        let least = mean(loads.iter().flatten().copied()) / 100. + f64::EPSILON;
+        let logarithm = |&load: &f64| libm::log(least.max(load));
+        let all = loads.iter().map(|own| own.iter().map(logarithm).collect_vec()).collect_vec();
         let changes = all.iter().flat_map(|own| own.windows(2).map(|it| (it[1] - it[0]).abs()));
         let bar = LEAST_RISE.max(3. * quantile(changes, 0.75));
         let without_stalls = |own: &Vec<f64>| {
@@ -287,7 +297,7 @@ impl Loads {
         self.0[0].len()
     }
 
-    fn by_step(
+    pub fn by_step(
         &self,
         ranks: &[usize],
         of: impl Fn(&mut dyn Iterator<Item = f64>) -> f64,
@@ -295,8 +305,27 @@ impl Loads {
         (0..self.steps()).map(|step| of(&mut ranks.iter().map(|&it| self.0[it][step]))).collect()
     }
 
-    fn others(&self, ranks: &[usize]) -> Vec<usize> {
+    pub fn others(&self, ranks: &[usize]) -> Vec<usize> {
         (0..self.0.len()).filter(|rank| ranks.binary_search(rank).is_err()).collect()
+    }
+
+    /// Gives the sum of a rank's squared surprises, in units of those of some sound ranks. It takes the rank's loads
+    /// less their mean ones.
+    pub fn yardstick(&self, sound: &[usize]) -> Option<impl Fn(Vec<f64>) -> f64 + use<>> {
+        let all = sound.iter().map(|&rank| self.0[rank].clone()).collect_vec();
+        let Forecast { factors, mut weights, .. } =
+            (all.len() > 1).then(|| Forecast::of_ranks(&all))?;
+        // Nothing foretells the first steps.
+        let means = self.by_step(sound, |loads| mean(loads));
+        let apart =
+            all.iter().flat_map(|own| centred(own.iter().zip(&means).map(|it| it.0 - it.1)));
+        weights[..2].fill(mean(apart.map(|it| it * it)).max(LEAST_ERROR.powi(2)).recip());
+        // The sound ranks are each a part of their mean, and another is not.
+        let unit = (all.len() - 1) as f64 / (all.len() + 1) as f64;
+        Some(move |series: Vec<f64>| {
+            let each = series[..2].iter().copied().chain(surprises(&series, factors).skip(2));
+            unit * each.zip(&weights).map(|(own, weight)| own * own * weight).sum::<f64>()
+        })
     }
 
     fn heaviest(&self, ranks: &[usize]) -> Vec<f64> {
@@ -388,23 +417,22 @@ impl Loads {
         let levels = self.0.iter().map(|own| mean(beside(own, &steps))).collect();
         let levels = Changes::new(levels, forecast.rises(&steps).1);
         let heavy = ranks.iter().copied().filter(|&it| levels.each[it] >= levels.bar()).collect();
-        Some(Turn { ranks, steps, rise, error, heavy })
+        Some(Turn { ranks, parts: vec![(steps, rise)], error, heavy })
     }
 
     /// The clearest turns. What a later one adds to an earlier one's ranks is only the error of that.
     pub fn turns(mut self) -> Vec<Turn> {
         let mut all = Vec::<Turn>::new();
         for mut turn in std::iter::from_fn(|| self.take_turn()).take(FEWEST) {
-            let shared = |known: &Turn| {
-                (known.steps.start.max(turn.steps.start)..known.steps.end.min(turn.steps.end)).len()
-            };
-            let Some(known) = all.iter_mut().find(|known| 2 * shared(known) >= known.steps.len())
+            let shared =
+                |known: &Turn| known.steps().filter(|step| turn.steps().contains(step)).count();
+            let Some(known) = all.iter_mut().find(|known| 2 * shared(known) >= known.steps().len())
             else {
                 all.push(turn);
                 continue;
             };
             turn.ranks.retain(|rank| !known.ranks.contains(rank));
-            if (known.rise - turn.rise).abs() <= ERRORS * libm::hypot(known.error, turn.error) {
+            if (known.rise() - turn.rise()).abs() <= ERRORS * libm::hypot(known.error, turn.error) {
                 known.ranks = known.ranks.iter().copied().merge(turn.ranks).collect();
                 known.heavy = known.heavy.iter().copied().merge(turn.heavy).dedup().collect();
             } else if !turn.ranks.is_empty() {
@@ -430,8 +458,9 @@ impl Loads {
         let wider = Some(wider).filter(|steps| steps.len() + margin.max(SHORTEST) <= count);
         let mut tried = [unforeseen, highest].into_iter().chain(wider);
         let turn = tried.find_map(|steps| self.turn_near(&forecast, steps, &heaviest))?;
+        let rise = turn.rise();
         for &rank in &turn.ranks {
-            self.0[rank][turn.steps.clone()].iter_mut().for_each(|load| *load -= turn.rise);
+            self.0[rank][turn.steps()].iter_mut().for_each(|load| *load -= rise);
         }
         Some(turn)
     }

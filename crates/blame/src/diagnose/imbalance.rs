@@ -73,10 +73,16 @@ impl Case<'_> {
         mends
     }
 
-    /// The levels that do not stand out, and the delays of under `load_ns` a step that are not `listed`.
-    pub fn imbalance(&self, load_ns: i64, listed: &[&Suspect]) -> Result<Option<Candidate>> {
+    /// The levels that do not stand out, and the delays of under `load_ns` a step that are not `listed`. Other
+    /// findings have the levels of the `unlevelled` ranks.
+    pub fn imbalance(
+        &self,
+        load_ns: i64,
+        listed: &[&Suspect],
+        unlevelled: &BTreeSet<RankId>,
+    ) -> Result<Option<Candidate>> {
         let slow = listed.iter().filter(|it| matches!(it.entries, Entries::Levels { .. }));
-        let slow = BTreeSet::from_iter(slow.flat_map(|it| &it.ranks));
+        let slow = BTreeSet::from_iter(slow.flat_map(|it| &it.ranks).chain(unlevelled));
         let others = (0..self.plan.ranks()).map(RankId).filter(|rank| !slow.contains(rank));
         let levels = (self.in_judged_steps(Mend::levels()), &others.collect_vec()[..]);
         let levels = self.sparing(levels, None, &Spared::new());

@@ -94,7 +94,7 @@ impl Case<'_> {
     pub(super) fn listed(
         &self,
         pricer: &mut Pricer,
-        Suspects { apart, folded_ns, load_ns, noise, turned }: Suspects,
+        Suspects { apart, folded_ns, load_ns, noise, turned, unlevelled }: Suspects,
         bottlenecks: Vec<Candidate>,
         lost_ns: i64,
     ) -> Result<Vec<Priced>> {
@@ -128,8 +128,10 @@ impl Case<'_> {
         let kept = kept.iter().map(|it| &it.0).chain(&turned).collect_vec();
         // In a run without such noise, any small delay of compute may be its load.
         let load_ns = if noise.is_empty() { under_ns } else { round(load_ns, true) };
-        let sums =
-            [self.imbalance(load_ns, &kept)?, self.small_delays(load_ns..under_ns, &kept, &noise)?];
+        let sums = [
+            self.imbalance(load_ns, &kept, &unlevelled)?,
+            self.small_delays(load_ns..under_ns, &kept, &noise)?,
+        ];
         pricer.add_listed(listed, sums.into_iter().flatten().collect())
     }
 }

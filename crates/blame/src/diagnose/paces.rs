@@ -11,7 +11,7 @@ use ripplecast_trace::RankId;
 
 use super::case::Case;
 use super::lines::{Line, Span, sum};
-use super::thresholds::{DENSE_SHARE, FEWEST};
+use super::thresholds::{ALIKE, DENSE_SHARE, FEWEST};
 
 /// The steps that have some time, each with the sum up to its end. Most regions are in few steps.
 struct Sums(Vec<(usize, Amount)>);
@@ -49,6 +49,8 @@ pub(super) struct Paces<'a> {
     columns: BTreeMap<(u32, Column), [Sums; 2]>,
     /// By peers: the usual time in all those columns, and that of a step between the rhythm's.
     steps: Vec<(Sums, i64)>,
+    /// By peers: whether their loads differ, so that their median may move though no rank's pace does.
+    are_uneven: Vec<bool>,
 }
 
 impl<'a> Paces<'a> {
@@ -81,6 +83,7 @@ impl<'a> Paces<'a> {
             case,
             columns: columns.collect(),
             steps: steps.into_iter().map(with_ordinary).collect(),
+            are_uneven: table.peers.iter().map(|it| case.are_many_above(&it.ranks)).collect(),
         }
     }
 
@@ -96,13 +99,22 @@ impl<'a> Paces<'a> {
         for (column, delays) in delays.into_group_map_by(|delay| delay.column) {
             let rank = delays[0].rank;
             let [_, all] = table.total_in(rank, column).expect("it has a delay there");
-            let others = all - delays.iter().map(|delay| delay.spent).sum();
+            // A larger stall at another time is no part of its pace.
+            let most_ns = delays.iter().map(|delay| delay.step_ns()).fold(0, i64::max) as f64;
+            let larger = table.delays_of(rank).iter().filter(|delay| {
+                delay.column == column
+                    && Stage::of(self.case.plan, delay.phase) == Stage::Steps
+                    && delay.steps() == 1
+                    && delay.step_ns() as f64 > ALIKE * most_ns
+            });
+            let apart = delays.iter().copied().chain(larger);
+            let others = all - apart.clone().map(|delay| delay.spent).sum();
             let during = |sums: &Sums, delay: &Delay| {
                 sums.over(self.steps_of(rank, [delay.phases.start().0, delay.phases.end().0]))
             };
             let usual = self.columns.get(&(table.peers_index(rank), column)).map(|both| {
                 let sums = &both[1];
-                (&both[0], sums.all() - delays.iter().map(|delay| during(sums, delay)).sum())
+                (&both[0], sums.all() - apart.map(|delay| during(sums, delay)).sum())
             });
             rises_ns.extend(delays.into_iter().map(|delay| {
                 let heavier = usual.map_or(1., |(sums, others)| {
@@ -121,6 +133,7 @@ impl<'a> Paces<'a> {
         let steps = self.case.plan.group_of(rank).steps.len();
         if !(FEWEST.max(steps / 8)..(DENSE_SHARE * steps as f64) as usize)
             .contains(&(line.steps as usize))
+            || !self.are_uneven[self.case.table.peers_index(rank) as usize]
         {
             return false;
         }

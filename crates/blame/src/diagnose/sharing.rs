@@ -1,7 +1,8 @@
 //! What sharing each step's work would give, where the table has no entry for the heavy ranks.
 //!
 //! It has none for scatter, for the many ranks that have more than a few light ones, or for ranks that are not each
-//! other's peers. Sharing would also spread any stall, so it leaves out the steps of those.
+//! other's peers. Sharing would also spread any fault, whose time would then have two prices. So it leaves out the
+//! steps of faults, or the ranks of those that last.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,18 +34,24 @@ const ERROR_PARTS: i64 = 10;
 
 /// Two shares are alike to within this part.
 const ALIKE_SHARES: f64 = 0.1;
-/// Up to one step in so many is left out for the sake of faults.
+/// A finding lasts if its steps and those of briefer ones are over one in so many.
 const LEFT_OUT_PARTS: usize = 4;
 /// Only so many of the largest step groups are tried.
 const MOST_GROUPS: usize = 4;
 
-/// The steps in which some ranks share their work.
-struct Steps<'a> {
+/// Some ranks that share their work, and in which steps.
+struct Sharers {
+    ranks: Vec<RankId>,
     /// `None` is all that are judged.
-    list: Option<String>,
-    /// How many are judged.
+    steps: Option<String>,
+}
+
+/// How some ranks can share their work beside the findings.
+struct Room<'a> {
+    ways: Vec<Sharers>,
+    /// How many steps are judged.
     extent: usize,
-    /// The findings that last too long to be left out, so that sharing spreads their time too.
+    /// The findings of the program's own load that last, so that sharing spreads their time too.
     spread: Vec<&'a Priced>,
 }
 
@@ -127,8 +134,8 @@ impl Case<'_> {
         )
     }
 
-    /// The steps in which some ranks of one step group can share their work without spreading a brief fault.
-    fn steps_to_share<'p>(&self, ranks: &[RankId], all: &'p [Priced]) -> Steps<'p> {
+    /// Takes ranks of one step group.
+    fn room_to_share<'p>(&self, ranks: &[RankId], all: &'p [Priced]) -> Room<'p> {
         let group = self.plan.group_of(ranks[0]);
         let judged = (0..group.steps.len()).filter(|&at| self.judges(group.phase_at(at).0));
         let mut kept = BTreeSet::from_iter(judged.map(|at| group.steps[at].0));
@@ -159,28 +166,39 @@ impl Case<'_> {
                 false => spread.push(priced),
             }
         }
-        let list = (kept.len() < count).then(|| listed(runs(kept.iter().copied())));
-        Steps { list, extent: count, spread }
+        let faults = spread.extract_if(.., |it| it.candidate.finding.kind.is_fault()).collect_vec();
+        let slow = BTreeSet::from_iter(faults.iter().flat_map(|it| &it.candidate.finding.ranks));
+        let sound = ranks.iter().copied().filter(|rank| !slow.contains(rank)).collect_vec();
+        let between = faults.iter().fold(kept.clone(), |left, it| match steps(it) {
+            own if own.is_empty() => BTreeSet::new(),
+            own => &left - &own,
+        });
+        let ways = [(sound, kept), (ranks.to_vec(), between)].into_iter().dedup();
+        let ways = ways.filter(|(ranks, steps)| ranks.len() > 1 && !steps.is_empty());
+        let ways = ways.map(|(ranks, steps)| Sharers {
+            ranks,
+            steps: (steps.len() < count).then(|| listed(runs(steps))),
+        });
+        Room { ways: ways.collect(), extent: count, spread }
     }
 
-    /// Takes some ranks of one step group to their mean in each step: in each of some regions, or else in all
-    /// together. `None` if a run could not take that, or would do it before its own mends.
-    fn balance(
-        &self,
-        (ranks, steps): (&[RankId], &Steps),
-        regions: &[RegionId],
-    ) -> Option<Scenario> {
-        let (mut clause, own) = (self.of_ranks(ranks), self.run.replayer.scenario());
-        clause.0.extend(steps.list.clone().map(|list| ("step".into(), list)));
-        let balance = match regions {
-            [] => vec![clause],
-            _ => {
-                regions.iter().take(MOST_REGIONS).map(|&it| self.only(clause.clone(), it)).collect()
-            }
+    /// The ways to take ranks to their mean in each step: in each of some regions, or else in all together. There is
+    /// none if a run could not take that, or would do it before its own mends.
+    fn balances(&self, room: &Room, regions: &[RegionId]) -> Vec<Scenario> {
+        let own = self.run.replayer.scenario();
+        let fits = |it: &&Sharers| {
+            room.extent * it.ranks.len() <= MAX_BALANCED
+                && own.balance.is_empty()
+                && own.mend.is_empty()
         };
-        let fits = (1..=MAX_BALANCED).contains(&(steps.extent * ranks.len()));
-        (fits && own.balance.is_empty() && own.mend.is_empty())
-            .then(|| Scenario { balance, ..Scenario::default() })
+        let each = room.ways.iter().filter(fits).map(|Sharers { ranks, steps }| {
+            let mut clause = self.of_ranks(ranks);
+            clause.0.extend(steps.clone().map(|list| ("step".into(), list)));
+            let each = regions.iter().take(MOST_REGIONS).map(|&it| self.only(clause.clone(), it));
+            let balance = if regions.is_empty() { vec![clause.clone()] } else { each.collect() };
+            Scenario { balance, ..Scenario::default() }
+        });
+        each.collect()
     }
 
     /// The regions that most of some ranks have, the most uneven first, each with about what that costs in scatter
@@ -208,7 +226,7 @@ impl Case<'_> {
     }
 
     /// A finding for some peers whose loads scatter widely, or of which some are far lighter than the median.
-    fn uneven_peers(&self, ranks: &[RankId], steps: &Steps) -> Option<(Finding, Scenario)> {
+    fn uneven_peers(&self, ranks: &[RankId], room: &Room) -> Option<(Finding, Vec<Scenario>)> {
         let paces = ranks.iter().map(|&rank| (rank, self.table.paces[rank.index()]));
         let light = paces.filter_map(|(rank, pace)| Some((pace.ratio()?, rank, pace)));
         let light = light.filter(|it| it.0 < 1. - LEAST_GAP).collect_vec();
@@ -219,7 +237,7 @@ impl Case<'_> {
             return None;
         }
         let regions = self.uneven_regions(ranks);
-        let balance = self.balance((ranks, steps), &regions.iter().map(|it| it.0).collect_vec());
+        let mut ways = self.balances(room, &regions.iter().map(|it| it.0).collect_vec());
         let [scatter_ns, steady_ns] =
             [0, 1].map(|at| regions.iter().map(|it| it.1[at]).sum::<f64>());
         let lightest = light.iter().min_by(|left, right| left.0.total_cmp(&right.0));
@@ -230,7 +248,7 @@ impl Case<'_> {
         let mut finding =
             self.blank(FindingKind::Imbalance, ranks.iter().copied().filter(is_heavy).collect());
         // Where no balance fits, the other ranks give up what the light ones lack.
-        let mend = balance.or_else(|| {
+        if ways.is_empty() {
             let (heavy, light) = (&finding.ranks, light.iter().map(|it| it.1).collect_vec());
             lightest.filter(|_| !heavy.is_empty())?;
             let mean_ns = |ranks: &[RankId]| {
@@ -240,8 +258,8 @@ impl Case<'_> {
             let share = Some(1. - mean_ns(ranks) / mean_ns(heavy)).filter(|&share| share > 0.)?;
             let by_region = self.shorter_by_region([heavy, &light], share);
             let slow_compute = by_region.unwrap_or(vec![self.shorter(heavy, share)]);
-            Some(Scenario { slow_compute, ..Scenario::default() })
-        })?;
+            ways.push(Scenario { slow_compute, ..Scenario::default() });
+        }
         let main =
             most(regions.iter().map(|(region, ns)| (*region, (ns[0] + ns[1]) as i64)), ONE_REGION);
         finding.set_region(main.map(|region| self.plan.regions[region.index()].path.clone()));
@@ -261,7 +279,7 @@ impl Case<'_> {
                 "the load{place} scatters from step to step, and each step's last rank sets the pace"
             ),
         };
-        Some((finding, mend))
+        Some((finding, ways))
     }
 
     /// A note, if the load may scatter widely in more cells than a balance takes.
@@ -276,13 +294,13 @@ impl Case<'_> {
         })
     }
 
-    /// Each finding with the ways to share its work, and the steps for that.
-    fn ways_to_share<'p>(&self, all: &'p [Priced]) -> Vec<(Finding, Vec<Scenario>, Steps<'p>)> {
+    /// Each finding with the ways to share its work, and the room for that.
+    fn ways_to_share<'p>(&self, all: &'p [Priced]) -> Vec<(Finding, Vec<Scenario>, Room<'p>)> {
         let of_roles = self.uneven_roles().filter_map(|roles| {
             let ((finding, mend), ranks) = (self.heavy_majority(&roles)?, roles.ranks());
-            let steps = self.steps_to_share(&ranks, all);
-            let ways = [mend].into_iter().chain(self.balance((&ranks, &steps), &[]));
-            Some((finding, ways.collect(), steps))
+            let room = self.room_to_share(&ranks, all);
+            let ways = [mend].into_iter().chain(self.balances(&room, &[]));
+            Some((finding, ways.collect(), room))
         });
         let mut found = of_roles.collect_vec();
         let has_finding = |group: usize| found.iter().any(|it| it.0.group as usize == group);
@@ -294,9 +312,9 @@ impl Case<'_> {
             let mut theirs = majorities.clone().map(|it| &it.candidate.finding.ranks);
             let ranks = theirs.find(|it| peers.ranks.binary_search(&it[0]).is_ok());
             let ranks = ranks.unwrap_or(&peers.ranks);
-            let steps = self.steps_to_share(ranks, all);
-            let own = self.uneven_peers(ranks, &steps);
-            found.extend(own.map(|(finding, mend)| (finding, vec![mend], steps)));
+            let room = self.room_to_share(ranks, all);
+            let own = self.uneven_peers(ranks, &room);
+            found.extend(own.map(|(finding, ways)| (finding, ways, room)));
         }
         found
     }
@@ -308,7 +326,7 @@ impl Case<'_> {
         let room = MAX_CLAUSES.saturating_sub(own.clauses().count() - own.mend.len());
         found.iter_mut().for_each(|it| it.1.retain(|way| way.clauses().count() <= room));
         pricer.gains_ns(&found.iter().flat_map(|it| it.1.clone()).collect_vec())?;
-        for (mut finding, ways, Steps { spread, .. }) in found {
+        for (mut finding, ways, Room { spread, .. }) in found {
             let theirs = together(spread.iter().map(|it| &it.candidate.mend));
             let kept = spread.iter().filter(|it| it.candidate.all_work.is_none());
             let kept_ns =

@@ -4,7 +4,7 @@
 //! nothing. Losses that most steps have, on changing ranks, are the program's uneven load.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use itertools::Itertools;
@@ -184,6 +184,8 @@ pub(super) struct Suspects {
     pub noise: Vec<Suspect>,
     /// Ranks that [turned slow](super::turned_slow), which are priced without their entries.
     pub turned: Vec<Suspect>,
+    /// The ranks whose levels are only that.
+    pub unlevelled: BTreeSet<RankId>,
 }
 
 impl Case<'_> {
@@ -643,6 +645,6 @@ impl Case<'_> {
         for suspect in apart.iter_mut().take(2 * MOST_PRICED) {
             suspect.beneath = self.beneath(suspect, &paces);
         }
-        Suspects { apart, folded_ns, load_ns, noise, turned: Vec::new() }
+        Suspects { apart, folded_ns, load_ns, noise, ..Suspects::default() }
     }
 }

@@ -6,6 +6,7 @@ mod books;
 mod carriers;
 mod clock_doubt;
 mod couplers;
+mod courses;
 mod decoys;
 mod denials;
 mod diagnosed;

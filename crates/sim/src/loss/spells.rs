@@ -19,7 +19,7 @@ const NEAR_STEPS: u32 = 4;
 
 impl LossTable {
     /// Each of a rank's levels, with the ascending stretches of steps in which it holds. A level that would not
-    /// stand out by itself has those of the largest. For a rank without steps it is the whole run.
+    /// stand out by itself, or shows in too few other steps, has those of the largest. For a rank without steps it is the whole run.
     pub fn levelled_steps(
         &self,
         plan: &GraphPlan,
@@ -30,7 +30,18 @@ impl LossTable {
         let main = self.stretches(plan, largest);
         let each = levels.iter().map(|level| {
             let own = self.stretches(plan, level);
-            (level, if own == main || self.stands_alone(level) { own } else { main.clone() })
+            // A region that few steps run has too few lulls to say where its level holds.
+            let is_within = |all, phase: Phase| overlaps(all, &(phase..=phase));
+            let shows_beyond = || {
+                let held = self.phases_of(plan, level);
+                let phases = held.iter().flat_map(|it| it.start().0..=it.end().0).map(Phase);
+                phases.filter(|&it| is_within(&own, it) && !is_within(&main, it)).count() >= FEWEST
+                    || own
+                        .iter()
+                        .all(|it| is_within(&main, *it.start()) && is_within(&main, *it.end()))
+            };
+            let is_own = own == main || self.stands_alone(level) && shows_beyond();
+            (level, if is_own { own } else { main.clone() })
         });
         each.collect()
     }
