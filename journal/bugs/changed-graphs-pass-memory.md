@@ -6,8 +6,8 @@
 
 **Fixed.** An edit is made only in a [workshop](../admitting-edits.md), which needs the ledger's leave. A question or a task reserves that with its own memory, and three edits besides, which a shortage does not drop.
 
-**Failed attempt.** At the least `--memory` that admits it, a `why` at 32,768 ranks still peaks at 870 MiB of 790, within the safe hard limit, and takes 24 s of CPU for 9. Shedding the question's own cached windows changed nothing, and was taken out. It now reserves 60 bytes an event more where there is room, so that several do not add up their excess.
+**Failed attempts.** At first a question reserved only the edits beside its usual estimate. At the least `--memory` that admitted it, a `why` then peaked at 870 MiB of 790 with 32,768 ranks. With 65,536 it still killed two servers of 1,100 MiB, although the script's 1 GiB was refused. Shedding the question's cached windows changed nothing, and was taken out. The estimate was too low: it had counted 16 shards, and none of the tiles that are made. It now counts two whole windows and their making.
 
-**Cost.** A question about a changed graph needs 1 to 1.3 GiB of room at 65,536 ranks and 650 MiB at 32,768, and is refused with that figure. That includes some `waits` and `diagnose` that had stayed within less.
+**Cost.** A question about a changed graph needs about 1.55 GiB of room at 65,536 ranks and 800 MiB at 32,768, and is refused with that figure. That includes some `waits` and `diagnose` that had stayed within less. Near that figure a `why` took about three times the CPU that it takes with plenty.
 
 **Tests.** `reshaped::tests::a_question_reserves_the_memory_for_edits_and_keeps_those_that_it_has_in_use`, and the ledger's `readers_of_one_trace_hold_the_room_for_its_edits_once`.

@@ -239,6 +239,15 @@ impl Opened {
             _ => bytes,
         };
         let room_bytes = memory::room_bytes(self.server.config.memory_bytes);
+        // A changed graph's table is read from all shards of its windows, which are made from the recorded ones.
+        let bytes = match work {
+            Work::Path { .. } | Work::Detail { .. } | Work::Sweep { .. }
+                if self.run.graph.derived.is_some() =>
+            {
+                bytes.max(2 * (window_bytes + Handling::Read.most_bytes(plan)))
+            }
+            _ => bytes,
+        };
         // Totals are mostly stored, and a share with no memory has its question's.
         let (graph, least_bytes) = (&self.run.graph, bytes);
         let need = |bytes| match work {
@@ -252,10 +261,7 @@ impl Opened {
             memory::guess_bytes(&self.server, plan.phases() as u64 * WORKING_BYTES_PER_STEP);
         let bytes = match work {
             Work::Path { .. } | Work::Detail { .. } | Work::Sweep { .. } => {
-                // A changed graph's two windows are made from the recorded ones beside them.
-                let making_bytes =
-                    graph.derived.as_ref().map_or(0, |_| Handling::Read.most_bytes(plan));
-                (bytes + 2 * making_bytes).max(working_bytes).max(steps_bytes)
+                bytes.max(working_bytes).max(steps_bytes)
             }
             Work::Task { bytes: 1.., .. } => bytes.max(working_bytes),
             _ => bytes,
