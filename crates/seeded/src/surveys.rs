@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use fastrand::Rng;
 use ripplecast_api::{Client, RunRequest, Scenario};
 use ripplecast_faults::{History, User};
+use ripplecast_store::Owner;
 use ripplecast_synth::{Pattern, Spec};
 use serde_json::{Value, json};
 
@@ -77,8 +78,13 @@ pub fn run(
     Ok(format!("{fault:?} in a survey of {surveyed:.2} s cost --{flag} at most {lost:.2} s"))
 }
 
-/// Servers keep them only in memory.
+/// Servers keep them in memory, and on their disks beside the loss table.
 fn forget_surveys(cluster: &mut Cluster, history: &History) -> anyhow::Result<()> {
+    for server in cluster.all().filter_map(|index| cluster.server(index)) {
+        for trace in server.control.catalogue().traces.keys() {
+            server.store.cache().free_kind(Owner::Trace(trace.0), u32::from_be_bytes(*b"loss"));
+        }
+    }
     cluster.all().for_each(|index| cluster.kill(index));
     cluster.all().for_each(|index| cluster.revive(index));
     ensure!(cluster.expect_whole(history), "the cluster did not start again");
