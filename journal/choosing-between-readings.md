@@ -25,7 +25,7 @@ Each row adds to the one before, on seeds 0..799.
 | Levels are a rival of their own, and suspects with frayed ends are read too | 768 |
 | Segments join only if alike, ramps are fitted, and a stretch comes off as a share | 778 |
 | Ramps are weighed step by step, and a stall says nothing of the level beneath it | 788 |
-| Segments yield to a turn with more ranks, earlier turns come off the cells, and further spells are sought | 788. Before the first of these, eight of 240 faults under moving loads were newly split into several findings |
+| Segments yield to a turn with more ranks, earlier turns come off the cells, and further spells are sought | 788. Before the first of these, nine of 187 faults under moving loads were newly split into several findings |
 
 A fixed lead of 32 for a turn lost faults under drawn loads, which show in peaks more than in squares. It is now at most a quarter of what the turn could explain.
 
