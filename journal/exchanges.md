@@ -44,3 +44,15 @@ With 256 KiB, six overlaps of the first three really gained 92 to 508 ms, and th
 | All, with placements and switches | 199 and 200 of 208 | 98% and 102% |
 
 The high ends now hold a partner that is away, which those tables do not rule out. On the real traces of MITgcm, LAMMPS and HPCC, no figure moved by a millisecond.
+
+**Cost.** CPU seconds of whole commands on a generated ocean, with unoptimised builds, three times each in turn. At 128 ranks no difference showed.
+
+| 4,096 ranks | 0.7.0 | Now |
+|---|---|---|
+| `--overlap` | 0.54 to 0.67 | 0.78 to 0.79 |
+| `--merge` | 1.31 to 2.28 | 1.18 to 3.04 |
+| `--drop` | 0.43 to 0.55 | 0.49 to 0.63 |
+
+The added work is in the edit of each kind of window, which holders do side by side. The survey's leader replays a few cues for each run of like ranks and window, where it looked up one value, and gets those in place of four values. No round trip is added.
+Predicted for 300 machines, and not measured: an overlap takes up to a third longer.
+A merge of 65,536 ranks that all send to rank 0 takes 4.4 s of CPU, where the tester's release build took 24 to 35.

@@ -188,6 +188,8 @@ fn a_divided_block_keeps_its_step_and_its_event() {
         let run = site.json(&format!("run t --overlap region=halo,share={share}%"));
         let id = run["run"].as_str().unwrap();
         assert_eq!(origin(id), origin("t"), "{share}%");
+        let stalled = &site.json(&format!("steps {id}"))["steps"][5];
+        assert!(int(&stalled["duration_ns"]) > 309_000_000, "{share}%: {stalled}");
         let slowed = site.json(&format!(
             "run t --overlap region=halo,share={share}% --slow-compute step=8,region=last,by=100%"
         ));
@@ -221,15 +223,16 @@ fn a_stall_in_an_overlapped_call_is_removed() {
     }
 }
 
-/// Two ranks take turns to work for 10 ms in place of 2. `calls` gives a rank's rows for a step, with their ends in microseconds from its start.
+/// Ranks take turns to work for 10 ms in place of 2. `calls` gives a rank's rows for a step, with their ends in microseconds from its start.
 fn turns(
-    calls: impl Fn(i64, [i64; 2]) -> Vec<(&'static str, &'static str, i64, String)>,
+    ranks: i64,
+    calls: impl Fn(i64, i64) -> Vec<(&'static str, &'static str, i64, String)>,
 ) -> String {
     let mut table = "rank,node,step,op,region,start_ns,end_ns,peer,tag,bytes,request\n".to_owned();
-    for rank in 0..2 {
+    for rank in 0..ranks {
         let mut now_ns = 0;
         for step in 0..20 {
-            let work_us = [rank, 1 - rank].map(|it| if it == step % 2 { 10_000 } else { 2_000 });
+            let work_us = if rank == step % ranks { 10_000 } else { 2_000 };
             let (rows, start_ns) = (calls(rank, work_us), now_ns);
             for (op, region, end_us, rest) in rows {
                 let end_ns = start_ns + 1_000 * end_us;
@@ -249,7 +252,7 @@ fn a_large_message_needs_its_partner_in_mpi() {
         let message = |request| format!("{},0,1000000,{request}", 1 - rank);
         [("irecv", "halo", at_us + 1, message(0)), ("isend", "halo", at_us + 2, message(1))]
     };
-    let waiting = turns(|rank, [own_us, _]| {
+    let waiting = turns(2, |rank, own_us| {
         let mut rows = vec![("compute", "work", own_us, none())];
         rows.extend(posts(rank, own_us));
         rows.push(("wait", "halo", 10_100, ",,,0 1".to_owned()));
@@ -265,24 +268,24 @@ fn a_large_message_needs_its_partner_in_mpi() {
     assert!(total_ms("run waiting --overlap region=halo,progress=in-calls")[0] >= 190);
     assert!(total_ms("run waiting --overlap region=halo")[1] >= 190);
 
-    let meeting = turns(|rank, [own_us, other_us]| {
+    let meeting = turns(2, |rank, own_us| {
         let mut rows = Vec::from(posts(rank, 0));
         rows.push(("barrier", "sync", 200, ",,0,".to_owned()));
         rows.push(("compute", "work", 200 + own_us, none()));
         rows.push(("wait", "halo", 201 + own_us, ",,,0 1".to_owned()));
-        rows.push(("allreduce", "sum", 210 + own_us.max(other_us), ",,8,".to_owned()));
+        rows.push(("allreduce", "sum", 10_210, ",,8,".to_owned()));
         rows
     });
     import(&site, "meeting", &meeting);
     assert!(total_ms("run meeting --drop call=barrier,allreduce")[1] >= 190);
 }
 
-/// The library moves the sum only once both ranks wait for it.
+/// The library moves the sum only once all ranks wait for it.
 #[test]
 fn a_dropped_request_is_not_waited_for() {
     let site = Site::embedded();
-    let table = turns(|_, [own_us, _]| {
-        let post = ("iallreduce", "sum", 1, ",,8000000,0".to_owned());
+    let table = turns(4, |_, own_us| {
+        let post = ("iallreduce", "sum", 1, ",,8,0".to_owned());
         vec![
             post,
             ("compute", "work", own_us, ",,,".to_owned()),
@@ -291,7 +294,7 @@ fn a_dropped_request_is_not_waited_for() {
     });
     import(&site, "t", &table);
     let run = site.json("run t --drop call=iallreduce");
-    assert_eq!(int(&run["total_ns"]) / 1_000_000, 119, "{run}");
+    assert_eq!(int(&run["total_ns"]) / 1_000_000, 79, "{run}");
     assert_eq!(
         site.json(&format!("waits {}", run["run"].as_str().unwrap()))["total"]["waiting_ns"],
         0
