@@ -14,9 +14,7 @@ groups:
         annotations:
           summary: "Nothing is heard of {{ $labels.trace }}. It may have been killed, or its uploads fail."
       - alert: MpiJobSlowedDown
-        expr: >-
-          max by (trace) (ripplecast_job_step_seconds)
-          > 1.2 * max by (trace) (quantile_over_time(0.5, ripplecast_job_step_seconds[1h] offset 10m))
+        expr: max by (trace) (last_over_time(ripplecast_job_slowdown_ratio[1m])) > 1.2
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -12,7 +12,7 @@ use crate::RunId;
 pub struct WatchQuery {
     /// The longest to wait, up to 60,000. After it the reply shows the progress so far.
     pub wait_ms: Option<u64>,
-    /// The `step` of the last reply. A server that has taken the job over since then judges the steps after it.
+    /// The `step` of the last reply. The reply then has the faults of all steps since, or says which were not judged.
     #[param(value_type = Option<u32>)]
     pub after_step: Option<Step>,
 }
@@ -45,6 +45,17 @@ pub struct Trend {
     pub before: Option<StepSpan>,
     /// All steps, in up to 120 spans. Those that no look has had begin as one span, which is soon divided.
     pub history: Vec<StepSpan>,
+}
+
+/// How long all the latest steps took, whether or not they were judged. Of an ensemble, they are the slowest member's.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Pace {
+    /// Those of the last half minute, and at least eight.
+    pub latest: StepSpan,
+    pub before: Option<StepSpan>,
+    /// The quickest stretch of the latest steps, over the quickest of as many steps in the whole job.
+    /// It is 1 for a job that keeps its pace, even with a stall or with output at a fixed period.
+    pub slowdown: f64,
 }
 
 /// A job that stands still: for how long, and who waits for whom.
@@ -90,13 +101,20 @@ pub struct JobStatus {
     #[serde(default)]
     pub has_hung: bool,
     pub trend: Option<Trend>,
-    /// At the pace of the judged steps. Null unless the job has a step length.
+    /// Null once the job has ended.
+    #[serde(default)]
+    pub pace: Option<Pace>,
+    /// The first and last of each run of steps since `after_step`, or of late, that nothing has judged.
+    #[serde(default)]
+    pub unjudged: Vec<[Step; 2]>,
+    /// At that pace, or else at that of the judged steps. Null unless the job has a step length.
     #[serde(default)]
     pub simulated_years_per_day: Option<f64>,
     /// How long the judged steps took, and how much of that was lost.
     pub judged_ns: Nanos,
     pub lost_ns: Nanos,
     /// As `diagnose` gives them for the judged steps. The first is a hang if the last reports show one.
+    /// The last are faults of other steps since `after_step`.
     pub findings: Vec<Finding>,
     /// So many of them, after any hang, are of a wide job's later steps. They come from sums of each rank's
     /// compute, and have estimated gains and no `scenario`.
@@ -111,4 +129,12 @@ pub struct JobStatus {
     #[serde(default)]
     pub silent_ns: Option<Nanos>,
     pub notes: Vec<String>,
+}
+
+impl JobStatus {
+    /// The steps whose mean is the job's step time, and those before them.
+    pub fn latest_steps(&self) -> Option<(StepSpan, Option<StepSpan>)> {
+        let judged = self.trend.as_ref().map(|it| (it.judged, it.before));
+        self.pace.map(|it| (it.latest, it.before)).or(judged)
+    }
 }

@@ -60,8 +60,6 @@ pub struct Choice {
     pub has_rise: bool,
     /// How long before the latest steps it ends.
     pub behind: Nanos,
-    /// Steps before it that no look will have.
-    pub passed_over: Option<Range<Step>>,
 }
 
 impl Agenda {
@@ -73,6 +71,11 @@ impl Agenda {
     /// Where the next tally begins, unless anywhere will do.
     pub fn untallied(&self) -> Option<Step> {
         self.tallied.map(|it| it.0).or(self.unjudged)
+    }
+
+    /// When the last step that was tallied ended, on the job's clock.
+    pub fn tallied_until(&self) -> Option<Nanos> {
+        self.tallied.map(|it| it.1)
     }
 
     pub fn unjudged(&self) -> Option<Step> {
@@ -140,7 +143,12 @@ impl Agenda {
 
     /// Whether the latest look that has begun speaks for all steps since.
     pub fn is_settled(&self) -> bool {
-        self.looked_from.is_some_and(|step| self.steady_from(step).is_some())
+        self.settled().is_some()
+    }
+
+    /// The first and last of the steps for which it does.
+    pub fn settled(&self) -> Option<[Step; 2]> {
+        self.looked_from.and_then(|first| Some([first, self.steady_from(first)?]))
     }
 
     /// The latest steps, unless that would pass over a rise. Until there is a tally, they end with the `slowest` rank's.
@@ -162,13 +170,7 @@ impl Agenda {
             }
         }
         let has_rise = waiting().any(|it| it.steps.end > judged(&selection).start);
-        let passed_over = self.unjudged.map(|first| first..judged(&selection).start);
-        Ok(Choice {
-            selection,
-            has_rise,
-            behind,
-            passed_over: passed_over.filter(|it| !it.is_empty()),
-        })
+        Ok(Choice { selection, has_rise, behind })
     }
 
     pub fn begin(&mut self, selection: &Selection) {

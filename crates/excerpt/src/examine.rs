@@ -1,10 +1,9 @@
 //! Joins the ranks of an excerpt, builds its graph in memory, and diagnoses its judged steps.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use ripplecast_blame::answer::{Diagnosis, Finding, Interval, StepTime};
+use ripplecast_blame::answer::{Diagnosis, Interval, StepTime};
 use ripplecast_blame::{Run, Summary};
 use ripplecast_graph::{BuildError, MemoryGraph, build_snapshot_with_steps};
 use ripplecast_sim::{Protocol, Scenario};
@@ -13,8 +12,7 @@ use ripplecast_trace::{Chunk, ChunkBody, ChunkSink, MemoryTrace, Nanos, Step, Tr
 use serde::{Deserialize, Serialize};
 
 use crate::originals::Originals;
-use crate::pilot::FEWEST_JUDGED_STEPS;
-use crate::{Error, JUDGED, Job, RankExcerpt, Result, Selection};
+use crate::{Error, Job, Members, Progress, RankExcerpt, Result, Selection, Unjudged, joined};
 
 /// Ranks that are further apart at the seam or at the end than so many steps do not step together.
 const MOST_STEPS_APART: i64 = 4;
@@ -26,8 +24,10 @@ pub struct Examination {
     /// An excerpt's are on the job's clock, and one that follows omitted steps begins where those do.
     pub steps: Vec<StepTime>,
     pub first_judged: usize,
-    /// Steps beside the judged ones that are long at a fixed period, and were set aside.
+    /// The judged steps in which a finding was set aside, since it has come before at a fixed period.
     pub periodic: Vec<Step>,
+    /// If steps are omitted, only a [`History`](crate::History) has the pace.
+    pub progress: Progress,
     /// It has only the ranks' nodes and step groups, and whether the steps were found.
     pub plan: GraphPlan,
     /// Whether any rank's clock was compared with the job's.
@@ -48,14 +48,6 @@ impl Examination {
             steps.clear();
         }
         steps
-    }
-
-    /// The index of the first step of the last half minute, unless that has too few.
-    pub fn first_recent(steps: &[StepTime]) -> usize {
-        let end = |step: &StepTime| step.start_ns + step.duration_ns;
-        let latest = steps.last().map_or(Nanos::ZERO, end);
-        let recent = steps.partition_point(|step| end(step) <= latest - JUDGED);
-        recent.min(steps.len().saturating_sub(FEWEST_JUDGED_STEPS as usize))
     }
 
     pub fn interval(steps: &[StepTime]) -> Option<Interval> {
@@ -107,14 +99,14 @@ pub fn examine(
     let (plan, origin) = (Examination::places_of(&graph.plan), graph.plan.origin);
     let originals = Originals { job, has_cpu_times: header.is_recording(), omitted };
     let run = run_of(graph)?.of_trace(Arc::new(originals));
-    let mut steps = Examination::steps_of(&run.summary, false);
-    let before = |step: Step| steps.partition_point(|it| it.step < step);
-    let first_judged = match &selection.judged {
-        Some(judged) => before(judged.start),
+    let members = match &selection.judged {
+        Some(judged) => Members::from(&run.summary, judged.start),
         None => {
-            Examination::first_recent(&steps).min(before(selection.unjudged.unwrap_or(Step::NONE)))
+            let unjudged = Unjudged { step: selection.unjudged, time: selection.judged_until };
+            Members::latest(&run.summary, unjudged)
         }
     };
+    let (mut steps, first_judged) = (members.main().0.to_vec(), members.main().1);
     let judged = &steps[first_judged..];
     let is_seam = |it: &StepTime| selection.omitted.iter().any(|own| own.end == it.step);
     let longest =
@@ -125,16 +117,22 @@ pub fn examine(
     if selection.judged.is_some() && judged.is_empty() {
         return Err(Error::Unsuited("some ranks lack the latest steps".into()));
     }
-    let (judged, periodic, diagnosis) = judge(&run, judged, &selection.periodic)?;
-    steps.truncate(first_judged + judged.end);
-    let first_judged = first_judged + judged.start;
+    let diagnose = |steps| run.diagnose_steps(steps).map_err(unavailable);
+    let each =
+        members.windows().into_iter().map(|it| diagnose(Some(it.steps)).map(|own| (it, own)));
+    let mut diagnosis =
+        joined(each.collect::<Result<Vec<_>>>()?).map_or_else(|| diagnose(None), Ok)?;
+    let periodic = selection.periodic.set_aside((&run, &steps), &mut diagnosis)?;
+    let mut progress = members.progress(&run.summary);
+    progress.first_ended = progress.first_ended - shifts[0];
+    progress.pace.take_if(|_| is_spliced);
     let mut start = steps.first().map_or(Nanos::ZERO, |it| origin + it.start_ns - shifts[0]);
     for step in &mut steps {
         let shift = shifts[selection.omitted.partition_point(|it| it.end <= step.step)];
         let end = origin + step.start_ns + step.duration_ns - shift;
         (step.start_ns, step.duration_ns, start) = (start, end - start, end);
     }
-    Ok(Examination { steps, first_judged, periodic, plan, is_compared, diagnosis })
+    Ok(Examination { steps, first_judged, periodic, progress, plan, is_compared, diagnosis })
 }
 
 pub(crate) fn run_of(graph: MemoryGraph) -> Result<Run> {
@@ -159,53 +157,6 @@ fn check_balance(selection: &Selection, ranks: &[RankExcerpt]) -> Result<()> {
         }
     }
     Ok(())
-}
-
-/// Rank 0 may have waited for it only in the next step.
-fn is_periodic(step: u32, periodic: &[Step]) -> bool {
-    periodic.iter().any(|it| (step..=step + 1).contains(&it.0))
-}
-
-pub(crate) fn is_in_doubt(finding: &Finding, periodic: &[Step]) -> bool {
-    let mut own = finding.steps.iter().flat_map(|&[first, last]| first..=last).peekable();
-    own.peek().is_some() && own.all(|step| is_periodic(step, periodic))
-}
-
-/// Gives the indices of the steps that the diagnosis is about, and the `periodic` ones if they were set aside.
-///
-/// A fault that lies only in those may be the job's own work, and only their omitted likes could tell. The steps
-/// between them are then judged instead: the latest stretch that is long enough, unless only another has a fault.
-fn judge(
-    run: &Run,
-    steps: &[StepTime],
-    periodic: &[Step],
-) -> Result<(Range<usize>, Vec<Step>, Diagnosis)> {
-    let diagnose = |own: &Range<usize>| {
-        run.diagnose_steps(Examination::interval(&steps[own.clone()])).map_err(unavailable)
-    };
-    let faults = |diagnosis: &Diagnosis| {
-        let faults = diagnosis.findings.iter().filter(|it| it.kind.is_fault());
-        Vec::from_iter(faults.map(|it| is_in_doubt(it, periodic)))
-    };
-    let (all, mut stretches, mut start) = (diagnose(&(0..steps.len()))?, Vec::new(), 0);
-    for between in steps.split(|it| is_periodic(it.step.0, periodic)) {
-        stretches.extend((!between.is_empty()).then_some(start..start + between.len()));
-        start += between.len() + 1;
-    }
-    let enough = |own: &&Range<usize>| own.len().min(FEWEST_JUDGED_STEPS as usize);
-    let Some(usual) = stretches.iter().max_by_key(enough).filter(|_| faults(&all).contains(&true))
-    else {
-        return Ok((0..steps.len(), Vec::new(), all));
-    };
-    let others = stretches.iter().rev().filter(|&own| own != usual);
-    let (of_usual, has_others) = (diagnose(usual)?, faults(&all).contains(&false));
-    for own in others.filter(|_| has_others && faults(&of_usual).is_empty()) {
-        let diagnosis = diagnose(own)?;
-        if !faults(&diagnosis).is_empty() {
-            return Ok((own.clone(), periodic.to_vec(), diagnosis));
-        }
-    }
-    Ok((usual.clone(), periodic.to_vec(), of_usual))
 }
 
 pub(crate) fn unavailable(error: impl ToString) -> Error {

@@ -4,15 +4,17 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ripplecast_trace::{Nanos, Step};
+use serde::{Deserialize, Serialize};
 
-use crate::{Examination, Tally};
+use crate::pace::Mark;
+use crate::{Examination, Pace, Tally};
 
 const MOST_SPANS: u32 = 120;
 /// Of more ends it keeps the latest quarter, and a quarter that are evenly spaced.
 const MOST_ENDS: usize = 8192;
 
 /// Consecutive steps.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
     pub first: Step,
     pub last: Step,
@@ -87,6 +89,18 @@ impl History {
     pub fn before(&self, step: Step) -> Option<Span> {
         let (&last, &end) = self.ends.range(..step).next_back()?;
         Some(self.span(self.first?, (last, end)))
+    }
+
+    /// Of the latest steps that a look or a tally has had.
+    pub fn pace(&self) -> Option<Pace> {
+        let (first, start) = self.first?;
+        let mark = |(&step, &end): (&Step, &Nanos)| Mark {
+            step,
+            next: self.after(step),
+            steps: (step.0 - first.0) / self.stride() + 1,
+            took: end - start,
+        };
+        Pace::of_marks(first, self.ends.range(first..).map(mark))
     }
 
     /// So many numbers of steps make a span, where their ends are known.

@@ -10,7 +10,10 @@ mod cut;
 mod examine;
 mod history;
 mod long_steps;
+mod members;
 mod originals;
+mod pace;
+mod periodic;
 mod pilot;
 mod read;
 mod sums;
@@ -20,13 +23,16 @@ mod walk;
 use std::ops::Range;
 
 use bytes::Bytes;
-use ripplecast_trace::{ChunkBody, RankId, Step, StepChoice};
+use ripplecast_trace::{ChunkBody, Nanos, RankId, Step, StepChoice};
 use serde::{Deserialize, Serialize};
 
 pub use self::agenda::{Agenda, Choice};
 pub use self::cut::RankExcerpt;
 pub use self::examine::{Examination, examine};
 pub use self::history::{History, Span};
+pub use self::members::{Member, Members, Progress, Unjudged, Window, by_itself, joined};
+pub use self::pace::Pace;
+pub use self::periodic::Periodic;
 pub use self::pilot::{JUDGED, Pilot};
 pub use self::read::{Holder, KnownNotes};
 pub use self::sums::{Early, RankSums, examine_sums};
@@ -41,8 +47,10 @@ pub struct Selection {
     /// None if the excerpt is all that the job has saved. Its last half minute is then judged, and all from `unjudged` on.
     pub judged: Option<Range<Step>>,
     pub unjudged: Option<Step>,
-    /// The judged steps that are long at a fixed period, if some steps are omitted.
-    pub periodic: Vec<Step>,
+    /// When the last judged step ended, on the job's clock.
+    pub judged_until: Option<Nanos>,
+    /// Empty unless some steps are omitted.
+    pub periodic: Periodic,
     /// How the steps are chosen, unless they are the job's marks.
     pub choice: Option<StepChoice>,
     /// About how many events it has of each rank.

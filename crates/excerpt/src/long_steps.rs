@@ -1,11 +1,13 @@
 //! Finds the steps of rank 0 that are long, as those with output are.
 //!
-//! `diagnose` compares such a step with its likes. An excerpt keeps some of those, or sets the step aside if they have a fixed period.
+//! `diagnose` compares such a step with its likes. An excerpt keeps some of those, and only a few if they have a fixed period.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use ripplecast_trace::{Nanos, Step};
+
+use crate::Periodic;
 
 /// A step is long if it takes this part more than those two and three before it. A delay may spill into the next step.
 const LONGER_PART: i64 = 10;
@@ -16,6 +18,8 @@ const MOST_KEPT: usize = 4096;
 const NOTABLE_PART: i64 = 5;
 /// So many like stalls are the run's noise, and fewer give a rare region its usual length.
 const LIKES: usize = 8;
+/// Of a periodic step, so many show whose work it is.
+const PERIODIC_LIKES: usize = 2;
 const MOST_LIKES: usize = 2 * LIKES;
 
 #[derive(Clone, Debug, Default)]
@@ -36,6 +40,12 @@ struct Long {
     /// The steps two and three before it, and the one after it.
     earlier: [Step; 2],
     next: Step,
+}
+
+impl Long {
+    fn is_like(&self, other: &Self) -> bool {
+        (other.excess_ns / 2..=other.excess_ns.saturating_mul(2)).contains(&self.excess_ns)
+    }
 }
 
 impl LongSteps {
@@ -68,45 +78,49 @@ impl LongSteps {
         }
     }
 
-    /// The long ones among `steps` that are evenly spaced with two of the last few that had half their excess or more.
-    pub fn periodic(&self, steps: Range<Step>) -> Vec<Step> {
+    /// A long one among `steps` is periodic if it is evenly spaced with two of the last few that had half their excess or more.
+    pub fn periodic(&self, steps: Range<Step>) -> Periodic {
         let is_periodic = |&(at, own): &(usize, &Long)| {
             let likes = self.long.range(..at).rev().filter(|it| it.excess_ns >= own.excess_ns / 2);
             let ago = Vec::from_iter(likes.take(FEW).map(|it| u64::from(own.step.0 - it.step.0)));
             ago.iter().any(|period| ago.contains(&(2 * period)))
         };
         let among = self.long.iter().enumerate().filter(|(_, it)| steps.contains(&it.step));
-        among.filter(is_periodic).map(|(_, it)| it.step).collect()
+        let (periodic, others) = among.partition::<Vec<_>, _>(is_periodic);
+        let earlier = || self.long.iter().rev().filter(|it| it.step < steps.start);
+        let likes = periodic.iter().flat_map(|(_, own)| {
+            earlier().filter(|it| it.is_like(own)).take(PERIODIC_LIKES).map(|it| it.step)
+        });
+        let likes = Vec::from_iter(BTreeSet::from_iter(likes));
+        Periodic {
+            steps: periodic.iter().map(|it| it.1.step).collect(),
+            others: others.iter().filter(|it| it.1.is_notable).map(|it| it.1.step).collect(),
+            likes: likes[likes.len().saturating_sub(LIKES)..].to_vec(),
+        }
     }
 
-    /// What is left of `omitted` without the latest steps that were about as long as a `judged` one which is not `periodic`.
+    /// What is left of `omitted` without the latest steps that were about as long as a judged one.
     ///
     /// Each of those comes with the step before it, in which its cause may lie, and with one or two more, the
     /// first of which is a seam. So they are not evenly spaced in the excerpt, and pass for no rhythm.
-    pub fn omit(
-        &self,
-        omitted: Range<Step>,
-        judged: Range<Step>,
-        periodic: &[Step],
-    ) -> Vec<Range<Step>> {
-        let is_asked = |it: &&Long| {
-            it.is_notable && judged.contains(&it.step) && periodic.binary_search(&it.step).is_err()
+    pub fn omit(&self, omitted: Range<Step>, periodic: &Periodic) -> Vec<Range<Step>> {
+        let is_omitted = |it: &&Long| (omitted.start..=omitted.end).contains(&it.step);
+        let among = |steps: &[Step]| {
+            Vec::from_iter(self.long.iter().filter(|it| steps.binary_search(&it.step).is_ok()))
         };
-        let (mut asked, mut likes) =
-            (Vec::from_iter(self.long.iter().filter(is_asked)), Vec::new());
+        let (mut asked, mut likes) = (among(&periodic.others), Vec::new());
         asked.sort_by_key(|it| std::cmp::Reverse(it.excess_ns));
         for own in asked {
-            let is_like = |it: &&Long| {
-                (omitted.start..=omitted.end).contains(&it.step)
-                    && (own.excess_ns / 2..=own.excess_ns.saturating_mul(2)).contains(&it.excess_ns)
-            };
+            let is_like = |it: &&Long| is_omitted(it) && it.is_like(own);
             for like in self.long.iter().rev().filter(is_like).take(LIKES) {
                 if likes.len() < MOST_LIKES && likes.iter().all(|it: &&Long| it.step != like.step) {
                     likes.push(like);
                 }
             }
         }
+        likes.extend(among(&periodic.likes).into_iter().filter(is_omitted));
         likes.sort_by_key(|it| it.step);
+        likes.dedup_by_key(|it| it.step);
         let (mut gaps, mut start) = (Vec::new(), omitted.start);
         for (index, like) in likes.into_iter().enumerate() {
             gaps.push(start..like.earlier[index.count_ones() as usize % 2]);

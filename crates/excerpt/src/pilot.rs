@@ -213,9 +213,8 @@ impl Pilot {
         };
         if omitted < resumed {
             let (from, to) = (starts[omitted], starts[resumed]);
-            selection.periodic = self.long_steps.periodic(judged_steps.clone());
-            selection.omitted =
-                self.long_steps.omit(from.step..to.step, judged_steps, &selection.periodic);
+            selection.periodic = self.long_steps.periodic(judged_steps);
+            selection.omitted = self.long_steps.omit(from.step..to.step, &selection.periodic);
             let steps: u32 = selection.omitted.iter().map(|it| it.end.0 - it.start.0).sum();
             let share = f64::from(steps) / f64::from(to.step.0 - from.step.0);
             selection.rank_events -= (share * (to.event - from.event) as f64) as u64;

@@ -15,7 +15,7 @@ use ripplecast_trace::{
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::examine::{is_in_doubt, run_of, unavailable};
+use crate::examine::{run_of, unavailable};
 use crate::read::{Run, Selected, unsuited};
 use crate::{Error, Holder, Result, Selection};
 
@@ -179,7 +179,7 @@ pub fn examine_sums(selection: &Selection, ranks: Vec<RankSums>) -> Result<Early
             && finding.behind.is_none()
             && finding.gain_ns > Nanos::ZERO
             && excess + excess >= finding.gain_ns
-            && !is_in_doubt(&finding, &selection.periodic);
+            && !selection.periodic.has(&finding);
         let gain_ns = finding.gain_ns.min(excess);
         counts.then(|| Finding {
             gain_ns,

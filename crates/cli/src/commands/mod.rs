@@ -11,6 +11,7 @@ mod demo;
 mod diagnose;
 pub mod diff;
 mod export;
+mod faults;
 pub mod founding;
 mod labels;
 mod layout;

@@ -1,22 +1,21 @@
 //! `watch`: follows a running job.
 
-use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use clap::Args;
-use ripplecast_api::queries::{Finding, FindingKind};
+use ripplecast_api::queries::FindingKind;
 use ripplecast_api::watch::{JobState, JobStatus, Standstill, WatchQuery};
 use ripplecast_api::{ApiError, ErrorKind, TraceId, segment};
-use ripplecast_trace::{RankId, Step};
+use ripplecast_trace::Step;
 
 use super::alerts::{AlertFlags, Alerts};
 use super::diagnose::{list_findings, say_exclude};
+use super::faults::Shown;
 use crate::output::units::time;
 use crate::output::{Output, Text, note, progress};
 use crate::session::Session;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-const REMEMBER_FOR: Duration = Duration::from_secs(300);
 /// How long the first look waits for findings that are current.
 const FIRST_WAIT_MS: u64 = 20_000;
 
@@ -117,24 +116,9 @@ fn outline(status: &JobStatus) -> impl PartialEq + use<> {
         is_final,
         status.pause.is_some(),
         status.notes.len(),
+        status.unjudged.clone(),
         has_faults,
     )
-}
-
-/// The faults that have been shown, each with when it was last seen. On a noisy machine they come and go.
-#[derive(Default)]
-struct Shown(BTreeMap<(u8, Vec<RankId>), Instant>);
-
-impl Shown {
-    /// Returns the kinds of those that are new.
-    fn add(&mut self, status: &JobStatus) -> Vec<FindingKind> {
-        self.0.retain(|_, seen| seen.elapsed() < REMEMBER_FOR);
-        let faults = status.findings.iter().filter(|finding| finding.kind.is_fault());
-        let is_new = |fault: &&Finding| {
-            self.0.insert((fault.kind as u8, fault.ranks.clone()), Instant::now()).is_none()
-        };
-        faults.filter(is_new).map(|fault| fault.kind).collect()
-    }
 }
 
 /// A hang is told by the job's state.
@@ -184,15 +168,15 @@ fn describe(text: &mut Text, status: &JobStatus) {
 }
 
 fn brief(text: &mut Text, status: &JobStatus) {
-    match (standstill(status), status.trend.as_ref().filter(|_| status.silent_ns.is_none())) {
+    match (standstill(status), status.latest_steps().filter(|_| status.silent_ns.is_none())) {
         (Some(standstill), _) => {
             text.line(format!("No progress for {}.", time(standstill.waits.for_ns)))
         }
-        (None, Some(trend)) => text.line(format!(
+        (None, Some((latest, _))) => text.line(format!(
             "{} {}: {} a {}, {:.1}% lost, {} ago.",
             if status.counts_rounds { "Round" } else { "Step" },
-            status.step.unwrap_or(trend.judged.last_step),
-            time(trend.judged.mean_step_ns),
+            status.step.unwrap_or(latest.last_step),
+            time(latest.mean_step_ns),
             if status.counts_rounds { "round" } else { "step" },
             100. * status.lost_ns.0 as f64 / status.judged_ns.0.max(1) as f64,
             time(status.age_ns)

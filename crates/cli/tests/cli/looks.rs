@@ -161,7 +161,11 @@ fn a_new_owner_finds_the_stall_that_came_after_a_watchers_last_step() {
     assert_eq!(faults(&look_that(&site, "", |look| look["step"] == 398)), json!([]));
     let look = look_that(&site, "?after_step=100", |look| faults(look) != json!([]));
     assert_eq!(faults(&look), json!([["stall", [150], "momentum"]]));
-    look_that(&site, "?after_step=100", |look| look["step"] == 398 && faults(look) == json!([]));
+    let next = format!("?after_step={}", look["step"]);
+    look_that(&site, &next, |look| look["step"] == 398 && faults(look) == json!([]));
+    // A watcher that was away meanwhile still gets it.
+    let late = look_that(&site, "?after_step=100", |look| look["step"] == 398);
+    assert_eq!(faults(&late), faults(&look));
 }
 
 #[test]

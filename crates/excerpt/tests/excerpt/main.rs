@@ -6,7 +6,7 @@ mod walks;
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use ripplecast_excerpt::{Error, History, Pilot};
+use ripplecast_excerpt::{Error, History, Pilot, Selection};
 use ripplecast_synth::{Pattern, Ring, Spec};
 use ripplecast_trace::{
     CallPath, CallSite, ClockSample, MemoryTrace, Nanos, RankBuilder, Step, TraceBuilder,
@@ -194,11 +194,79 @@ fn periodic_work_is_no_fault_though_its_likes_are_omitted_and_hides_none() {
             faults(&found.diagnosis.findings),
         );
         match stalled {
-            0 => assert_eq!((faults, found.periodic), (Vec::new(), vec![Step(299)]), "{case}"),
+            0 => {
+                // Its likes give a region of its own a usual length, so that is judged.
+                let set_aside = Vec::from_iter((region == "work").then_some(Step(299)));
+                assert_eq!((faults, found.periodic), (Vec::new(), set_aside), "{case}");
+            }
             299 => assert!(faults.contains(&"Stall [2] work".into()), "{case}: {faults:?}"),
             _ => assert_eq!(faults, ["Stall [2] work"], "{case}"),
         }
     }
+}
+
+#[test]
+fn setting_periodic_work_aside_hides_no_fault_of_another_rank_or_size_and_no_step() {
+    // Rank 0 writes in each 20th step. The last case has another rank do as much in its stead.
+    for (stalled, step, ms) in [(2, 299, 6000), (0, 299, 6000), (2, 299, 300), (2, 300, 500)] {
+        let stall_ns = |own| i64::from(own == step) * ms * MS;
+        let output_ns = |own: u32| i64::from(own.is_multiple_of(20) && own != step) * 500 * MS;
+        let work = |own: &mut RankBuilder, rank, step| {
+            let (stall_ns, output_ns) = (stall_ns(step), output_ns(step));
+            own.compute(90 * MS + i64::from(rank == stalled) * stall_ns);
+            own.region("output").compute(MS + i64::from(rank == 0) * output_ns);
+        };
+        let trace = stepping(330, |step| 92 * MS + output_ns(step) + stall_ns(step), work);
+        let (job, mut pilot) = (Saved::of(&trace, |_, _| {}), Pilot::default());
+        pilot.follow(&*job).unwrap();
+        let found = job.examine(&pilot.select(1 << 19, None, Some(Step(290))).unwrap()).unwrap();
+        assert_eq!(faults(&found.diagnosis.findings), [format!("Stall [{stalled}] work")], "{ms}");
+        let judged = &found.steps[found.first_judged..];
+        assert_eq!([judged[0].step, judged[judged.len() - 1].step], [Step(290), Step(328)]);
+    }
+}
+
+#[test]
+fn each_member_has_its_own_latest_steps_and_the_slowest_has_the_pace() {
+    for slow in [1, 4] {
+        let mut job = TraceBuilder::new(6);
+        for rank in 0..6 {
+            let lags = rank / 3 == slow / 3;
+            for step in 0..if lags { 600 } else { 1150 } {
+                let own = job.rank(rank).step(step).comm(u64::from(rank / 3 + 1)).region("work");
+                let extra = [(slow, step >= 100, 100 * MS), (slow + 1, step == 560, 6000 * MS)];
+                let extra = extra.map(|(rank, holds, ns)| (rank, i64::from(holds && lags) * ns));
+                let end_ns = own.now_ns() + 101 * MS + extra[0].1.max(extra[1].1);
+                own.compute(100 * MS + extra.iter().find(|it| it.0 == rank).map_or(0, |it| it.1));
+                own.allreduce(end_ns);
+            }
+        }
+        let found = Saved::of(&job.finish(), |_, _| {}).examine(&Selection::default()).unwrap();
+        let expected = [format!("Slow [{slow}] work"), format!("Stall [{}] work", slow + 1)];
+        assert_eq!(faults(&found.diagnosis.findings), expected);
+        let pace = found.progress.pace.unwrap();
+        assert!(pace.latest.mean.0 > 200 * MS && pace.slowdown > 1.9, "{pace:?}");
+    }
+}
+
+#[test]
+fn a_whole_job_is_judged_from_where_the_last_judgement_ended_whatever_its_steps_were_called() {
+    let stall_ns = |step| i64::from(step == 40) * 9000 * MS;
+    let work = |own: &mut RankBuilder, rank, step| {
+        own.compute(999 * MS + i64::from(rank == 1) * stall_ns(step));
+    };
+    let job = Saved::of(&stepping(120, |step| 1000 * MS + stall_ns(step), work), |_, _| {});
+    let since = |seconds: i64| {
+        let judged_until = Some(Nanos(seconds * 1000 * MS));
+        let selection =
+            Selection { unjudged: Some(Step(700)), judged_until, ..Selection::default() };
+        job.examine(&selection).unwrap()
+    };
+    assert_eq!(faults(&since(30).diagnosis.findings), ["Stall [1] work"]);
+    let later = since(100);
+    assert_eq!(faults(&later.diagnosis.findings), [""; 0]);
+    let main = &later.progress.members[0];
+    assert_eq!([140, 180].map(|now| main.is_behind(Nanos(now * 1000 * MS))), [false, true]);
 }
 
 #[test]

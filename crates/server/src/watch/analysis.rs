@@ -4,10 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ripplecast_api::queries::{Diagnosis, DiagnosisQuery, StepTime};
-use ripplecast_api::watch::{StepSpan, Trend};
+use ripplecast_api::watch::{Pace, StepSpan, Trend};
 use ripplecast_api::{ApiError, RunId};
 use ripplecast_control::Trace;
-use ripplecast_excerpt::{Examination, History, Span};
+use ripplecast_excerpt::{
+    self as excerpt, Examination, History, Members, Progress, Span, Unjudged, joined,
+};
 use ripplecast_tile::GraphPlan;
 use ripplecast_trace::{Nanos, Step};
 
@@ -50,6 +52,8 @@ pub(super) struct Analysis {
     /// The time on the job's clock up to which it has all running ranks.
     pub reached: Option<Nanos>,
     pub trend: Option<Trend>,
+    /// Empty once the job has ended.
+    pub progress: Progress,
     /// The last of the steps since the judged ones that were all like those.
     pub alike_until: Option<Step>,
     pub diagnosis: Diagnosis,
@@ -61,21 +65,34 @@ pub(super) fn created(trace: &Trace) -> Nanos {
 }
 
 impl Analysis {
-    /// Judges the last steps of a running job, or all of one that has ended.
+    /// Judges the last and the `unjudged` steps of a running job, or all of one that has ended.
     pub async fn of_run(
         server: &Arc<Server>,
         trace: &Trace,
         stage: Stage,
+        unjudged: Unjudged,
     ) -> Result<Self, ApiError> {
         let run = upgrade::recorded_run(&server.control.catalogue(), trace);
         let run = run.ok_or_else(|| trace.error.clone().unwrap_or_else(|| trace.not_ready()))?;
         let summary = Opened::new(server, run).await?.summary;
         let is_whole = matches!(stage, Stage::Sealed | Stage::Ended { is_whole: true });
         let steps = Examination::steps_of(&summary, is_whole);
-        let first = if stage == Stage::Running { Examination::first_recent(&steps) } else { 0 };
-        let judged = Examination::interval(&steps[first..]).filter(|_| !is_whole);
-        let diagnosis =
-            query::ask(server, run, DiagnosisQuery { steps: judged, start_up: None }).await?.body;
+        let members = (stage == Stage::Running).then(|| Members::latest(&summary, unjudged));
+        let diagnose = async |steps| {
+            query::ask(server, run, DiagnosisQuery { steps, start_up: None })
+                .await
+                .map(|it| it.body)
+        };
+        let mut each = Vec::new();
+        for window in members.as_ref().map(Members::windows).unwrap_or_default() {
+            let diagnosis = diagnose(Some(window.steps)).await?;
+            each.push((window, diagnosis));
+        }
+        let diagnosis = match joined(each) {
+            Some(diagnosis) => diagnosis,
+            None => diagnose(Examination::interval(&steps).filter(|_| !is_whole)).await?,
+        };
+        let first = members.as_ref().map_or(0, |it| it.main().1);
         let mut reached = None;
         if stage != Stage::Sealed {
             let reports = reports::latest(server, trace).await?;
@@ -89,6 +106,7 @@ impl Analysis {
             begun: created(trace),
             reached,
             trend: trend(&steps, first),
+            progress: members.map(|it| it.progress(&summary)).unwrap_or_default(),
             alike_until: None,
             diagnosis,
         })
@@ -96,7 +114,7 @@ impl Analysis {
 
     /// Omitted steps have their lengths from the `history`, which has this look's.
     pub fn of_excerpt(
-        Examination { steps, first_judged, periodic, plan, diagnosis, .. }: Examination,
+        Examination { steps, first_judged, periodic, mut progress, plan, diagnosis, .. }: Examination,
         (omitted, history): (&[Range<Step>], &History),
         (begun, reached): (Nanos, Option<Nanos>),
     ) -> Self {
@@ -106,9 +124,20 @@ impl Analysis {
         if let Some(trend) = trend.as_mut().filter(|_| omitted.is_some()) {
             trend.before = history.before(trend.judged.first_step).map(step_span);
             trend.history = spans(history, trend.judged.last_step);
+            progress.pace = history.pace();
         }
         let (source, stage) = (Source::Excerpt { omitted, periodic }, Stage::Running);
-        Self { source, stage, plan, begun, reached, trend, alike_until: None, diagnosis }
+        Self { source, stage, plan, begun, reached, trend, progress, alike_until: None, diagnosis }
+    }
+
+    pub fn pace(&self) -> Option<Pace> {
+        let excerpt::Pace { latest, before, slowdown } = self.progress.pace?;
+        Some(Pace { latest: step_span(latest), before: before.map(step_span), slowdown })
+    }
+
+    /// When its main group's last step ended, on the job's clock.
+    pub fn ended(&self) -> Option<Nanos> {
+        self.progress.members.first().map(|main| main.ended)
     }
 }
 

@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::crew::{call, lot};
+use super::disk::Disk;
 use super::holders::{Arrivals, Reading, in_background, unavailable};
 use super::tasks;
 use crate::Server;
@@ -86,7 +87,9 @@ fn cores(server: &Server) -> Arc<Semaphore> {
 }
 
 fn has_room(server: &Server, bytes: u64) -> bool {
-    cores(server).available_permits() > 0 && memory::has_spare(server, bytes)
+    cores(server).available_permits() > 0
+        && !server.state::<Disk>().hangs()
+        && memory::has_spare(server, bytes)
 }
 
 /// About how many events its graph has.
@@ -187,20 +190,24 @@ impl Examine {
         let memory = memory::reserve_spare(server, bytes).await;
         let most_events = events * MOST_EVENTS.0 + MOST_EVENTS.1;
         let (began, source) = (Instant::now(), (&*job, &reading));
-        let work: Box<dyn FnOnce() -> Result<Payload> + Send> = match depth {
-            Depth::Events => {
-                let ranks = tasks::cut(server, source, &selection, most_events).await?;
-                let (chunks, header) = (Arrivals::of(server, job.chunks_of), job.header.clone());
-                Box::new(move || {
-                    ripplecast_excerpt::examine(Arc::new(chunks), &header, &selection, ranks)
-                        .map(json)
-                })
-            }
-            Depth::Sums => {
-                let ranks = tasks::sum(server, source, &selection, most_events).await?;
-                Box::new(move || ripplecast_excerpt::examine_sums(&selection, ranks).map(json))
-            }
+        let gather = async {
+            Ok::<Box<dyn FnOnce() -> Result<Payload> + Send>, Error>(match depth {
+                Depth::Events => {
+                    let ranks = tasks::cut(server, source, &selection, most_events).await?;
+                    let (chunks, header) =
+                        (Arrivals::of(server, job.chunks_of), job.header.clone());
+                    Box::new(move || {
+                        ripplecast_excerpt::examine(Arc::new(chunks), &header, &selection, ranks)
+                            .map(json)
+                    })
+                }
+                Depth::Sums => {
+                    let ranks = tasks::sum(server, source, &selection, most_events).await?;
+                    Box::new(move || ripplecast_excerpt::examine_sums(&selection, ranks).map(json))
+                }
+            })
         };
+        let work = unless_short(server, gather).await?;
         let (name, gathering) = (job.name.clone(), began.elapsed());
         // Half of the idle cores stay for other jobs.
         let more = (events / THREAD_EVENTS).min(cores.available_permits() as u64 / 2);
@@ -210,14 +217,17 @@ impl Examine {
             let _held = (core, memory);
             work()
         };
-        tokio::select! {
-            found = in_background((threads, LOOK_PRIORITY), examine) => {
-                tracing::debug!(trace = name, ?depth, events, ?gathering, in_all = ?began.elapsed(), "a look has ended");
-                found
-            }
-            () = memory::shortage(server) => {
-                Err(Error::Unavailable("other work needs the memory".into()))
-            }
-        }
+        let found =
+            unless_short(server, in_background(server, (threads, LOOK_PRIORITY), examine)).await;
+        tracing::debug!(trace = name, ?depth, events, ?gathering, in_all = ?began.elapsed(), "a look has ended");
+        found
+    }
+}
+
+/// A look gives its memory up as soon as other work waits for it.
+async fn unless_short<T>(server: &Server, work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        done = work => done,
+        () = memory::shortage(server) => Err(Error::Unavailable("other work needs the memory".into())),
     }
 }

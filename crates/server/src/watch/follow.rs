@@ -12,14 +12,15 @@ use parking_lot::Mutex;
 use ripplecast_api::watch::{JobState, JobStatus};
 use ripplecast_api::{ApiError, SnapshotRequest, TraceId};
 use ripplecast_control::{Caller, Trace};
+use ripplecast_excerpt::Unjudged;
 use ripplecast_net::claim;
 use ripplecast_schedule::{Backoff, Claim};
 use ripplecast_store::Owner;
-use ripplecast_trace::{Nanos, Step};
+use ripplecast_trace::{Nanos, RankId, Step};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::analysis::{Analysis, Source, Stage};
+use super::analysis::{Analysis, Source, Stage, created};
 use super::looks::Looks;
 use super::pulse::{Pulse, Sighting};
 use super::reports;
@@ -81,25 +82,30 @@ pub(super) async fn status(
     shown: Option<Step>,
 ) -> Result<JobStatus, ApiError> {
     let mut known = join(server, id, true, shown);
-    let status =
-        |known: &Known| Ok(known.status(server.control.catalogue().trace(id)?, time_of_day()));
+    let status = |known: &Known| {
+        Ok(known.status(server.control.catalogue().trace(id)?, shown, time_of_day()))
+    };
     let is_prepared = |status: JobStatus| !status.is_preparing || status.state == JobState::Stuck;
-    let _ = timeout(LEAST_WAIT, known.wait_for(|known| known.pulse.is_some())).await;
+    let _ = timeout(LEAST_WAIT, known.wait_for(|known| known.has_heard(time_of_day()))).await;
+    if server.control.catalogue().trace(id)?.is_open() {
+        known.borrow().check_hearing(time_of_day())?;
+    }
     let _ = timeout(wait, known.wait_for(|known| status(known).map_or(true, is_prepared))).await;
     status(&known.borrow())
 }
 
-/// The status as far as it is known, after waiting up to `wait` for the first reports. None for a job without any.
+/// The status as far as it is known, after waiting up to `wait` for reports. None if they cannot be read, and for an import.
 pub(super) async fn glimpse(
     server: &Arc<Server>,
     id: TraceId,
     wait: Duration,
 ) -> Option<JobStatus> {
     let mut known = join(server, id, false, None);
-    let _ = timeout(wait, known.wait_for(|known| known.pulse.is_some())).await;
-    let known = known.borrow();
-    known.pulse.as_ref()?.sighting.newest?;
-    Some(known.status(server.control.catalogue().trace(id).ok()?, time_of_day()))
+    let _ = timeout(wait, known.wait_for(|known| known.has_heard(time_of_day()))).await;
+    let (known, now) = (known.borrow(), time_of_day());
+    let sighting = &known.pulse.as_ref().filter(|_| known.has_heard(now))?.sighting;
+    let status = known.status(server.control.catalogue().trace(id).ok()?, None, now);
+    (sighting.newest.is_some() || status.state == JobState::Silent).then_some(status)
 }
 
 fn join(
@@ -159,6 +165,14 @@ impl Follower {
         self.server.followers.0.lock().get(&self.trace)?.shown
     }
 
+    /// A snapshot has all steps, so it also judges those that a watcher has missed.
+    fn unjudged(&self) -> Unjudged {
+        let shown = self.shown();
+        let known = self.known.borrow();
+        let time = known.analysis.as_ref().and_then(Analysis::ended);
+        Unjudged { step: shown.map(|shown| known.account.first_unjudged(shown)), time }
+    }
+
     fn is_open(&self) -> bool {
         self.job().is_ok_and(|job| job.is_open())
     }
@@ -207,7 +221,14 @@ impl Follower {
         }
         // Not on the compute pool, where it would wait behind builds.
         let sighting = tokio::task::spawn_blocking(move || Sighting::of(&reports)).await;
-        sighting.map_err(ApiError::internal)
+        let mut sighting = sighting.map_err(ApiError::internal)?;
+        if sighting.newest.is_none() && job.is_open() {
+            let owner = Owner::Trace(job.chunks_of.0);
+            let is_empty = server.store.written_records(owner) == 0
+                && server.store.arrived(owner, &[RankId(0)], 1).await?.count(RankId(0)) == 0;
+            sighting.empty_since = is_empty.then(|| created(&job));
+        }
+        Ok(sighting)
     }
 
     async fn analyse(&self) {
@@ -259,9 +280,10 @@ impl Follower {
         let left = snapshot::latest_ready(&self.server.control.catalogue(), self.trace).cloned();
         let has_none = self.known.borrow().analysis.is_none();
         if let Some(snapshot) = left.filter(|_| has_none && stage == Stage::Running)
-            && let Ok(analysis) = Analysis::of_run(&self.server, &snapshot, stage).await
+            && let Ok(analysis) =
+                Analysis::of_run(&self.server, &snapshot, stage, self.unjudged()).await
         {
-            self.known.send_modify(|known| known.analysis = Some(analysis));
+            self.known.send_modify(|known| known.take_analysis(analysis));
         }
         let began = Instant::now();
         let outcome = self.next_analysis(stage).await;
@@ -320,6 +342,6 @@ impl Follower {
         if self.known.borrow().analysis.as_ref().is_some_and(is_of_it) {
             return Ok(None);
         }
-        Analysis::of_run(server, &trace, stage).await.map(Some)
+        Analysis::of_run(server, &trace, stage, self.unjudged()).await.map(Some)
     }
 }

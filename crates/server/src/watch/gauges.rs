@@ -45,8 +45,8 @@ struct Read(Vec<TraceId>);
 struct Figures {
     trace: TraceId,
     state: JobState,
-    /// The mean of the judged steps in seconds, and the part of them that was lost.
-    steps: Option<[f64; 2]>,
+    /// The mean of the latest steps in seconds, the part of the judged ones that was lost, and the slowdown.
+    steps: Option<[f64; 3]>,
 }
 
 impl Request for Read {
@@ -63,7 +63,9 @@ impl Read {
         let read = async |trace| {
             let status = follow::glimpse(server, trace, FIRST_WAIT).await?;
             let lost = status.lost_ns.0 as f64 / status.judged_ns.0.max(1) as f64;
-            let steps = status.trend.map(|it| [it.judged.mean_step_ns.0 as f64 / 1e9, lost]);
+            let slowdown = status.pace.map_or(1., |pace| pace.slowdown);
+            let steps = status.latest_steps().map(|it| it.0.mean_step_ns.0 as f64 / 1e9);
+            let steps = steps.map(|seconds| [seconds, lost, slowdown]);
             Some(Figures { trace, state: status.state, steps })
         };
         join_all(self.0.into_iter().map(read)).await.into_iter().flatten().collect()
@@ -83,18 +85,22 @@ pub(crate) async fn add(server: &Arc<Server>, by: &Caller, jobs: Jobs, registry:
         true => Read(traces).answer(server).await,
         false => server.net.call(owner, &Read(traces), ANSWER_WITHIN).await.unwrap_or_default(),
     };
-    let [states, step, lost] = <[Family<Vec<(&str, String)>, Gauge<f64, AtomicU64>>; 3]>::default();
+    let [states, step, lost, slowdown] =
+        <[Family<Vec<(&str, String)>, Gauge<f64, AtomicU64>>; 4]>::default();
     for figures in join_all(owned.into_iter().map(read)).await.into_iter().flatten() {
         let trace = vec![("trace", catalogue.traces[&figures.trace].name.clone())];
         for (state, word) in STATES {
             let labels = [&trace[..], &[("state", word.into())]].concat();
             states.get_or_create(&labels).set(f64::from(state == figures.state));
         }
-        for (gauge, value) in [&step, &lost].into_iter().zip(figures.steps.into_iter().flatten()) {
+        for (gauge, value) in
+            [&step, &lost, &slowdown].into_iter().zip(figures.steps.into_iter().flatten())
+        {
             gauge.get_or_create(&trace).set(value);
         }
     }
     registry.register("job_state", "1 for the state that a running job is in", states);
     registry.register("job_step_seconds", "The mean length of its latest steps", step);
-    registry.register("job_lost_ratio", "The part of those steps that was lost", lost);
+    registry.register("job_lost_ratio", "The part of its judged steps that was lost", lost);
+    registry.register("job_slowdown_ratio", "Its latest pace over its quickest", slowdown);
 }

@@ -22,6 +22,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::crew;
+use super::disk::Disk;
 use crate::Server;
 use crate::run::stopping;
 
@@ -98,7 +99,12 @@ impl<T> Default for Places<T> {
 }
 
 pub(super) fn register<T: Task>(server: &Arc<Server>) {
-    server.handle(|server, _, request: Share<T>| async move { request.answer(&server).await });
+    server.handle(|server, _, request: Share<T>| async move {
+        match server.state::<Disk>().hangs() {
+            true => Err(hung(&server)),
+            false => request.answer(&server).await,
+        }
+    });
 }
 
 pub(super) async fn keep_forgetting(server: Arc<Server>) {
@@ -164,7 +170,7 @@ impl Job for Arrivals {
 
     fn chunk(&self, rank: RankId, number: u32) -> Result<Option<Bytes>> {
         let store = &self.server.store;
-        match store.arrived_here(self.owner, rank, number) {
+        match self.server.state::<Disk>().read(|| store.arrived_here(self.owner, rank, number)) {
             None => stopping::wait(&self.runtime, store.arrived_chunk(self.owner, rank, number))
                 .map_err(unavailable),
             here => Ok(here),
@@ -172,8 +178,14 @@ impl Job for Arrivals {
     }
 }
 
+fn hung(server: &Server) -> Error {
+    Error::Unavailable(format!("the disk of server {} hangs", server.id))
+}
+
 /// Runs `work` on threads of its own with a lower priority, and tells it to stop when the caller leaves.
+/// It fails if the disk begins to hang meanwhile.
 pub(super) async fn in_background<T: Send + 'static>(
+    server: &Server,
     (threads, priority): (usize, i32),
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
@@ -185,14 +197,22 @@ pub(super) async fn in_background<T: Send + 'static>(
     }
     let leaving = Leaving(Arc::default());
     let has_left = leaving.0.clone();
-    let task = tokio::task::spawn_blocking(ripplecast_net::claim::inherit_blocking(move || {
-        let has_left = move || has_left.load(Relaxed);
-        stopping::on_own_threads(("watch", threads), has_left, || {
-            rayon::broadcast(|_| crate::start::lower_priority(priority));
-            Ok(work())
-        })
-    }));
-    task.await.map_err(ApiError::internal).flatten().map_err(unavailable)?
+    let task = async {
+        tokio::task::spawn_blocking(ripplecast_net::claim::inherit_blocking(move || {
+            let has_left = move || has_left.load(Relaxed);
+            stopping::on_own_threads(("watch", threads), has_left, || {
+                rayon::broadcast(|_| crate::start::lower_priority(priority));
+                Ok(work())
+            })
+        }))
+        .await
+    };
+    let disk = server.state::<Disk>();
+    tokio::select! {
+        biased;
+        () = disk.hang() => Err(hung(server)),
+        done = task => done.map_err(ApiError::internal).flatten().map_err(unavailable)?,
+    }
 }
 
 impl<T: Task> Share<T> {
@@ -206,7 +226,7 @@ impl<T: Task> Share<T> {
         let places = places.0.get_or_init(|| Semaphore::new(2 * server.config.threads.max(1)));
         let (_place, cache) = (places.acquire().await, cache(server, chunks_of));
         let run = move || task.run(&*job.read_as(&ranks, reading), &ranks, &cache.known);
-        in_background((1, READ_PRIORITY), run).await
+        in_background(server, (1, READ_PRIORITY), run).await
     }
 }
 
@@ -232,11 +252,12 @@ pub(super) async fn gather<T: Task>(
         let request = Share { chunks_of, ranks, reading, task: task.clone() };
         let others = crew::other_readers(server, job, request.ranks[0], holder);
         // A holder that is only late keeps its share: when all are late, repeating it would make them later.
-        for holder in
-            Vec::from_iter([holder].into_iter().chain(others).take_while(|&id| id != server.id))
-        {
-            if let Some(reply) = crew::call(server, holder, &request).await {
-                return reply;
+        let (all, hangs) = ([holder].into_iter().chain(others), server.state::<Disk>().hangs());
+        let all = all.filter(|&id| !hangs || id != server.id);
+        for holder in Vec::from_iter(all.take_while(|&id| id != server.id)) {
+            match crew::call(server, holder, &request).await {
+                None | Some(Err(Error::Unavailable(_))) => {}
+                Some(reply) => return reply,
             }
         }
         request.answer(server).await

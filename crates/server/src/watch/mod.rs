@@ -5,9 +5,11 @@
 //! call and ends soon after the last. It holds nothing that the chunks and the catalogue do not
 //! give again, so after a failure the next holder simply starts one.
 
+mod account;
 mod ahead;
 mod analysis;
 mod crew;
+mod disk;
 mod examiners;
 mod follow;
 pub(crate) mod gauges;

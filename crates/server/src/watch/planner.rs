@@ -98,14 +98,22 @@ impl State {
         self.first = last.map(|_| Step(0));
     }
 
-    /// Lets the analysis speak for the steps since, if they are like its own.
+    /// Gives the analysis the latest pace, and lets it speak for the steps since if they are like its own.
     fn extend(&self, known: &mut Known, times: Times) {
         let is_own = |it: &&mut Analysis| matches!(it.source, Source::Excerpt { .. });
         let Some(analysis) = known.analysis.as_mut().filter(is_own) else { return };
         let Some(trend) = &mut analysis.trend else { return };
+        if self.history.last() > Some(trend.judged.last_step) {
+            analysis.progress.pace = self.history.pace();
+        }
         let last = self.agenda.steady_from(trend.judged.first_step);
         if let Some(last) = last.filter(|&last| last > trend.judged.last_step) {
             trend.history = analysis::spans(&self.history, last);
+            known.account.add_alike([trend.judged.first_step, last]);
+            for member in &mut analysis.progress.members {
+                (member.last, member.ended) =
+                    (last, self.agenda.tallied_until().unwrap_or(member.ended));
+            }
             (analysis.alike_until, (analysis.begun, analysis.reached)) = (Some(last), times);
         }
     }
@@ -157,6 +165,7 @@ impl Planner<'_> {
         let slowest = slowest.filter(|_| choice.is_none());
         let mut next = state.agenda.choose(state.steps.pilot(), job.header.ranks, slowest)?;
         next.selection.choice = choice;
+        next.selection.judged_until = known.borrow().analysis.as_ref().and_then(Analysis::ended);
         // A job that is stuck saves reports, and no events.
         let (newest_report, records) = if is_stuck { (None, 0) } else { (newest, records) };
         let arrival =
@@ -211,6 +220,9 @@ impl Planner<'_> {
             {
                 self.rises.try_send(Rise { selection, reading, epoch: *epoch }).ok();
             }
+            if let Some(steps) = agenda.settled() {
+                self.follower.known.send_modify(|known| known.account.add_alike(steps));
+            }
             if !is_complete {
                 return Ok(());
             }
@@ -245,7 +257,7 @@ impl Planner<'_> {
     async fn find_room(self, mut next: (Choice, Times, Arrival)) -> Result<Look> {
         let (job, mut retries) = (self.job()?, BUSY_RETRIES);
         loop {
-            let (Choice { selection, behind, passed_over, .. }, times, arrival) = next;
+            let (Choice { selection, behind, .. }, times, arrival) = next;
             let work = (&selection, Depth::Events);
             if let Some(examiner) = examiners::idle_one(&self.follower.server, &job, work).await? {
                 let mut state = self.state.lock();
@@ -256,10 +268,6 @@ impl Planner<'_> {
                     Latest { begun: Instant::now(), arrival, until: judged.map(|it| it.end) };
                 state.latest = (behind == Nanos::ZERO).then_some(latest);
                 state.under_way += 1;
-                if let Some(steps) = passed_over {
-                    let passed_over = Some((steps, time_of_day()));
-                    self.follower.known.send_modify(|known| known.passed_over = passed_over);
-                }
                 let reading =
                     if selection.judged.is_some() { state.steps.reading() } else { Arc::default() };
                 return Ok(Look {

@@ -17,12 +17,17 @@ const FRESH_HANG: Nanos = Nanos(15 * SECOND);
 const CONFIRM_SILENCE: Nanos = Nanos(9 * SECOND);
 /// While a read of the reports takes longer than this, those before it grow old.
 const LONGEST_READ: Nanos = Nanos(15 * SECOND);
+const FAR: Nanos = Nanos(i64::MAX / 2);
 
 /// What one set of reports says.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Sighting {
     /// On the job's clock. None if there is no report.
     pub newest: Option<Nanos>,
+    /// When its trace was opened, if nothing at all has arrived since.
+    pub empty_since: Option<Nanos>,
+    /// The time of day at which the job's clock read 0.
+    pub epoch: Nanos,
     /// Of the ranks that go on, the earliest report's time on that clock, and the earliest step.
     pub oldest: Option<Nanos>,
     pub slowest: Option<Step>,
@@ -37,6 +42,8 @@ impl Sighting {
         let running = || all().filter(|report| report.next_by.is_some());
         Self {
             newest: all().map(time_of).max(),
+            empty_since: None,
+            epoch: all().next().map_or(Nanos::ZERO, |it| it.epoch.clamp(Nanos::ZERO - FAR, FAR)),
             oldest: running().map(time_of).min(),
             slowest: running().map(|report| report.step).min(),
             verdict: ripplecast_hang::judge(reports, life),
@@ -54,7 +61,7 @@ impl Sighting {
 
 /// Reports are clients' data, so this keeps their times where no sum overflows.
 pub(super) fn time_of(report: &RankReport) -> Nanos {
-    Nanos(report.at.0.saturating_add(report.epoch.0)).clamp(Nanos::ZERO, Nanos(i64::MAX / 2))
+    Nanos(report.at.0.saturating_add(report.epoch.0)).clamp(Nanos::ZERO, FAR)
 }
 
 #[derive(Clone, Debug)]
@@ -95,12 +102,19 @@ impl Pulse {
         now - self.offset - at
     }
 
-    /// The age of the newest report, if there is one.
+    /// The age of the newest report, or else of a trace that is still empty.
     pub fn silence(&self, now: Nanos) -> Nanos {
         let seen = if now - self.read.end > LONGEST_READ { now } else { self.read.start };
-        let apparent = self.sighting.newest.map_or(Nanos::ZERO, |at| self.since(at, seen));
+        let apparent = self.sighting.newest.or(self.sighting.empty_since);
+        let apparent = apparent.map_or(Nanos::ZERO, |at| self.since(at, seen));
         // Once a new report has been seen to come, the job's own clock is not needed.
         self.changed.map_or(apparent, |at| apparent.min(seen - at))
+    }
+
+    /// Whether this server has failed to read for too long to say how the job is doing.
+    pub fn is_stale(&self, now: Nanos) -> bool {
+        now - self.read.end > LONGEST_READ
+            && matches!(self.state(self.read.end), JobState::Running | JobState::Stuck)
     }
 
     /// Whether it is too early to tell a silent job from one whose clock is behind.
@@ -192,6 +206,16 @@ mod tests {
             }
         }
         assert!(seen.iter().all(|&count| count > 1000), "{seen:?}");
+    }
+
+    #[test]
+    fn a_failure_to_read_is_no_silence_and_a_job_that_never_sent_anything_is_silent() {
+        let running = pulse(&[(1000, sighting(1000, 0))]);
+        assert_eq!([1010, 1050].map(|now| running.is_stale(at(now))), [false, true]);
+        assert!(!pulse(&[(1000, sighting(900, 0))]).is_stale(at(1050)));
+        let empty = Sighting { empty_since: Some(at(1000)), ..Sighting::default() };
+        let states = [1030, 1045].map(|now| pulse(&[(now, empty.clone())]).state(at(now)));
+        assert_eq!(states, [JobState::Running, JobState::Silent]);
     }
 
     #[test]

@@ -1,17 +1,17 @@
 //! Words what a follower knows as a job's status.
 
-use std::ops::Range;
-
 use ripplecast_api::queries::Finding;
-use ripplecast_api::watch::{JobState, JobStatus, Standstill, Trend};
+use ripplecast_api::watch::{JobState, JobStatus, Standstill, StepSpan};
 use ripplecast_api::{ApiError, TraceState};
 use ripplecast_control::Trace;
-use ripplecast_excerpt::{Early, JUDGED};
+use ripplecast_excerpt::{Early, Member};
 use ripplecast_hang::{Pause, Verdict};
 use ripplecast_trace::words::time;
 use ripplecast_trace::{Nanos, Step, StepChoice};
 
+use super::account::Account;
 use super::analysis::{Analysis, Source, Stage, created};
+use super::follow::time_of_day;
 use super::pulse::Pulse;
 use crate::query::hang;
 
@@ -36,8 +36,7 @@ pub(super) struct Known {
     concluded: Option<Stage>,
     /// Since when the next analysis has waited for the cluster to have room.
     pub held_up: Option<Nanos>,
-    /// The latest steps that no analysis has judged, and when the one after them ended.
-    pub passed_over: Option<(Range<Step>, Nanos)>,
+    pub account: Account,
 }
 
 impl Known {
@@ -54,8 +53,49 @@ impl Known {
             self.concluded = Some(stage);
         }
         self.analysis_error = outcome.as_ref().err().cloned();
-        self.analysis = outcome.ok().flatten().or(self.analysis.take());
+        if let Ok(Some(analysis)) = outcome {
+            self.take_analysis(analysis);
+        }
+    }
+
+    pub fn take_analysis(&mut self, analysis: Analysis) {
+        if let Some(trend) = analysis.trend.as_ref().filter(|_| analysis.stage == Stage::Running) {
+            let found = (&analysis.progress, &analysis.diagnosis.findings[..]);
+            self.account.add(trend, found, time_of_day());
+        }
+        self.analysis = Some(analysis);
         self.drop_early();
+    }
+
+    pub fn has_heard(&self, now: Nanos) -> bool {
+        self.pulse.as_ref().is_some_and(|pulse| !pulse.is_stale(now))
+    }
+
+    /// A server that cannot read the reports leaves the answer to another, and does not call the job silent.
+    pub fn check_hearing(&self, now: Nanos) -> Result<(), ApiError> {
+        if self.pulse.is_none() || self.has_heard(now) {
+            return Ok(());
+        }
+        let cause = self.listening_error.as_ref().map_or("that takes too long", |it| &it.cause);
+        Err(ApiError::unavailable(format!("the job's latest reports cannot be read: {cause}")))
+    }
+
+    /// The members whose last judged step lay far back when it was judged, with how far.
+    fn behind(&self) -> impl Iterator<Item = (&Member, Nanos)> {
+        let known = self.analysis.as_ref().zip(self.pulse.as_ref());
+        let known = known.and_then(|(it, pulse)| Some((it, it.reached? - pulse.sighting.epoch)));
+        known.into_iter().flat_map(|(analysis, now)| {
+            let members = analysis.progress.members.iter();
+            members.filter(move |it| it.is_behind(now)).map(move |it| (it, now - it.ended))
+        })
+    }
+
+    /// Adds the faults that a watcher has missed since the step it was `shown`. Gives a sentence for each.
+    fn add_missed(&self, status: &mut JobStatus, shown: Step) -> Vec<String> {
+        let missed = self.account.missed(shown, &status.findings);
+        let sentences = missed.iter().map(|it| format!("Earlier, {}.", it.text)).collect();
+        status.findings.extend(missed);
+        sentences
     }
 
     pub fn last_step(&self) -> Option<Step> {
@@ -116,7 +156,8 @@ impl Known {
         age.max(Nanos::ZERO)
     }
 
-    pub fn status(&self, job: &Trace, now: Nanos) -> JobStatus {
+    /// `shown` is the last step that the watcher has had.
+    pub fn status(&self, job: &Trace, shown: Option<Step>, now: Nanos) -> JobStatus {
         let (is_open, age_ns) = (job.state == TraceState::Uploading, self.age(job, now));
         let pulse = self.pulse.as_ref().filter(|_| is_open);
         let ended_whole = pulse.and_then(|pulse| pulse.sighting.ended_whole);
@@ -143,17 +184,19 @@ impl Known {
                 .then(|| pulse.map_or(Nanos::ZERO, |it| it.silence(now))),
             ..JobStatus::default()
         };
-        if let Some(Analysis { source, plan, trend, diagnosis, .. }) = self.current(stage) {
+        if let Some(analysis @ Analysis { source, plan, trend, diagnosis, .. }) =
+            self.current(stage)
+        {
             match source {
                 Source::Run { trace, run } => {
                     (status.snapshot, status.run) = (Some(trace.clone()), Some(*run));
                 }
                 Source::Excerpt { omitted, periodic } => {
-                    status.notes.extend(periodic.last().map(set_aside));
+                    status.notes.extend((!periodic.is_empty()).then(|| set_aside(periodic)));
                     status.omitted = omitted.as_ref().map(|it| [it.start, Step(it.end.0 - 1)]);
                 }
             }
-            status.step = self.last_step();
+            (status.step, status.pace) = (self.last_step(), analysis.pace());
             status.counts_rounds = status.snapshot.as_ref() != Some(&job.name)
                 && plan.steps_are_found
                 && !matches!(job.steps, Some(StepChoice::Region(_)));
@@ -170,16 +213,29 @@ impl Known {
         if let Some((hang, analysis)) = verdict.hang.as_ref().zip(self.analysis.as_ref()) {
             hang::put_first(hang, &analysis.plan, &mut status.findings);
         }
-        let steps = status.trend.as_ref().filter(|_| !status.counts_rounds);
+        let mut missed = Vec::new();
+        if let Some(last) = status.step.filter(|_| stage == Stage::Running) {
+            missed.extend(shown.into_iter().flat_map(|shown| self.add_missed(&mut status, shown)));
+            status.unjudged = self.account.unjudged(shown, last, now);
+            status.notes.extend(status.unjudged.iter().map(|[first, last]| {
+                format!("Steps {first}..{last} lay between two looks, and were not judged. A snapshot has them.")
+            }));
+        }
+        if state == JobState::Running && status.pause.as_ref().is_none_or(|it| it.is_partial) {
+            let note = unjudged_since(self.behind(), status.counts_rounds);
+            status.notes.extend(note);
+        }
+        let steps = status.latest_steps().filter(|_| !status.counts_rounds);
         status.simulated_years_per_day = (job.step_length().zip(steps))
-            .and_then(|(length, trend)| length.years_per_day(trend.judged.mean_step_ns));
+            .and_then(|(length, (latest, _))| length.years_per_day(latest.mean_step_ns));
         // A job's script may go on after the launch, and start another.
         let is_launch = job.header.is_recording();
         let subject = if is_launch { "The recorded MPI launch" } else { "The job" };
-        status.answer = self.answer(&status, verdict, (subject, stage), &early);
+        let answer = self.answer(&status, verdict, (subject, stage), &early);
+        status.answer = [vec![answer], missed].concat().join(" ");
         status.notes.extend((!early.is_empty()).then(|| EARLY.into()));
         status.notes.extend(self.notes(&status, is_open, ended_whole));
-        status.notes.extend(self.notes_on_load(now).filter(|_| stage == Stage::Running));
+        status.notes.extend(self.note_on_load(now).filter(|_| stage == Stage::Running));
         status.notes.extend((is_launch && state == JobState::Ended).then(|| ONE_LAUNCH.into()));
         status
     }
@@ -234,7 +290,8 @@ impl Known {
             state => is_amiss || state == JobState::Silent,
         };
         let before = (is_past || !early.is_empty()).then(|| "Before that:".into());
-        let past = status.trend.iter().map(trend).chain([analysis.diagnosis.answer.clone()]);
+        let past =
+            status.latest_steps().map(trend).into_iter().chain([analysis.diagnosis.answer.clone()]);
         let past = past.chain(analysis.alike_until.map(|last| {
             format!("The steps since, up to {last}, took as long, and so did each rank's compute.")
         }));
@@ -262,29 +319,47 @@ impl Known {
         notes
     }
 
-    fn notes_on_load(&self, now: Nanos) -> impl Iterator<Item = String> {
+    fn note_on_load(&self, now: Nanos) -> Option<String> {
         let held_up = self.held_up.map(|since| now - since).filter(|&lasted| lasted >= HELD_UP);
-        let held_up = held_up.map(|lasted| {
+        held_up.map(|lasted| {
             format!(
                 "The cluster is busy, so the next look at the job's steps has waited for {}. A hang \
                  would be seen all the same.",
                 time(lasted)
             )
-        });
-        let passed_over = self.passed_over.as_ref().filter(|(_, at)| now - *at < JUDGED);
-        let passed_over = passed_over.map(|(steps, _)| {
-            let (first, last) = (steps.start, steps.end.0 - 1);
-            format!("Steps {first}..{last} lay between two looks, and were not judged. A snapshot has them.")
-        });
-        held_up.into_iter().chain(passed_over)
+        })
     }
 }
 
-fn set_aside(step: &Step) -> String {
+fn set_aside(steps: &[Step]) -> String {
     format!(
-        "Step {step} was long, as others were before it at a fixed period, so it is not judged. \
-         `diagnose` on a snapshot tells whether that is the job's own work or a fault."
+        "The same ranks have been slow before at a fixed period, so their delay in {} {} is not judged. \
+         `diagnose` on a snapshot tells whether that is the job's own work or a fault.",
+        if steps.len() == 1 { "step" } else { "steps" },
+        Vec::from_iter(steps.iter().map(Step::to_string)).join(", ")
     )
+}
+
+/// Of the member that is furthest `behind`.
+fn unjudged_since<'a>(
+    behind: impl Iterator<Item = (&'a Member, Nanos)>,
+    counts_rounds: bool,
+) -> Option<String> {
+    let behind = Vec::from_iter(behind);
+    let &(Member { ranks, last, .. }, lag) = behind.iter().max_by_key(|it| it.1)?;
+    let others = match behind.len() - 1 {
+        0 => String::new(),
+        others => format!(" Nor is the latest work of {others} more of the job's members."),
+    };
+    let (step, why) = match counts_rounds {
+        true => ("round", " The job may have left that loop."),
+        false => ("step", ""),
+    };
+    Some(format!(
+        "The last {step} that was judged on {ranks} is {last}, which ended {} earlier. What has run \
+         there since is not judged, and is not in the step time.{why}{others}",
+        time(lag)
+    ))
 }
 
 /// `ending` says what was amiss at the last reports.
@@ -301,8 +376,8 @@ fn silence(lasted: Nanos, ending: &str) -> String {
     )
 }
 
-fn trend(&Trend { judged, before, .. }: &Trend) -> String {
-    let mean_step_ns = judged.mean_step_ns;
+fn trend((latest, before): (StepSpan, Option<StepSpan>)) -> String {
+    let mean_step_ns = latest.mean_step_ns;
     let earlier = before.map(|span| span.mean_step_ns).filter(|&mean| mean > Nanos::ZERO);
     let change = match earlier.map(|mean| 100. * (mean_step_ns - mean).0 as f64 / mean.0 as f64) {
         None => String::new(),
@@ -337,19 +412,20 @@ fn the_findings_on_an_ended_job_are_not_ready_before_an_analysis_that_began_afte
             begun: now,
             reached,
             trend,
+            progress: Default::default(),
             alike_until: None,
             diagnosis,
         };
         known.take(Ok(Some(running)), stage);
-        assert_eq!(known.status(job, now).lost_ns, Nanos(7));
+        assert_eq!(known.status(job, None, now).lost_ns, Nanos(7));
         let last = RankReport { doing, next_by: None, ..RankReport::new(now) };
         let sighting = super::pulse::Sighting::of(&[Some(last)]);
         known.pulse.insert(Pulse::new(now)).take(sighting, now..now);
-        let status = known.status(job, now);
+        let status = known.status(job, None, now);
         assert!(status.state == JobState::Ended && status.is_preparing);
         assert_eq!(status.lost_ns, Nanos::ZERO);
         known.take(Err(ApiError::invalid("it is refused")), known.stage(true));
-        let status = known.status(job, now);
+        let status = known.status(job, None, now);
         assert_eq!((status.is_preparing, status.lost_ns), (false, Nanos::ZERO));
     }
 }
@@ -357,7 +433,7 @@ fn the_findings_on_an_ended_job_are_not_ready_before_an_analysis_that_began_afte
 #[test]
 fn early_findings_come_first_once_each_until_an_analysis_has_their_steps() {
     use ripplecast_api::queries::{Diagnosis, FindingKind};
-    use ripplecast_api::watch::StepSpan;
+    use ripplecast_api::watch::Trend;
     use ripplecast_trace::{NodeId, RankId};
 
     let slow =
@@ -372,6 +448,7 @@ fn early_findings_come_first_once_each_until_an_analysis_has_their_steps() {
             begun: Nanos::ZERO,
             reached: None,
             trend: Some(Trend { judged, before: None, history: Vec::new() }),
+            progress: Default::default(),
             alike_until: None,
             diagnosis: Diagnosis { findings, ..Diagnosis::default() },
         }))

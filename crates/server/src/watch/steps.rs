@@ -45,7 +45,7 @@ async fn follow(
     let (mut own, chunks) = (pilot.clone(), Arrivals::of(server, job.chunks_of));
     let reading = reading.of(&[RankId(0)]);
     let follow = move || own.follow(&*chunks.read_as(&[RankId(0)], reading)).map(|()| own);
-    *pilot = in_background((1, 0), follow).await?;
+    *pilot = in_background(server, (1, 0), follow).await?;
     Ok(())
 }
 
@@ -118,10 +118,10 @@ async fn find(
     let bytes = CLUE_BYTES * u64::from(job.header.ranks);
     let holding = memory::hold(server, Holder::Peer, "finding a running job's steps", bytes);
     let _holding = holding.await.map_err(unavailable)?;
-    let (server, job, runtime) = (server.clone(), job.clone(), Handle::current());
+    let (own, job, runtime) = (server.clone(), job.clone(), Handle::current());
     let find = move || {
         let take = |glance: &Glance| {
-            let survey = tasks::glance(&server, &job, glance.clone(), rank_events);
+            let survey = tasks::glance(&own, &job, glance.clone(), rank_events);
             stopping::wait(&runtime, survey).map_err(|error| match error {
                 Error::Unavailable(cause) => BuildError::Unavailable(cause),
                 error => BuildError::Refused { cause: error.to_string(), cure: String::new() },
@@ -130,5 +130,5 @@ async fn find(
         let first = Glance::new(job.header.clone(), job.steps.clone(), within);
         first.find_steps(take).map(Reading::Labelled).map_err(tasks::from_build)
     };
-    in_background((1, 0), find).await
+    in_background(server, (1, 0), find).await
 }
