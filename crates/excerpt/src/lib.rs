@@ -53,6 +53,8 @@ pub struct Selection {
     pub periodic: Periodic,
     /// How the steps are chosen, unless they are the job's marks.
     pub choice: Option<StepChoice>,
+    /// As in a [`Tallied`].
+    pub has_clocks: bool,
     /// About how many events it has of each rank.
     pub rank_events: u64,
     /// How many of those have not been judged before.

@@ -196,16 +196,32 @@ impl Reader<'_, '_> {
     pub fn recall_comparisons(&mut self, stretch: &Stretch) -> Result<()> {
         let all = &self.holder.known.comparisons;
         let known = all.lock().get(&self.rank).cloned();
-        let first = || Ok(self.holder.job.body(self.rank, 0)?.unwrap_or_default().notes.clock);
-        self.clock.extend(known.map_or_else(first, Ok)?);
+        self.clock.extend(known.map_or_else(|| self.first_comparisons(), Ok)?);
         if !self.clock.is_empty() {
             self.read_comparisons(stretch)?;
         }
         self.sort_comparisons();
         let is_kept = |(at, _): &(usize, _)| *at == 0 || at + KNOWN_COMPARISONS >= self.clock.len();
         let kept = self.clock.iter().copied().enumerate().filter(is_kept);
-        all.lock().insert(self.rank, kept.map(|(_, sample)| sample).collect());
+        // A rank that has none may be amid its first save.
+        if !self.clock.is_empty() {
+            all.lock().insert(self.rank, kept.map(|(_, sample)| sample).collect());
+        }
         Ok(())
+    }
+
+    /// They come with the last chunk of the rank's first save, which may have filled many.
+    fn first_comparisons(&self) -> Result<Vec<ClockSample>> {
+        let mut began = None;
+        for number in 0..self.chunks {
+            let Some(body) = self.holder.job.body(self.rank, number)? else { continue };
+            let start = body.start.first().copied();
+            began = began.or(start);
+            if !body.notes.clock.is_empty() || start > began.map(|it| it + COMPARED_WITHIN) {
+                return Ok(body.notes.clock);
+            }
+        }
+        Ok(Vec::new())
     }
 
     fn sort_comparisons(&mut self) {
@@ -275,6 +291,9 @@ impl Reader<'_, '_> {
             return Err(unsuited(self.rank, format!("has not marked step {}", until(0))));
         }
         let (is_compared, mut stretches) = (self.clock.len() > 1, vec![first]);
+        if selection.has_clocks && self.clock.is_empty() {
+            self.clock = self.first_comparisons()?;
+        }
         for (gap, omitted) in selection.omitted.iter().enumerate() {
             let stretch = self.read_steps(omitted.end..until(gap + 1))?;
             let mut stretch = stretch.ok_or_else(|| unsuited(self.rank, "lacks a chunk"))?;

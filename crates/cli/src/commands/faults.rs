@@ -109,7 +109,7 @@ impl Shown {
             let end = known.runs.entry(start).or_insert(last);
             (*end, known.look) = (last.max(*end), look);
             if own.lasts() && (known.lasts() || own.kind != FindingKind::Recurring) {
-                (known.kind, known.reach) = (own.kind, known.reach.max(own.reach));
+                (known.kind, known.reach) = (own.kind, known.reach.max(LEAST_GAP));
                 known.ns = known.ns.max(own.ns);
             }
         }

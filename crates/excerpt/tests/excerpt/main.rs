@@ -131,6 +131,25 @@ fn omitted_steps_still_give_their_names_call_paths_and_comparisons_of_clocks() {
 }
 
 #[test]
+fn looks_and_tallies_have_one_clock_though_the_first_chunks_do_not_compare_it() {
+    let trace = stepping(300, |_| 1000 * MS, |own, _, _| _ = own.compute(900 * MS));
+    let job = Saved::of(&trace, |_, body| {
+        let sample = ClockSample { local: Nanos(22_000 * MS), offset: Nanos(1 << 60) };
+        body.notes.clock.extend(body.start.contains(&sample.local).then_some(sample));
+    });
+    let source = format!("recorded under a test{}1", TraceHeader::BEFORE_IDENTITY);
+    let (header, chunks) = (TraceHeader { source, ..job.header.clone() }, job.chunks.clone());
+    let job = std::sync::Arc::new(Saved { header, chunks, reads: 0.into() });
+    for selection in [spliced(211..250), Selection { omitted: Vec::new(), ..spliced(211..250) }] {
+        let mut history = History::default();
+        history.add_look(&job.examine(&Selection { has_clocks: true, ..selection }).unwrap(), true);
+        history.add_tally(&job.tally(Step(250)..Step(260)));
+        let latest = history.pace().unwrap().latest;
+        assert_eq!((latest.last, latest.mean), (Step(259), Nanos(1000 * MS)));
+    }
+}
+
+#[test]
 fn a_look_at_an_old_job_reads_no_more_than_one_at_a_younger() {
     let reads = [4_000, 40_000].map(|steps| {
         let trace = stepping(steps, |_| 1000 * MS, |own, _, _| _ = own.compute(900 * MS));

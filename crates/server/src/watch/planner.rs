@@ -164,7 +164,7 @@ impl Planner<'_> {
         let choice = state.steps.choice(&job);
         let slowest = slowest.filter(|_| choice.is_none());
         let mut next = state.agenda.choose(state.steps.pilot(), job.header.ranks, slowest)?;
-        next.selection.choice = choice;
+        (next.selection.choice, next.selection.has_clocks) = (choice, job.header.is_recording());
         next.selection.judged_until = known.borrow().analysis.as_ref().and_then(Analysis::ended);
         // A job that is stuck saves reports, and no events.
         let (newest_report, records) = if is_stuck { (None, 0) } else { (newest, records) };
