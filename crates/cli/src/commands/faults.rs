@@ -55,9 +55,10 @@ impl Fault {
 
     /// Whether it may be the `later` one, or a part of it.
     fn is_like(&self, later: &Self) -> bool {
-        // One of several delays may be far longer than their mean.
+        // One of several delays may be far longer than their mean, or far shorter.
         let most_ns = match self.kind {
             FindingKind::Recurring if later.last() <= self.last() => self.ns,
+            FindingKind::Stall if later.kind == FindingKind::Recurring => i64::MAX,
             _ => self.step_ns,
         };
         (self.kind == FindingKind::Hang) == (later.kind == FindingKind::Hang)
