@@ -31,7 +31,7 @@ mod survey;
 mod take;
 mod turn;
 
-use ripplecast_api::{ApiError, Client};
+use ripplecast_api::{ApiError, Client, ErrorKind};
 use ripplecast_store::backup::Item;
 use serde::de::DeserializeOwned;
 
@@ -57,7 +57,24 @@ fn with_transfers<T: Send>(
 }
 
 fn list_page(client: &Client, owner: &str, number: u32) -> Result<Vec<Item>, ApiError> {
-    decode(&client.get_bytes(&format!("/v1/backup/{owner}/pages/{number}"), &())?)
+    list_in_parts(client, &format!("/v1/backup/{owner}/pages/{number}"))
+}
+
+/// A page of a long job is too large for a server to list at once.
+fn list_in_parts(client: &Client, path: &str) -> Result<Vec<Item>, ApiError> {
+    let (mut items, mut next) = (Vec::new(), Some(0u32));
+    while let Some(from) = next {
+        let part: Vec<Item>;
+        (part, next) = match client.get_bytes(path, &[("from", from)]) {
+            // A server from before release 0.8.0 lists only whole pages.
+            Err(error) if error.kind == ErrorKind::Invalid => {
+                return decode(&client.get_bytes(path, &())?);
+            }
+            reply => decode(&reply?)?,
+        };
+        items.extend(part);
+    }
+    Ok(items)
 }
 
 /// Decodes a server's reply.

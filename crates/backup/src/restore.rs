@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use crate::format::{Archive, Page, Summary};
 use crate::plan::plan;
-use crate::{Backup, Progress, decode, encode, with_transfers};
+use crate::{Backup, Progress, decode, encode, list_in_parts, with_transfers};
 
 /// The most that one entry of the cluster's log may hold.
 const PIECE_BYTES: usize = 1 << 20;
@@ -125,8 +125,8 @@ impl Pass<'_> {
     /// Sends the bundles of a page that the cluster lacks any of, and gives their size.
     fn send(&self, page: &Page) -> Result<u64, ApiError> {
         let path = format!("{}/owners/{}", self.backup.path(), page.owner);
-        let saved = self.client.get_bytes(&format!("{path}/pages/{}", page.number), &())?;
-        let saved: BTreeSet<Item> = decode(&saved)?;
+        let saved = list_in_parts(self.client, &format!("{path}/pages/{}", page.number))?;
+        let saved = BTreeSet::from_iter(saved);
         let send = |items: &Vec<Item>| {
             let (bytes, is_saved) =
                 (Item::size_bytes(items), items.iter().all(|it| saved.contains(it)));

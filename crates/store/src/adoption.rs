@@ -200,8 +200,8 @@ impl Store {
         group: Group,
         wanted: fn(Id) -> bool,
     ) -> Result<(Vec<Id>, Ballots), StoreError> {
-        self.load(group.owner).await;
-        let all = Vec::from_iter(self.0.packs.list(group, &None.into()).iter().map(|it| it.0.id));
+        let all = self.consult(group.owner, move |it| it.0.packs.list(group, &None.into())).await;
+        let all = Vec::from_iter(all.iter().map(|it| it.0.id));
         let ids = &Vec::from_iter(all.iter().copied().filter(|&id| wanted(id)));
         let found = self.read_from(self.id(), Wanted { owner: group.owner, ids, size_bytes: 0 });
         let mut ballots = Ballots::default();

@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::inventory::changing;
 use crate::layout::Layout;
+use crate::pack::Log;
 use crate::record::{Group, Id, Key, mix};
 use crate::store::{ASK_TIMEOUT, persist};
 use crate::vote::{conflict, groups};
@@ -55,11 +56,11 @@ impl Granted {
         self.folded.get(&rank).is_some_and(|ranges| ranges.iter().any(|it| it.contains(&number)))
     }
 
-    /// `stored` gives a key's variants on this server.
-    fn fold(&mut self, stored: impl Fn(Key) -> Vec<Id>) {
+    /// `stored` gives an id's variants on this server.
+    fn fold(&mut self, stored: impl Fn(Id) -> Vec<Id>) {
         self.tickets.retain(|&id, _| {
             let Key::Chunk { rank, number } = id.key else { return true };
-            let stays = stored(id.key) != [id];
+            let stays = stored(id) != [id];
             if !stays {
                 let ranges = self.folded.entry(rank).or_default();
                 match ranges.iter_mut().find(|it| it.end().checked_add(1) == Some(number)) {
@@ -71,15 +72,15 @@ impl Granted {
         });
     }
 
-    fn grant(&mut self, id: Id, ticket: u64, stored: impl Fn(Key) -> Vec<Id>) -> bool {
+    fn grant(&mut self, id: Id, ticket: u64, stored: impl Fn(Id) -> Vec<Id>) -> bool {
         if self.term == 0
-            && let Some(&first) = stored(id.key).first()
+            && let Some(&first) = stored(id).first()
         {
             return first == id;
         }
         // If repair has since brought a rival, it is not known which was granted, so neither is.
         if self.is_folded(id.key) {
-            return stored(id.key) == [id];
+            return stored(id) == [id];
         }
         let is_free = self.tickets.range(Id::variants(id.key)).all(|(other, _)| *other == id);
         if is_free {
@@ -88,6 +89,15 @@ impl Granted {
             tickets.push(ticket);
         }
         is_free
+    }
+}
+
+/// Gives an id's variants here. Those of `ids` that are spilled are read now, so that no disk holds the claims' lock.
+fn stored<'a>(log: Option<&'a Log>, ids: &[Id]) -> impl Fn(Id) -> Vec<Id> + use<'a> {
+    let spilled = log.map(|log| log.spilled_variants(ids)).unwrap_or_default();
+    move |id| {
+        let known = Vec::from_iter(spilled.range(Id::variants(id.key)).copied());
+        log.filter(|_| known.is_empty()).map_or(known, |log| log.variants(id))
     }
 }
 
@@ -191,8 +201,7 @@ impl Store {
     pub(crate) fn serve_claims(&self) {
         self.handle(|store, claim: Claim| async move {
             store.check_terms(claim.owner, &groups(claim.ids.iter().copied()), claim.epoch).await?;
-            store.load(claim.owner).await;
-            store.grant(claim)
+            store.consult(claim.owner, |store| store.grant(claim)).await
         });
         self.handle(|store, Release(Claim { owner, ticket, ids, .. })| async move {
             let Claims { groups, released, .. } = &mut *store.0.claims.lock();
@@ -215,6 +224,7 @@ impl Store {
         // It stays loaded until the end of this call.
         let log = self.0.packs.log(owner);
         let has_forgotten = log.as_ref().is_some_and(|log| log.has_forgotten());
+        let stored = stored(log.as_deref(), &ids);
         let mut claims = self.0.claims.lock();
         let layout = self.layout();
         for number in groups(ids.iter().copied()) {
@@ -232,11 +242,7 @@ impl Store {
         }
         let grant = |id: Id| {
             let group = Group { owner, number: id.group() };
-            let stored = |key| {
-                let listed = self.0.packs.list(group, &Some(key).into());
-                listed.into_iter().map(|(entry, _)| entry.id).collect()
-            };
-            claims.groups.get_mut(&group).expect("it was added").grant(id, ticket, stored)
+            claims.groups.get_mut(&group).expect("it was added").grant(id, ticket, &stored)
         };
         Ok(ids.into_iter().map(grant).collect())
     }
@@ -246,9 +252,8 @@ impl Store {
             granted.folded.clear();
             granted.earlier.extend(std::mem::take(&mut granted.tickets).into_keys());
             let log = self.0.packs.loaded(group.owner);
-            granted
-                .earlier
-                .retain(|&id| log.as_ref().is_none_or(|it| it.index.read().get(id).is_none()));
+            let index = log.as_ref().map(|log| log.index.read());
+            granted.earlier.retain(|&id| index.as_ref().is_none_or(|it| it.get(id).is_none()));
         }
     }
 
@@ -282,7 +287,16 @@ impl Store {
     }
 
     /// Forgets the claims of terms that have ended, and of owners that are gone.
-    pub(crate) fn sweep_claims(&self) {
+    pub(crate) async fn sweep_claims(&self) {
+        let crowded = self.end_terms();
+        if !crowded.is_empty() {
+            let store = self.clone();
+            self.offload(move || crowded.into_iter().for_each(|group| _ = store.fold(group))).await;
+        }
+    }
+
+    /// Gives the groups that should be folded.
+    fn end_terms(&self) -> Vec<Group> {
         let Claims { groups, swept_epoch, .. } = &mut *self.0.claims.lock();
         let layout = self.layout();
         let is_new = std::mem::replace(swept_epoch, layout.epoch) != layout.epoch;
@@ -290,17 +304,20 @@ impl Store {
             if is_new {
                 self.begin_term(*group, granted, layout.term(*group));
             }
-            if granted.term > 0
-                && granted.tickets.len() > MOST_TICKETS
-                && let Some(log) = self.0.packs.loaded(group.owner)
-            {
-                let index = log.index.read();
-                granted
-                    .fold(|key| index.places(group.number, Some(key)).map(|it| it.0.id).collect());
-            }
             granted.tickets.len() + granted.earlier.len() + granted.folded.len() > 0
                 && !self.is_deleted(group.owner)
         });
+        let crowded =
+            groups.iter().filter(|(_, it)| it.term > 0 && it.tickets.len() > MOST_TICKETS);
+        crowded.map(|it| *it.0).collect()
+    }
+
+    /// It blocks.
+    fn fold(&self, group: Group) -> Option<()> {
+        let log = self.0.packs.loaded(group.owner)?;
+        let ids = Vec::from_iter(self.0.claims.lock().groups.get(&group)?.tickets.keys().copied());
+        let stored = stored(Some(&log), &ids);
+        self.0.claims.lock().groups.get_mut(&group).map(|granted| granted.fold(stored))
     }
 
     pub fn claims_memory_bytes(&self) -> u64 {
@@ -315,8 +332,9 @@ fn a_folded_claim_still_shuts_out_other_bytes() {
         key: Key::Chunk { rank: RankId(0), number },
         hash: ripplecast_trace::ChunkHash([variant; 16]),
     };
-    let on_disk =
-        |ids: Vec<Id>| move |key| Vec::from_iter(ids.iter().copied().filter(|it| it.key == key));
+    let on_disk = |ids: Vec<Id>| {
+        move |id: Id| Vec::from_iter(ids.iter().copied().filter(|it| it.key == id.key))
+    };
     // Chunk 2 is on its way, and chunk 3 has a rival from an earlier term.
     let stored = on_disk(vec![id(0, 1), id(1, 1), id(3, 0), id(3, 1), id(4, 1)]);
     let mut granted = Granted { term: 5, ..Granted::default() };

@@ -18,9 +18,10 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use ripplecast_net::{Lane, Request};
 use ripplecast_trace::{ChunkHash, RankId, ServerId};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::layout::Layout;
+use crate::pieces::Piece;
 use crate::read::Wanted;
 use crate::record::{Entry, GROUP_RANKS, Group, Id, Key, Only};
 use crate::spread::Spread;
@@ -29,6 +30,8 @@ use crate::{Owner, Store, StoreError};
 
 /// How long the last holder is waited for, once a quorum has answered.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
+/// A source that takes longer over a listing is done without, if the others are sure to have all.
+const SLOW_SOURCE: Duration = Duration::from_secs(1);
 /// A list of up to so many records goes by the fast lane.
 const SMALL_LIST: u64 = 2048;
 
@@ -199,9 +202,11 @@ impl Store {
             if store.is_withheld() {
                 return Listed::default();
             }
-            store.load(owner).await;
-            let list = |(number, only)| store.0.packs.list(Group { owner, number }, &only);
-            let entries = groups.into_iter().flat_map(list).collect();
+            let list = move |store: &Store| {
+                let list = |(number, only)| store.0.packs.list(Group { owner, number }, &only);
+                groups.into_iter().flat_map(list).collect()
+            };
+            let entries = store.consult(owner, list).await;
             (store.layout().epoch, entries)
         }
         self.handle(|store, List::<true>(selection)| answer(store, selection));
@@ -311,16 +316,28 @@ impl Store {
         owner: Owner,
         numbers: Vec<u32>,
     ) -> Result<BTreeMap<u32, Sources>, StoreError> {
+        self.inventory_without(owner, numbers, None).await
+    }
+
+    /// The same as if one server were silent.
+    async fn inventory_without(
+        &self,
+        owner: Owner,
+        numbers: Vec<u32>,
+        slow: Option<ServerId>,
+    ) -> Result<BTreeMap<u32, Sources>, StoreError> {
         let layout = self.layout();
         let (sources, proof) = match self.0.epoch_check.get().filter(|_| layout.copysets(owner) > 0)
         {
-            None => self.reachable_sources(owner, numbers).await?,
+            None => {
+                self.sources_among(&layout, (layout.with(|_| true), slow), owner, numbers).await?
+            }
             Some(latest_epoch) => {
                 let servers = layout.possible_havers(owner, &numbers);
                 let is_latest = async {
                     (latest_epoch().await? <= layout.epoch).then_some(()).ok_or_else(changing)
                 };
-                let asked = self.sources_among(&layout, servers, owner, numbers);
+                let asked = self.sources_among(&layout, (servers, slow), owner, numbers);
                 tokio::try_join!(biased; asked, is_latest)?.0
             }
         };
@@ -334,18 +351,19 @@ impl Store {
         numbers: Vec<u32>,
     ) -> Result<Reachable, StoreError> {
         let layout = self.layout();
-        self.sources_among(&layout, layout.with(|_| true), owner, numbers).await
+        self.sources_among(&layout, (layout.with(|_| true), None), owner, numbers).await
     }
 
     async fn sources_among(
         &self,
         layout: &Layout,
-        mut servers: Vec<ServerId>,
+        (mut servers, slow): (Vec<ServerId>, Option<ServerId>),
         owner: Owner,
         numbers: Vec<u32>,
     ) -> Result<Reachable, StoreError> {
         let mut attendance = Attendance::expecting(layout, owner, servers.clone());
-        servers.retain(|&server| layout.is_live(server));
+        let is_asked = |server: &ServerId| layout.is_live(*server) && Some(*server) != slow;
+        servers.retain(is_asked);
         let mut havers = BTreeMap::<u32, Vec<ServerId>>::new();
         let mut hear = |attendance: &mut Attendance, server, reply| {
             let Ok(Held { epoch, trust, groups }) = reply else { return Ok(()) };
@@ -361,7 +379,7 @@ impl Store {
         let time_limit = deadline.saturating_duration_since(Instant::now());
         let ask = |server| async move { (server, self.call(server, request, time_limit).await) };
         let mut late = FuturesUnordered::from_iter(
-            attendance.silent.iter().copied().filter(|&it| layout.is_live(it)).map(ask),
+            attendance.silent.iter().copied().filter(is_asked).map(ask),
         );
         while self.check_attendance(layout, &attendance).is_err()
             && let Some((server, reply)) = late.next().await
@@ -384,20 +402,55 @@ impl Store {
     }
 
     /// What some groups' sources have, which includes all that was acknowledged before the inventory.
+    ///
+    /// If it goes around a slow one, `sources` are left without that.
     pub(crate) async fn list_all(
         &self,
         selection: Selection,
-        sources: &Sources,
+        sources: &mut Sources,
     ) -> Result<Sightings, StoreError> {
-        let mut sightings = Sightings::default();
-        for &server in &sources.servers {
-            let (epoch, entries) = self.list(server, selection.clone()).await?;
-            if epoch != sources.epoch {
-                return Err(changing());
+        let (mut sightings, mut next, mut may_go_around) = (Sightings::default(), 0, true);
+        while let Some(&server) = sources.servers.get(next) {
+            tokio::select! {
+                biased;
+                reply = self.list(server, selection.clone()) => {
+                    let (epoch, entries) = reply?;
+                    if epoch != sources.epoch {
+                        return Err(changing());
+                    }
+                    sightings.add(server, entries);
+                    next += 1;
+                }
+                // What the others said before that inventory is not covered by its proof.
+                others = self.go_around(server, &selection), if may_go_around => {
+                    (*sources, sightings, next) = (others, Sightings::default(), 0);
+                    may_go_around = false;
+                }
             }
-            sightings.add(server, entries);
         }
         Ok(sightings)
+    }
+
+    /// Resolves once a server has been slow, if other sources are sure to have all without it.
+    async fn go_around(&self, slow: ServerId, selection: &Selection) -> Sources {
+        sleep(SLOW_SOURCE).await;
+        let numbers = BTreeSet::from_iter(selection.groups.iter().map(|it| it.0));
+        let others = self.inventory_without(selection.owner, Vec::from_iter(numbers), Some(slow));
+        let mut others = BTreeSet::from_iter(others.await.unwrap_or_default().into_values());
+        match others.pop_first().filter(|_| others.is_empty()) {
+            Some(common) => common,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// A piece as [`Self::list_all`] gives it, with the votes that it needs.
+    pub(crate) async fn list_piece(
+        &self,
+        piece: &Piece,
+        sources: &mut Sources,
+    ) -> Result<Sightings, StoreError> {
+        let mut seen = self.list_all(piece.selection(), sources).await?;
+        self.add_votes(piece, &mut seen).await.map(|()| seen)
     }
 
     /// What a quorum of each group's holders has. It proves nothing about what they lack.
@@ -491,10 +544,11 @@ impl Store {
             )?,
         };
         if found.is_none() {
-            let sources = &self.inventory(owner, vec![group.number]).await?[&group.number];
+            let sources = self.inventory(owner, vec![group.number]).await?;
+            let sources = &mut sources[&group.number].clone();
             let mut seen = self.list_all(Selection::of(group, Some(key)), sources).await?;
             if !seen.contested().is_empty() {
-                seen = self.list_all(Selection::of(group, None), sources).await?;
+                seen = self.list_piece(&Piece::of_rank(owner, rank), sources).await?;
                 self.drop_losers(owner, &mut seen).await?;
             }
             found = choose(&seen)?;

@@ -10,6 +10,7 @@
 //! | Saving, and one value for each key | `write`, `claims`, `vote`, `ballots`, `witness`, `authority`, `lapse`, `adoption`, `tenant` |
 //! | Repeats on full disks | `repeat`, `spare` |
 //! | Proving that something was never acknowledged | `inventory` |
+//! | Listing a long job within the server's memory | `pieces` |
 //! | Seals, which fix every byte of a trace by one hash | `seal`, `manifest`, `sealed` |
 //! | Repair, the count of missing copies, the scrub and freeing | `census`, `repair`, `health`, `stock`, `prefix_stock`, `presence`, `sweep` |
 //! | Files | `pack`, `cache`, [`disk`] |
@@ -62,6 +63,7 @@ mod lost_packs;
 mod manifest;
 mod names;
 mod pack;
+mod pieces;
 mod prefix;
 mod prefix_stock;
 mod presence;
@@ -97,6 +99,7 @@ pub use inventory::FoundChunk;
 pub use lapse::{Lapse, Note};
 pub use layout::{Attendance, COPIES, Member, Membership, Moment, Relabelling, Standing};
 pub use names::{BlobRef, ChunkInfo, Owner, RankManifest, Seal};
+pub use pieces::Reserved;
 pub use prefix::Anchor;
 pub use record::GROUP_RANKS;
 pub use seal::Sealing;

@@ -68,6 +68,12 @@ impl Listing {
         Only::From(self.prefixes.iter().map(first).filter(|it| is_wanted(it.0)).collect())
     }
 
+    /// How many chunks that lists, for all ranks.
+    pub fn chunks_to_learn(&self, from: u32) -> u64 {
+        let chunks = |own: &RankPrefix| own.end().chunks - own.anchor_before(from).chunks;
+        self.prefixes.iter().map(chunks).map(u64::from).sum()
+    }
+
     pub fn learn(&self, from: u32, seen: &Sightings) {
         for (own, tail) in self.prefixes.iter().zip(&mut *self.tails.lock()) {
             let first = own.anchor_before(from);

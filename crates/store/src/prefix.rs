@@ -7,6 +7,8 @@
 //! chained hash of all a rank's chunks, and a few *anchors*: the same hash of fewer. A reader lists the
 //! chunks after an anchor, and takes them only if they lead to the last hash.
 
+use std::collections::BTreeMap;
+
 use futures::future::join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ripplecast_trace::{ChunkHash, RankHasher};
@@ -14,8 +16,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::inventory::{Selection, Sightings, Sources};
 use crate::manifest::{self, GroupSeal};
-use crate::record::{GROUP_RANKS, Group, Id, Key, Only, Record};
-use crate::seal_batch::{Extent, SealBatch};
+use crate::pieces::{self, Piece};
+use crate::record::{GROUP_RANKS, Id, Key, Only, Record};
+use crate::seal_batch::{Extent, SealBatch, Turn};
 use crate::write::Fence;
 use crate::{ChunkInfo, Owner, RankManifest, Seal, SealedTrace, Sealing, Store, StoreError};
 
@@ -99,8 +102,17 @@ pub(crate) struct Manifests {
     earlier: Option<(Owner, Vec<Id>)>,
 }
 
-fn beyond(ranks: &[RankPrefix]) -> Only {
-    Only::From(ranks.iter().map(|own| (own.outline.rank, own.end().chunks)).collect())
+impl Manifests {
+    pub fn has_earlier(&self) -> bool {
+        self.earlier.is_some()
+    }
+}
+
+/// Each group's ranks.
+type Prefixes = BTreeMap<u32, Vec<RankPrefix>>;
+
+fn beyond<'a>(ranks: impl IntoIterator<Item = &'a RankPrefix>) -> Only {
+    Only::From(ranks.into_iter().map(|own| (own.outline.rank, own.end().chunks)).collect())
 }
 
 impl Store {
@@ -133,25 +145,37 @@ impl Store {
     pub(crate) async fn seal_prefix_batch(
         &self,
         batch: &SealBatch,
-        sources: &Sources,
+        mut turn: Turn,
+        mut sources: Sources,
         manifests: &Manifests,
     ) -> Result<Vec<GroupSeal>, StoreError> {
-        let (groups, ids, seen) = match self.extend_prefix(batch, sources, manifests).await? {
-            Some(extended) => extended,
+        let (owner, ranks) = (batch.owner, batch.ranks);
+        let (sizes, earlier) = tokio::join!(
+            biased;
+            self.group_sizes(owner, &batch.numbers),
+            self.read_earlier(batch, manifests)
+        );
+        let mut extended = None;
+        if let Some(earlier) = earlier {
+            let known = |number| earlier[&number].iter().map(|it| u64::from(it.end().chunks)).sum();
+            let news =
+                sizes.iter().map(|&(number, all)| (number, all.saturating_sub(known(number))));
+            let pieces = Piece::all(owner, ranks, &Vec::from_iter(news));
+            turn = self.with_memory(turn, batch, pieces::memory_bytes(&pieces, 0)).await;
+            extended = self.extend_prefix(earlier, &pieces, &mut sources).await?;
+        }
+        let mut groups = match extended {
+            Some(groups) => groups,
             None => {
-                let mut seen = self.list_all(batch.selection(), sources).await?;
-                let Sealing::Sealed(groups) = self.manifests(batch, &mut seen).await? else {
-                    unreachable!("a group that may be cut waits for nothing")
-                };
-                let ids = groups.iter().flatten().flat_map(manifest::ids).collect();
-                let prefixes = |ranks: Vec<_>| ranks.into_iter().map(RankPrefix::of).collect();
-                (groups.into_iter().map(prefixes).collect(), ids, seen)
+                let pieces = Piece::all(owner, ranks, &sizes);
+                turn = self.with_memory(turn, batch, pieces::memory_bytes(&pieces, 0)).await;
+                self.new_prefix(batch, &pieces, &mut sources).await?
             }
         };
-        let layout = self.layout();
-        self.copy_scarce(&layout, batch.owner, &ids, &seen).await?;
+        let (_turn, layout) = (turn, self.layout());
         let (mut records, mut sealed) = (Vec::new(), Vec::new());
-        for (&group, prefixes) in batch.numbers.iter().zip(groups) {
+        for &group in &batch.numbers {
+            let prefixes = groups.remove(&group).expect("each group is in a piece");
             let record = Record::new(Key::Manifest { group }, manifest::encode_prefix(&prefixes));
             let sum =
                 |of: fn(&RankPrefix) -> u64| prefixes.iter().map(of).fold(0, u64::saturating_add);
@@ -168,55 +192,83 @@ impl Store {
         Ok(sealed)
     }
 
-    /// An earlier prefix of each group with the chunks that have come since, which it also names. None
-    /// if one is gone, or if a declaration or a second variant may overrule it.
-    async fn extend_prefix(
+    async fn new_prefix(
         &self,
         batch: &SealBatch,
-        sources: &Sources,
-        manifests: &Manifests,
-    ) -> Result<Option<(Vec<Vec<RankPrefix>>, Vec<Id>, Sightings)>, StoreError> {
-        let Some((owner, earlier)) = &manifests.earlier else { return Ok(None) };
-        let read = |id| async move {
+        pieces: &[Piece],
+        sources: &mut Sources,
+    ) -> Result<Prefixes, StoreError> {
+        let mut prefixes = Prefixes::new();
+        for piece in pieces {
+            let mut seen = self.list_piece(piece, sources).await?;
+            let Sealing::Sealed(groups) = self.manifests(batch, piece, &mut seen).await? else {
+                unreachable!("a group that may be cut waits for nothing")
+            };
+            let ids = Vec::from_iter(groups.iter().flatten().flat_map(manifest::ids));
+            self.copy_scarce(&self.layout(), batch.owner, &ids, &seen).await?;
+            for (&number, ranks) in piece.numbers.iter().zip(groups) {
+                prefixes.entry(number).or_default().extend(ranks.into_iter().map(RankPrefix::of));
+            }
+        }
+        Ok(prefixes)
+    }
+
+    /// None if a group's is gone, or if a second variant may overrule it.
+    async fn read_earlier(&self, batch: &SealBatch, manifests: &Manifests) -> Option<Prefixes> {
+        let (owner, earlier) = manifests.earlier.as_ref()?;
+        let read = |id: Id| async move {
             let read =
                 tokio::time::timeout(crate::store::ASK_TIMEOUT, self.read_one(*owner, id, 0));
-            manifest::decode_prefix(&read.await.ok()?.ok()?)
+            Some((id.group(), manifest::decode_prefix(&read.await.ok()?.ok()?)?))
         };
         let groups = join_all(Vec::from_iter(earlier.iter().copied().map(read))).await;
-        let Some(mut groups) = Option::<Vec<Vec<RankPrefix>>>::from_iter(groups) else {
-            return Ok(None);
-        };
-        let news =
-            batch.numbers.iter().zip(&groups).map(|(&number, ranks)| (number, beyond(ranks)));
-        let news = Selection { owner: batch.owner, groups: news.collect() };
-        let (seen, mut ids) = (self.list_all(news, sources).await?, Vec::new());
-        let has_ended = seen.0.keys().any(|id| matches!(id.key, Key::Declaration { .. }));
-        let has_rivals = || batch.groups().any(|group| self.0.packs.has_rivals(group));
-        if has_ended || !seen.contested().is_empty() || has_rivals() {
-            return Ok(None);
+        let has_rivals = batch.groups().any(|group| self.0.packs.has_rivals(group));
+        Option::from_iter(groups).filter(|_| !has_rivals)
+    }
+
+    /// Adds the chunks that have come since. None if a declaration or a second variant may overrule it.
+    async fn extend_prefix(
+        &self,
+        mut groups: Prefixes,
+        pieces: &[Piece],
+        sources: &mut Sources,
+    ) -> Result<Option<Prefixes>, StoreError> {
+        for piece in pieces {
+            let is_in = |own: &RankPrefix| piece.has(own.outline.rank);
+            let news =
+                |&number: &u32| (number, beyond(groups[&number].iter().filter(|it| is_in(it))));
+            let news =
+                Selection { owner: piece.owner, groups: piece.numbers.iter().map(news).collect() };
+            let (seen, mut ids) = (self.list_all(news, sources).await?, Vec::new());
+            let has_ended = seen.0.keys().any(|id| matches!(id.key, Key::Declaration { .. }));
+            if has_ended || !seen.contested().is_empty() {
+                return Ok(None);
+            }
+            let listed = groups.iter_mut().filter(|it| piece.numbers.contains(it.0));
+            for own in listed.flat_map(|it| it.1).filter(|it| is_in(it)) {
+                let (rank, first) = (own.outline.rank, own.end().chunks);
+                let chunks = manifest::variants(rank, first, &seen).concat();
+                let id = |(number, chunk): (u32, &ChunkInfo)| Id {
+                    key: Key::Chunk { rank, number },
+                    hash: chunk.hash,
+                };
+                ids.extend((first..).zip(&chunks).map(id));
+                own.extend(&chunks);
+            }
+            self.copy_scarce(&self.layout(), piece.owner, &ids, &seen).await?;
         }
-        for own in groups.iter_mut().flatten() {
-            let (rank, first) = (own.outline.rank, own.end().chunks);
-            let chunks = manifest::variants(rank, first, &seen).concat();
-            let id = |(number, chunk): (u32, &ChunkInfo)| Id {
-                key: Key::Chunk { rank, number },
-                hash: chunk.hash,
-            };
-            ids.extend((first..).zip(&chunks).map(id));
-            own.extend(&chunks);
-        }
-        Ok(Some((groups, ids, seen)))
+        Ok(Some(groups))
     }
 
     /// Whether a prefix would have more chunks if it were sealed now.
     pub async fn has_outgrown(&self, prefix: &SealedTrace) -> Result<bool, StoreError> {
         let has_more = |number| async move {
             let ranks = prefix.prefixes(number).await?;
-            let group = Group { owner: prefix.owner(), number };
-            let seen = self.list_holders(Selection::of(group, beyond(&ranks))).await?;
             let next =
                 |own: &RankPrefix| Key::Chunk { rank: own.outline.rank, number: own.end().chunks };
-            Ok(ranks.iter().any(|own| !seen.variants(next(own)).is_empty()))
+            let groups = ranks.iter().map(|own| (number, Some(next(own)).into())).collect();
+            let seen = self.list_holders(Selection { owner: prefix.owner(), groups }).await?;
+            Ok(!seen.0.is_empty())
         };
         let groups = stream::iter(0..prefix.seal().ranks.div_ceil(GROUP_RANKS));
         groups.map(has_more).buffer_unordered(GROUPS_AT_ONCE).try_any(std::future::ready).await

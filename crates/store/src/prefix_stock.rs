@@ -3,7 +3,7 @@
 //! The [stock](crate::stock) has all chunks of an open trace, so later ones could stand in for those
 //! that a prefix has lost. Here each server holds its groups against the prefix's manifests.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::listing::Listing;
 use crate::read::Wanted;
-use crate::record::{Group, Id, Key};
+use crate::record::{Entry, Group, Id, Key};
 use crate::spread::Spread;
 use crate::{Owner, Seal, SealedTrace, Store, StoreError};
 
@@ -106,8 +106,11 @@ impl Store {
         let is_listed = move |key: &Key| matches!(key, Key::Chunk { rank, number } if ends.get(rank).is_some_and(|end| number < end));
         let (store, group) = (self.clone(), Group { owner: prefix.owner(), number });
         let count = move || {
-            let keys = store.0.packs.entries(group, None).into_iter().map(|entry| entry.id.key);
-            BTreeSet::from_iter(keys.filter(is_listed)).len() as u64
+            let (mut count, mut last) = (0, None);
+            store.0.packs.for_each_entry(group, |Entry { id: Id { key, .. }, .. }| {
+                count += u64::from(is_listed(&key) && last.replace(key) != Some(key));
+            });
+            count
         };
         Ok(self.offload(count).await)
     }

@@ -45,8 +45,8 @@ impl Store {
     async fn pull(&self, Pull { from, group, entries }: Pull) -> Result<(), StoreError> {
         let _alone =
             self.0.pull_locks[group.seed() as usize % self.0.pull_locks.len()].lock().await;
-        self.load(group.owner).await;
-        let entries = self.0.packs.lacking(group.owner, entries);
+        let entries =
+            self.consult(group.owner, move |it| it.0.packs.lacking(group.owner, entries)).await;
         if entries.is_empty() {
             return Ok(());
         }

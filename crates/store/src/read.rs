@@ -3,6 +3,7 @@
 //! Whatever is returned matches its hash. A server that lacks a record only sends the search on,
 //! and one that counts as down is asked all the same.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::inventory::changing;
+use crate::pack::Log;
 use crate::record::{Group, Id};
 use crate::store::{ASK_TIMEOUT, BULK_TIMEOUT, persist};
 use crate::write::SMALL_BYTES;
@@ -87,9 +89,11 @@ impl Store {
     ) -> Result<Vec<Option<Bytes>>, StoreError> {
         self.load(owner).await;
         let log = self.0.packs.log(owner);
-        match log.filter(|log| {
-            log.is_blind() || ids.iter().any(|&id| log.index.read().get(id).is_some())
-        }) {
+        let may_have = |log: &Arc<Log>| {
+            let index = log.index.read();
+            ids.iter().any(|&id| index.may_name(id))
+        };
+        match log.filter(|log| log.is_blind() || may_have(log)) {
             Some(log) => Ok(self.offload(move || log.read(&ids)).await?),
             None => Ok(vec![None; ids.len()]),
         }

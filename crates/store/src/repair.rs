@@ -11,25 +11,29 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::stream::{self, StreamExt};
 use ripplecast_net::{Lane, Request};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{sleep, timeout};
 
 use crate::ballots::is_import;
 use crate::layout::Layout;
-use crate::pack::GroupTally;
+use crate::pack::{GroupTally, PAGE_CHUNKS, Stretch};
 use crate::pull::Pull;
-use crate::record::{Digest, Entry, Group, batches, mix};
+use crate::record::{Digest, Entry, Group, Id, Key, batches, mix};
 use crate::store::{ASK_TIMEOUT, BULK_TIMEOUT};
+use crate::vote::IMPORT;
 use crate::{Owner, Store, StoreError};
 
 const GROUPS_PER_PEER: usize = 8;
 const TRANSFERS: usize = 8;
-/// An offer lists all of a group's records, and a running job's groups have so many after twenty minutes.
+/// An offer goes through all of a group's records, and a running job's groups have so many after twenty minutes.
 const LARGE_GROUP: u64 = 4096;
+/// So many of those are offered at once, each with one piece in memory.
+const LARGE_OFFERS: usize = 8;
 const SAVE_ARRIVES: Duration = Duration::from_millis(300);
 /// Owners are taken in batches of about so many groups.
 const GROUPS_PER_BATCH: usize = 1024;
@@ -53,6 +57,12 @@ impl Request for Lacks {
     const NAME: &'static str = "store.lacks";
     const LANE: Lane = Lane::Bulk;
     type Reply = (u64, Vec<Entry>);
+}
+
+/// What the offers of one round share.
+struct Turns {
+    transfers: Semaphore,
+    large_offers: Semaphore,
 }
 
 /// A group that this server has records of.
@@ -94,8 +104,19 @@ impl Store {
             store.load(owner).await;
             // In this order: at the epoch given, the server had not yet let go of the rest.
             let epoch = store.layout().epoch;
-            (epoch, store.0.packs.lacking(owner, entries))
+            (epoch, store.consult(owner, move |it| it.0.packs.lacking(owner, entries)).await)
         });
+    }
+
+    /// How many records a server has of those groups that it has any of, by position.
+    pub(crate) async fn count_records(
+        &self,
+        server: ServerId,
+        groups: &[Group],
+        time_limit: Duration,
+    ) -> Result<Vec<(u32, u64)>, StoreError> {
+        let request = Compare(groups.iter().map(|&group| (group, Digest::default())).collect());
+        self.call(server, &request, time_limit).await
     }
 
     pub(crate) fn held(&self, layout: &Layout, owner: Owner) -> Vec<Held> {
@@ -198,7 +219,9 @@ impl Store {
             }
             (census.peers(), census.with_strays.clone())
         };
-        let (awaited, transfers, me) = (layout.awaited(), &Semaphore::new(TRANSFERS), self.id());
+        let [transfers, large_offers] = [TRANSFERS, LARGE_OFFERS].map(Semaphore::new);
+        let (awaited, turns, me) =
+            (layout.awaited(), &Turns { transfers, large_offers }, self.id());
         let before = (!awaited.is_empty()).then(|| layout.with_return_of(&awaited));
         let most_spans = if before.is_some() { SPANS_DURING_GRACE } else { usize::MAX };
         let without_stand_ins = &|mut batch: Vec<Held>| {
@@ -218,7 +241,7 @@ impl Store {
             {
                 let mut batch = without_stand_ins(batch);
                 batch.retain(is_shared);
-                match self.mend(peer, Vec::from_iter(&batch), transfers).await {
+                match self.mend(peer, Vec::from_iter(&batch), turns).await {
                     Ok(is_done) => is_mended &= is_done,
                     Err(_) => return false,
                 }
@@ -231,8 +254,7 @@ impl Store {
             while let Some(batch) = self.next_held(layout, &mut owners, GROUPS_PER_BATCH, is_stray)
             {
                 let batch = without_stand_ins(batch);
-                let each =
-                    Vec::from_iter(batch.iter().map(|it| self.hand_over(it, layout, transfers)));
+                let each = Vec::from_iter(batch.iter().map(|it| self.hand_over(it, layout, turns)));
                 is_done &= all(each, GROUPS_PER_PEER).await;
             }
             is_done
@@ -247,19 +269,41 @@ impl Store {
         &self,
         peer: ServerId,
         shared: Vec<&Held>,
-        transfers: &Semaphore,
+        turns: &Turns,
     ) -> Result<bool, StoreError> {
         let differences = self.compare(peer, &shared, ASK_TIMEOUT).await?;
         let differences = self.lasting(peer, differences.into_iter().map(|it| it.held)).await?;
-        let offers: Vec<_> = differences
-            .iter()
-            .map(|&group| async move {
-                self.load(group.owner).await;
-                let entries = self.0.packs.entries(group, None);
-                self.offer(peer, group, entries, transfers).await.is_ok()
-            })
-            .collect();
-        Ok(all(offers, GROUPS_PER_PEER).await)
+        let offer_all = async |group| {
+            let _turn = self.offer_turn(group, turns).await;
+            let mut from = Some(*Id::ALL.start());
+            while let Some(first) = from {
+                let stretch = self.stretch(group, first).await;
+                from = stretch.next;
+                self.offer(peer, group, stretch.readable, turns).await?;
+            }
+            Ok::<_, StoreError>(())
+        };
+        let offers = differences.iter().map(|&group| offer_all(group).map(|it| it.is_ok()));
+        Ok(all(Vec::from_iter(offers), GROUPS_PER_PEER).await)
+    }
+
+    async fn offer_turn<'a>(&self, group: Group, turns: &'a Turns) -> Option<SemaphorePermit<'a>> {
+        match u64::from(self.0.packs.tally(group).records) > LARGE_GROUP {
+            true => turns.large_offers.acquire().await.ok(),
+            false => None,
+        }
+    }
+
+    /// A piece of a group's records. Each has all the imports.
+    async fn stretch(&self, group: Group, from: Id) -> Stretch {
+        let list = move |Store(store): &Store| {
+            let mut stretch = store.packs.stretch(group, from);
+            let imports = Key::Vote { group: group.number, term: IMPORT };
+            stretch.readable.retain(|entry| entry.id.key != imports);
+            stretch.readable.extend(store.packs.entries(group, imports));
+            stretch
+        };
+        self.consult(group.owner, list).await
     }
 
     /// Leaves out the large groups that differed only by a save which was on its way.
@@ -287,7 +331,7 @@ impl Store {
         peer: ServerId,
         group: Group,
         entries: Vec<Entry>,
-        transfers: &Semaphore,
+        turns: &Turns,
     ) -> Result<u64, StoreError> {
         let (epoch, lacking) = self.call(peer, &Lacks(group.owner, entries), BULK_TIMEOUT).await?;
         // No holder may have another history's records without the imports that list them.
@@ -295,40 +339,55 @@ impl Store {
             lacking.into_iter().partition(|entry| is_import(entry.id));
         let first = (!imports.is_empty()).then_some(&imports[..]);
         for batch in first.into_iter().chain(batches(&others, Entry::weight_bytes)) {
-            let _turn = transfers.acquire().await;
+            let _turn = turns.transfers.acquire().await;
             let pull = Pull { from: self.id(), group, entries: batch.to_vec() };
             self.call(peer, &pull, BULK_TIMEOUT).await??;
         }
         Ok(epoch)
     }
 
-    async fn hand_over(&self, held: &Held, layout: &Layout, transfers: &Semaphore) -> bool {
-        let group = held.group;
+    async fn hand_over(&self, held: &Held, layout: &Layout, turns: &Turns) -> bool {
+        let (group, mut holders) = (held.group, held.holders.clone());
+        let _turn = self.offer_turn(group, turns).await;
+        let mut confirmed = holders.len() >= layout.wanted_copies.max(self.quorum());
+        let mut from = Some(*Id::ALL.start());
         self.load(group.owner).await;
+        // Loading it again would bring back what has been forgotten.
         let Some(log) = self.0.packs.log(group.owner) else { return true };
-        let [entries, mut unreadable] =
-            [true, false].map(|readable| log.index.read().entries(group.number, None, readable));
-        let mut confirmed = held.holders.len() >= layout.wanted_copies.max(self.quorum());
-        for &holder in &held.holders {
-            confirmed &=
-                self.offer(holder, group, entries.clone(), transfers).await == Ok(layout.epoch);
-            if !unreadable.is_empty() {
-                let request = Lacks(group.owner, unreadable.clone());
-                match self.call(holder, &request, BULK_TIMEOUT).await {
-                    Ok((epoch, lacking)) if epoch == layout.epoch => unreadable
-                        .retain(|it| lacking.binary_search_by_key(&it.id, |it| it.id).is_err()),
-                    _ => confirmed = false,
+        while let Some(first) = from.filter(|_| !holders.is_empty()) {
+            let Stretch { readable, mut unreadable, next } = self.stretch(group, first).await;
+            for holder in holders.clone() {
+                let offered = self.offer(holder, group, readable.clone(), turns).await;
+                holders.retain(|&it| it != holder || offered.is_ok());
+                confirmed &= offered == Ok(layout.epoch);
+                if !unreadable.is_empty() {
+                    let request = Lacks(group.owner, unreadable.clone());
+                    match self.call(holder, &request, BULK_TIMEOUT).await {
+                        Ok((epoch, lacking)) if epoch == layout.epoch => unreadable
+                            .retain(|it| lacking.binary_search_by_key(&it.id, |it| it.id).is_err()),
+                        _ => confirmed = false,
+                    }
                 }
             }
+            from = next;
+            // The imports stay for as long as anything that they list.
+            let ids = readable.into_iter().chain(unreadable).map(|entry| entry.id);
+            let ids = Vec::from_iter(ids.filter(|&id| next.is_none() || !is_import(id)));
+            let (log, epoch) = (log.clone(), layout.epoch);
+            let forget = move |store: &Store| {
+                ids.chunks(PAGE_CHUNKS as usize).all(|ids| {
+                    // The layout cannot change while it is borrowed.
+                    let current = store.0.layout.borrow();
+                    if current.epoch == epoch {
+                        let mut index = log.index.write();
+                        ids.iter().for_each(|&id| index.remove(id));
+                    }
+                    current.epoch == epoch
+                })
+            };
+            confirmed = confirmed && self.consult(group.owner, forget).await;
         }
-        // The layout cannot change while it is borrowed.
-        let current = self.0.layout.borrow();
-        if !confirmed || current.epoch != layout.epoch {
-            return false;
-        }
-        let mut index = log.index.write();
-        entries.iter().chain(&unreadable).for_each(|entry| index.remove(entry.id));
-        true
+        confirmed
     }
 }
 

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::manifest::{self, GroupSeal};
+use crate::pieces::PIECE_RECORDS;
 use crate::record::{GROUP_RANKS, Group};
 use crate::seal_batch::{BATCHES_PER_THREAD, Extent, SealBatch};
 use crate::spread::MAX_DIRECT;
@@ -26,6 +27,11 @@ use crate::{Owner, Seal, Store, StoreError};
 const MOST_BATCHES: usize = 128;
 /// In a large cluster, the steward hands the batches out in this many shares.
 const SHARES: usize = 32;
+
+/// About what a holder takes to check one record of a long group.
+const RECORD_TIME: Duration = Duration::from_micros(5);
+/// Long work is given so many times what it should take, since it may wait for memory.
+const LONG_PATIENCE: u32 = 10;
 
 /// The outcome of an attempt to seal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,7 +91,23 @@ impl Store {
         let stewards = self.layout().holders(Group { owner, number: 0 });
         // A second steward does all the work again, so one that answers pings gets long.
         let delay = Duration::from_millis(8000 + u64::from(ranks) / 16);
-        self.ask_any(stewards, delay, &SealTrace { owner, ranks, cut }).await
+        let long_work = self.long_work(owner).saturating_mul(ranks.div_ceil(GROUP_RANKS));
+        self.ask_any(stewards, delay, long_work, &SealTrace { owner, ranks, cut }).await
+    }
+
+    /// What one group takes to check, if this server knows the groups to be long.
+    fn long_work(&self, owner: Owner) -> Duration {
+        let records = self.group_records(owner).filter(|&it| u64::from(it) > PIECE_RECORDS);
+        RECORD_TIME * records.unwrap_or(0)
+    }
+
+    /// The same for one of these batches.
+    fn long_work_of(&self, batches: &[SealBatch]) -> Duration {
+        let lists_all = |batch: &&SealBatch| match &batch.extent {
+            Extent::Prefix(_, manifests) => !manifests.has_earlier(),
+            Extent::Whole | Extent::Cut(_) => true,
+        };
+        batches.first().filter(lists_all).map_or(Duration::ZERO, |it| self.long_work(it.owner))
     }
 
     /// Whether this is the one server that should watch for `owner` becoming whole.
@@ -98,17 +120,18 @@ impl Store {
         self.0.packs.tally(Group { owner, number: 0 }).has_declaration
     }
 
-    /// The next server is asked too once one has fallen silent, or has taken longer than `delay`.
+    /// The next server is asked too once one has fallen silent, or has taken `delay` beyond its `long_work`.
     async fn ask_any<T, R: Request<Reply = Result<T, StoreError>>>(
         &self,
         servers: Vec<ServerId>,
         delay: Duration,
+        long_work: Duration,
         request: &R,
     ) -> Result<T, StoreError> {
         let mut outcome = Err(StoreError::Unavailable("no server takes data now".into()));
-        let ask = |server| self.call(server, request, BULK_TIMEOUT);
+        let ask = |server| self.call(server, request, BULK_TIMEOUT + LONG_PATIENCE * long_work);
         let is_late = |server| async move {
-            timeout(delay, self.silence(server)).await.ok();
+            timeout(delay + long_work, self.silence(server)).await.ok();
         };
         let take = |_, reply: Result<R::Reply, StoreError>| {
             outcome = reply.flatten();
@@ -247,10 +270,12 @@ impl Store {
         }
         // Batches with the same holders go into the same share.
         batches.sort_by_cached_key(|batch| layout.holders(batch.first_group()).into_iter().min());
+        let (delay, long_work) = (Duration::from_millis(1500), self.long_work_of(&batches));
         let ask = |share: &[SealBatch]| {
+            let long_work = long_work * share.len() as u32;
             let (holders, request) =
                 (layout.holders(share[0].first_group()), SealShare(share.to_vec()));
-            async move { self.ask_any(holders, Duration::from_millis(1500), &request).await }
+            async move { self.ask_any(holders, delay, long_work, &request).await }
         };
         let mut checks: FuturesUnordered<_> =
             batches.chunks(batches.len().div_ceil(SHARES)).map(ask).collect();
@@ -266,10 +291,11 @@ impl Store {
         &self,
         batches: Vec<SealBatch>,
     ) -> impl Stream<Item = Result<Checked, StoreError>> {
+        let long_work = self.long_work_of(&batches);
         let checks = stream::iter(batches).map(move |batch| async move {
             let (holders, mut checked) =
                 (self.layout().holders(batch.first_group()), Checked::default());
-            match self.ask_any(holders, Duration::from_secs(1), &batch).await? {
+            match self.ask_any(holders, Duration::from_secs(1), long_work, &batch).await? {
                 Sealing::Sealed(groups) => {
                     checked.whole.extend(batch.numbers.into_iter().zip(groups))
                 }
@@ -278,6 +304,8 @@ impl Store {
             Ok(checked)
         });
         let threads = self.layout().live().len().max(1) * self.0.settings.threads;
-        checks.buffer_unordered((threads * BATCHES_PER_THREAD).min(MOST_BATCHES))
+        // Long ones keep a thread busy, and would only wait for each other.
+        let per_thread = if long_work.is_zero() { BATCHES_PER_THREAD } else { 1 };
+        checks.buffer_unordered((threads * per_thread).min(MOST_BATCHES))
     }
 }

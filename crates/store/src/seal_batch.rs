@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ripplecast_net::{FairQueue, Payload, Request};
+use ripplecast_net::{FairQueue, Payload, Permit, Request};
 use ripplecast_trace::RankDeclaration;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,7 @@ use crate::inventory::{Selection, Sightings, Sources};
 use crate::lapse::Thin;
 use crate::layout::Layout;
 use crate::manifest::{self, GroupSeal, Verdict};
+use crate::pieces::{self, Piece, Reserved};
 use crate::read::Wanted;
 use crate::record::{Group, Id, Key, Record, batches};
 use crate::write::Fence;
@@ -26,6 +27,8 @@ const BATCH_GROUPS: u32 = 64;
 const LEAST_RECORDS: u32 = 128;
 /// So many full batches overlap their round trips on each thread.
 pub(crate) const BATCHES_PER_THREAD: usize = 4;
+/// A chunk in its manifest, before and after that is encoded, and in another holder's copy of it.
+const MANIFEST_BYTES: u64 = 64;
 /// What a third copy that is on its way is given to arrive.
 const IN_FLIGHT: Duration = Duration::from_millis(250);
 
@@ -65,17 +68,27 @@ impl SealBatch {
     }
 
     /// For each rank, its first chunk that was not seen, and its declaration if that was not.
-    fn first_gaps(&self, seen: &Sightings) -> Vec<Key> {
-        let keys = self.groups().flat_map(|group| group.ranks(self.ranks)).flat_map(|rank| {
-            let number = manifest::variants(rank, 0, seen).len() as u32;
-            [Key::Chunk { rank, number }, Key::Declaration { rank }]
-        });
+    fn first_gaps(&self, piece: &Piece, seen: &Sightings) -> Vec<Key> {
+        let keys =
+            piece.groups().flat_map(|group| piece.ranks(group, self.ranks)).flat_map(|rank| {
+                let number = manifest::variants(rank, 0, seen).len() as u32;
+                [Key::Chunk { rank, number }, Key::Declaration { rank }]
+            });
         keys.filter(|&key| seen.variants(key).is_empty()).collect()
     }
+}
 
-    pub fn selection(&self) -> Selection {
-        Selection::whole(self.owner, &self.numbers)
-    }
+/// A batch's place among those that run here, and its memory.
+pub(crate) struct Turn {
+    _permit: Permit,
+    _memory: Option<Reserved>,
+}
+
+/// What is kept of a group's pieces for its manifest.
+#[derive(Default)]
+struct Draft {
+    ranks: Vec<RankManifest>,
+    leftovers: Vec<Id>,
 }
 
 /// It counts records.
@@ -108,54 +121,110 @@ impl Store {
         batches
     }
 
-    pub(crate) async fn seal_batch(&self, batch: SealBatch) -> <SealBatch as Request>::Reply {
+    async fn take_turn(&self, batch: &SealBatch, memory: Option<Reserved>) -> Turn {
         let records = batch.groups().map(|group| self.0.packs.tally(group).records);
         let records = records.fold(0, u32::saturating_add).clamp(LEAST_RECORDS, BATCH_RECORDS);
-        let _turn = self.0.seal_queue.acquire(records.into()).await;
-        self.load(batch.owner).await;
-        let mut seen = match &batch.extent {
+        Turn { _permit: self.0.seal_queue.acquire(records.into()).await, _memory: memory }
+    }
+
+    /// A turn with so much memory. A batch that waits for that lets others go meanwhile.
+    pub(crate) async fn with_memory(&self, turn: Turn, batch: &SealBatch, bytes: u64) -> Turn {
+        if !pieces::needs_admission(bytes) {
+            return turn;
+        }
+        drop(turn);
+        self.take_turn(batch, self.reserve(bytes).await).await
+    }
+
+    pub(crate) async fn seal_batch(&self, batch: SealBatch) -> <SealBatch as Request>::Reply {
+        let (turn, owner) = (self.take_turn(&batch, None).await, batch.owner);
+        self.load(owner).await;
+        let mut sources = match &batch.extent {
             Extent::Prefix(sources, manifests) => {
-                return self
-                    .seal_prefix_batch(&batch, sources, manifests)
-                    .await
-                    .map(Sealing::Sealed);
+                let sealed = self.seal_prefix_batch(&batch, turn, sources.clone(), manifests);
+                return sealed.await.map(Sealing::Sealed);
             }
-            Extent::Cut(sources) => self.list_all(batch.selection(), sources).await?,
+            Extent::Cut(sources) => Some(sources.clone()),
             Extent::Whole => match self.find_undeclared(&batch).await? {
                 Some(reason) => return Ok(Sealing::Waiting(reason)),
-                None => self.list_holders(batch.selection()).await?,
+                None => None,
             },
         };
-        let mut sealing = self.manifests(&batch, &mut seen).await?;
-        if matches!(sealing, Sealing::Waiting(_))
-            && self.has_any_elsewhere(batch.owner, batch.first_gaps(&seen)).await?
-        {
-            let sources = self.inventory(batch.owner, batch.numbers.clone()).await?;
-            seen = Sightings::default();
-            for (sources, numbers) in self.batch_groups(batch.owner, sources) {
-                let part = self.list_all(Selection::whole(batch.owner, &numbers), &sources).await?;
-                seen.0.extend(part.0);
+        let pieces = Piece::all(owner, batch.ranks, &self.group_sizes(owner, &batch.numbers).await);
+        let memory_bytes = pieces::memory_bytes(&pieces, MANIFEST_BYTES);
+        let _turn = self.with_memory(turn, &batch, memory_bytes).await;
+        let (mut drafts, mut votes) = (BTreeMap::<u32, Draft>::new(), Vec::new());
+        let mut first_layout = None;
+        for piece in &pieces {
+            let (sealing, seen) = self.check_piece(&batch, piece, sources.as_mut()).await?;
+            let manifests = match sealing {
+                Sealing::Sealed(manifests) => manifests,
+                Sealing::Waiting(reason) => return Ok(Sealing::Waiting(reason)),
+            };
+            // One layout fences all the writes, so no term ends between the first piece and the manifests.
+            let layout = first_layout.get_or_insert_with(|| self.layout());
+            // The last piece's share an fsync with the manifests.
+            if !votes.is_empty() {
+                self.save_chosen(layout, owner, votes, Fence::Terms, None).await?;
             }
-            sealing = self.manifests(&batch, &mut seen).await?;
+            let ids = Vec::from_iter(manifests.iter().flatten().flat_map(manifest::ids));
+            votes = match self.secure(layout, &batch, piece, &ids, &seen).await {
+                Err(error @ StoreError::Conflict { .. }) => {
+                    return Ok(Sealing::Waiting(error.to_string()));
+                }
+                votes => votes?,
+            };
+            let kept: BTreeSet<_> = ids.iter().map(|id| id.key).collect();
+            let is_left = |id: &Id| id.key.conflict().is_some() && !kept.contains(&id.key);
+            for id in seen.0.into_keys().filter(is_left) {
+                drafts.entry(id.group()).or_default().leftovers.push(id);
+            }
+            for (&number, ranks) in piece.numbers.iter().zip(manifests) {
+                drafts.entry(number).or_default().ranks.extend(ranks);
+            }
         }
-        match sealing {
-            Sealing::Sealed(manifests) => self.save_manifests(&batch, &manifests, seen).await,
-            Sealing::Waiting(reason) => Ok(Sealing::Waiting(reason)),
+        let layout = first_layout.expect("a batch has a piece");
+        self.save_manifests(&layout, &batch, drafts, votes).await.map(Sealing::Sealed)
+    }
+
+    /// Lists a piece from `sources`, or else from its holders, and gives its groups' ranks.
+    async fn check_piece(
+        &self,
+        batch: &SealBatch,
+        piece: &Piece,
+        sources: Option<&mut Sources>,
+    ) -> Result<(Sealing<Vec<Vec<RankManifest>>>, Sightings), StoreError> {
+        let mut seen = match sources {
+            Some(sources) => self.list_all(piece.selection(), sources).await?,
+            None => self.list_holders(piece.selection()).await?,
+        };
+        self.add_votes(piece, &mut seen).await?;
+        let mut sealing = self.manifests(batch, piece, &mut seen).await?;
+        if matches!(sealing, Sealing::Waiting(_))
+            && self.has_any_elsewhere(batch.owner, batch.first_gaps(piece, &seen)).await?
+        {
+            let sources = self.inventory(batch.owner, piece.numbers.clone()).await?;
+            seen = Sightings::default();
+            for (mut sources, numbers) in self.batch_groups(batch.owner, sources) {
+                seen.0.extend(self.list_piece(&piece.within(numbers), &mut sources).await?.0);
+            }
+            sealing = self.manifests(batch, piece, &mut seen).await?;
         }
+        Ok((sealing, seen))
     }
 
     /// While ranks are still uploading, one key's listing is enough to tell.
     async fn find_undeclared(&self, batch: &SealBatch) -> Result<Option<String>, StoreError> {
-        let key = |rank| Some(Key::Declaration { rank });
+        let key = |rank| Key::Declaration { rank };
         let undeclared = batch.groups().find_map(|group| {
             let is_undeclared = |&rank: &_| self.0.packs.entries(group, key(rank)).is_empty();
             Some((group, group.ranks(batch.ranks).find(is_undeclared)?))
         });
         if let Some((group, rank)) = undeclared
-            && let seen = self.list_holders(Selection::of(group, key(rank))).await?
+            && let seen = self.list_holders(Selection::of(group, Some(key(rank)))).await?
             && seen.0.is_empty()
             && let Verdict::Short { reason, .. } = manifest::check_rank(rank, &[], &seen)
-            && !self.has_any_elsewhere(batch.owner, Vec::from_iter(key(rank))).await?
+            && !self.has_any_elsewhere(batch.owner, vec![key(rank)]).await?
         {
             return Ok(Some(reason));
         }
@@ -175,10 +244,11 @@ impl Store {
         Ok(!self.ask_witnesses(&layout, owner, keys, &[]).await?.0.is_empty())
     }
 
-    /// Holds each group's ranks against their declarations, and drops the losers from `seen`.
+    /// Holds a piece's ranks against their declarations, and drops the losers from `seen`.
     pub(crate) async fn manifests(
         &self,
         batch: &SealBatch,
+        piece: &Piece,
         seen: &mut Sightings,
     ) -> Result<Sealing<Vec<Vec<RankManifest>>>, StoreError> {
         let (owner, may_cut) = (batch.owner, !matches!(batch.extent, Extent::Whole));
@@ -203,58 +273,61 @@ impl Store {
                 Verdict::Short { reason, .. } => Err(reason),
             }
         };
-        let all: Result<_, String> =
-            batch.groups().map(|group| group.ranks(batch.ranks).map(check).collect()).collect();
+        let all: Result<_, String> = piece
+            .groups()
+            .map(|group| piece.ranks(group, batch.ranks).map(check).collect())
+            .collect();
         Ok(all.map_or_else(Sealing::Waiting, Sealing::Sealed))
+    }
+
+    /// Makes a piece's `ids` as safe as an acknowledgement would, but for the votes that it gives to be saved.
+    async fn secure(
+        &self,
+        layout: &Layout,
+        batch: &SealBatch,
+        piece: &Piece,
+        ids: &[Id],
+        seen: &Sightings,
+    ) -> Result<Vec<Record>, StoreError> {
+        let (owner, is_cut) = (batch.owner, matches!(batch.extent, Extent::Cut(_)));
+        // What was seen may never have been acknowledged, and other bytes still could be. A trace
+        // that is cut takes none any more.
+        let unsettled = piece.groups().filter(|&group| !is_cut && layout.term(group) > 0);
+        let unsettled = BTreeSet::from_iter(unsettled.map(|group| group.number));
+        let unsettled =
+            Vec::from_iter(ids.iter().copied().filter(|id| unsettled.contains(&id.group())));
+        let (votes, _) = self.choose(layout, owner, &unsettled, None).await?;
+        self.copy_scarce(layout, owner, ids, seen).await?;
+        if !is_cut && !self.0.settings.single_copy {
+            self.back_up(layout, piece, ids, seen).await?;
+        }
+        Ok(votes)
     }
 
     async fn save_manifests(
         &self,
+        layout: &Layout,
         batch: &SealBatch,
-        manifests: &[Vec<RankManifest>],
-        seen: Sightings,
-    ) -> <SealBatch as Request>::Reply {
-        let (layout, owner, is_cut) =
-            (self.layout(), batch.owner, matches!(batch.extent, Extent::Cut(_)));
-        let ids = Vec::from_iter(manifests.iter().flatten().flat_map(manifest::ids));
-        // What was seen may never have been acknowledged, and other bytes still could be. A trace
-        // that is cut takes none any more.
-        let unsettled = batch.groups().filter(|&group| !is_cut && layout.term(group) > 0);
-        let unsettled = BTreeSet::from_iter(unsettled.map(|group| group.number));
-        let unsettled =
-            Vec::from_iter(ids.iter().copied().filter(|id| unsettled.contains(&id.group())));
-        let mut records = match self.choose(&layout, owner, &unsettled, None).await {
-            Err(error @ StoreError::Conflict { .. }) => {
-                return Ok(Sealing::Waiting(error.to_string()));
-            }
-            chosen => chosen?.0,
-        };
-        let has_votes = !records.is_empty();
-
-        self.copy_scarce(&layout, owner, &ids, &seen).await?;
-        if !is_cut && !self.0.settings.single_copy {
-            self.back_up(&layout, batch, &ids, &seen).await?;
-        }
-
-        let kept: BTreeSet<_> = ids.iter().map(|id| id.key).collect();
-        let is_left = |id: &Id| id.key.conflict().is_some() && !kept.contains(&id.key);
-        let leftovers = Vec::from_iter(seen.0.into_keys().filter(is_left));
-        let mut sealed = Vec::new();
-        for (&group, ranks) in batch.numbers.iter().zip(manifests) {
-            let leftovers =
-                Vec::from_iter(leftovers.iter().copied().filter(|id| id.group() == group));
+        mut drafts: BTreeMap<u32, Draft>,
+        mut records: Vec<Record>,
+    ) -> Result<Vec<GroupSeal>, StoreError> {
+        let (has_votes, mut sealed) = (!records.is_empty(), Vec::new());
+        for &group in &batch.numbers {
+            let Draft { ranks, mut leftovers } = drafts.remove(&group).unwrap_or_default();
+            leftovers.sort_unstable();
             let record =
-                Record::new(Key::Manifest { group }, manifest::encode_group(ranks, &leftovers));
-            sealed.push(GroupSeal::of(record.id.hash, ranks));
+                Record::new(Key::Manifest { group }, manifest::encode_group(&ranks, &leftovers));
+            sealed.push(GroupSeal::of(record.id.hash, &ranks));
             records.push(record);
         }
         if has_votes {
-            self.save_chosen(&layout, owner, records, Fence::Terms, None).await?;
+            self.save_chosen(layout, batch.owner, records, Fence::Terms, None).await?;
         } else {
+            let is_cut = matches!(batch.extent, Extent::Cut(_));
             let fence = if is_cut { Fence::None } else { Fence::Terms(layout.epoch) };
-            self.replicate_under(&layout, owner, records, fence, None).await?;
+            self.replicate_under(layout, batch.owner, records, fence, None).await?;
         }
-        Ok(Sealing::Sealed(sealed))
+        Ok(sealed)
     }
 
     /// A chunk may have been seen on one machine only: in flight, or since a disk was lost.
@@ -286,11 +359,11 @@ impl Store {
     async fn back_up(
         &self,
         layout: &Layout,
-        batch: &SealBatch,
+        piece: &Piece,
         ids: &[Id],
         seen: &Sightings,
     ) -> Result<(), StoreError> {
-        let holders = BTreeMap::from_iter(batch.groups().map(|it| (it.number, layout.holders(it))));
+        let holders = BTreeMap::from_iter(piece.groups().map(|it| (it.number, layout.holders(it))));
         let thin = |seen: &Sightings| {
             let mut thin = BTreeSet::new();
             for id in ids {
@@ -309,11 +382,11 @@ impl Store {
             return Ok(());
         }
         let may_come = holders.values().any(|holders| holders.len() == COPIES);
-        if may_come && !self.are_known_thin(&at_first, batch.owner) {
+        if may_come && !self.are_known_thin(&at_first, piece.owner) {
             tokio::time::sleep(IN_FLIGHT).await;
         }
-        let (seen, epoch) = self.list_holders_with_epoch(batch.selection()).await?;
+        let (seen, epoch) = self.list_holders_with_epoch(piece.selection()).await?;
         let thin = Thin { servers: thin(&seen), epoch };
-        self.note_thin(thin, layout, batch.owner, &holders.into_keys().collect()).await
+        self.note_thin(thin, layout, piece.owner, &holders.into_keys().collect()).await
     }
 }

@@ -12,6 +12,7 @@ use tokio::sync::OnceCell;
 
 use crate::inventory::{Selection, Sightings};
 use crate::listing::{Listing, Tail};
+use crate::pieces::Piece;
 use crate::prefix::{Anchor, RankPrefix};
 use crate::read::Wanted;
 use crate::record::{GROUP_RANKS, Group, Id, Key, batches};
@@ -50,6 +51,11 @@ impl Store {
 impl SealedTrace {
     pub fn seal(&self) -> &Seal {
         &self.seal
+    }
+
+    /// With a cache of its own, for a pass that would fill the shared one.
+    pub(crate) fn apart(&self) -> Self {
+        Self { cached: Arc::default(), ..self.clone() }
     }
 
     /// What its chunks are stored under.
@@ -113,22 +119,27 @@ impl SealedTrace {
         if let Some(tail) = listing.tail(rank, from) {
             return Ok(tail);
         }
-        self.store.load(self.owner).await;
-        if let Some(tail) = self.list_here(&listing, rank, from) {
+        let (trace, own) = (self.clone(), listing.clone());
+        let here = self.store.consult(self.owner, move |_| trace.list_here(&own, rank, from));
+        if let Some(tail) = here.await {
             return Ok(tail);
         }
-        let wanted = Selection::of(group, listing.wants(from, |_| true));
+        // Its neighbours are likely to be read next.
+        let pieces = Piece::all(self.owner, ranks, &[(number, listing.chunks_to_learn(from))]);
+        let piece = pieces.iter().find(|it| it.has(rank)).expect("each rank is in a piece");
+        let wanted = Selection::of(group, listing.wants(from, |it| piece.has(it)));
         listing.learn(from, &self.store.list_holders(wanted.clone()).await.unwrap_or_default());
         if let Some(tail) = listing.tail(rank, from) {
             return Ok(tail);
         }
         let (sources, proof) = self.store.reachable_sources(self.owner, vec![number]).await?;
-        let seen = self.store.list_all(wanted, &sources[&number]).await?;
+        let sources = &mut sources[&number].clone();
+        let seen = self.store.list_all(wanted, sources).await?;
         listing.learn(from, &seen);
         // After an adoption there may be too many variants to try.
         if listing.tail(rank, from).is_none() && !seen.contested().is_empty() {
             let mut seen =
-                self.store.list_all(Selection::of(group, None), &sources[&number]).await?;
+                self.store.list_piece(&Piece::of_rank(self.owner, rank), sources).await?;
             self.store.drop_losers(self.owner, &mut seen).await?;
             listing.learn(from, &seen);
         }

@@ -39,9 +39,13 @@ impl Store {
     fn measure(&self, owner: Owner) -> impl Iterator<Item = (Group, u64)> {
         self.0.packs.tallies(owner).into_iter().filter(|tally| tally.chunks > 0).map(move |tally| {
             let group = Group { owner, number: tally.number };
-            let mut chunks = self.0.packs.entries(group, None);
-            chunks.retain(|entry| matches!(entry.id.key, Key::Chunk { .. }));
-            (group, chunks.iter().map(|entry| u64::from(entry.bytes)).sum())
+            let mut bytes = 0;
+            self.0.packs.for_each_entry(group, |entry| {
+                if matches!(entry.id.key, Key::Chunk { .. }) {
+                    bytes += u64::from(entry.bytes);
+                }
+            });
+            (group, bytes)
         })
     }
 

@@ -92,6 +92,7 @@ pub(crate) struct Shared {
     pub sealed: OnceLock<Box<dyn Seals>>,
     pub token_check: OnceLock<Arc<crate::warrant::Check>>,
     pub epoch_check: OnceLock<Box<crate::inventory::EpochCheck>>,
+    pub reserve: OnceLock<Box<crate::pieces::Reserve>>,
     pub census: tokio::sync::Mutex<Census>,
     /// Bytes of uploads from clients.
     pub uploads: FairQueue,
@@ -165,6 +166,7 @@ impl Store {
             sealed: OnceLock::new(),
             token_check: OnceLock::new(),
             epoch_check: OnceLock::new(),
+            reserve: OnceLock::new(),
             census: Default::default(),
             uploads: crate::write::fair_budget(settings.admitted_bytes),
             saves: FairQueue::new(settings.threads as u64 * crate::write::SAVING_BYTES),
@@ -285,6 +287,20 @@ impl Store {
             let store = self.clone();
             self.offload(move || drop(store.0.packs.log(owner))).await;
         }
+    }
+
+    /// Looks into an owner's index, on a thread that may block if part of that is on the disk.
+    pub(crate) async fn consult<T: Send + 'static>(
+        &self,
+        owner: Owner,
+        look: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        self.load(owner).await;
+        if !self.0.packs.loaded(owner).is_some_and(|log| log.index.read().has_spilled()) {
+            return look(self);
+        }
+        let store = self.clone();
+        self.offload(move || look(&store)).await
     }
 
     /// A number that changes when something of `owner` is written on this server.

@@ -123,7 +123,7 @@ impl Store {
     pub(crate) async fn sweep_forever(self) {
         loop {
             sleep(SWEEP_PERIOD).await;
-            self.sweep_claims();
+            self.sweep_claims().await;
             self.sweep().await;
             for (owner, log) in self.0.packs.logs() {
                 if (log.needs_retry() || log.may_compact())

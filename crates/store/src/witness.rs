@@ -53,19 +53,17 @@ impl Store {
             store.load(owner).await;
             let log = store.0.packs.log(owner);
             let has_forgotten = log.as_ref().is_some_and(|log| log.has_forgotten());
-            let (trust, mut entries) = (store.trust(owner), Vec::new());
+            let trust = store.trust(owner);
             // Before the records, since a grant is forgotten once its record is stored.
             let granted = store.granted(owner, &keys);
-            let list = |number, only: Option<Key>| {
-                store.0.packs.list(Group { owner, number }, &only.into())
+            let voting = Vec::from_iter(numbers.iter().copied().filter(|_| with_votes));
+            let list = move |Store(store): &Store| {
+                let group = |number| Group { owner, number };
+                let own = |key: Key| Some(store.packs.list(group(key.group()?), &Some(key).into()));
+                let votes = voting.into_iter().map(|number| store.packs.list_votes(group(number)));
+                keys.into_iter().filter_map(own).chain(votes).flatten().collect()
             };
-            for key in keys {
-                entries.extend(key.group().into_iter().flat_map(|number| list(number, Some(key))));
-            }
-            for &number in numbers.iter().filter(|_| with_votes) {
-                let all = list(number, None).into_iter();
-                entries.extend(all.filter(|(entry, _)| matches!(entry.id.key, Key::Vote { .. })));
-            }
+            let entries = store.consult(owner, list).await;
             // In a later term, records may have moved on.
             store.check_terms(owner, &numbers, epoch).await?;
             Ok(Testimony { trust, entries, granted, has_forgotten })
@@ -100,6 +98,14 @@ impl Store {
         };
         let adopted = self.drop_losers(owner, &mut seen).await?;
         seen.0.retain(|id, _| !(adopted.contains(id) && may_give_way(id)));
+        Ok(seen)
+    }
+
+    /// The votes and imports of a record's group.
+    pub(crate) async fn votes_beside(&self, owner: Owner, id: Id) -> Result<Sightings, StoreError> {
+        let groups = [(id.group(), [id.key].into())].into();
+        let mut seen = self.look(&self.layout(), owner, &groups, None).await?;
+        seen.0.retain(|id, _| matches!(id.key, Key::Vote { .. }));
         Ok(seen)
     }
 

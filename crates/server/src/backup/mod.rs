@@ -17,7 +17,7 @@ use ripplecast_api::ApiError;
 use ripplecast_api::backup::another_cluster;
 use ripplecast_api::upload::MAX_BATCH_BYTES;
 use ripplecast_store::Owner;
-use ripplecast_store::backup::{Item, SMALL_OWNER_BYTES, SMALL_OWNERS};
+use ripplecast_store::backup::{Groups, Item, Part, SMALL_OWNER_BYTES, SMALL_OWNERS};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
@@ -64,6 +64,23 @@ struct Lineage {
     after: Option<String>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Paging {
+    /// Lists only a part of the page, from this group on. The reply then ends with where the next begins.
+    from: Option<u32>,
+}
+
+impl Paging {
+    fn groups(&self) -> Groups {
+        self.from.map_or(Groups::All, Groups::From)
+    }
+
+    fn reply(&self, Part { items, next, memory: _memory }: Part) -> Bytes {
+        if self.from.is_some() { encode(&(items, next)) } else { encode(&items) }
+    }
+}
+
 /// For `backup` alone: the catalogue as of now, and the owners of the data that it refers to.
 #[utoipa::path(get, path = "/v1/backup", tag = "backups", params(Lineage),
     responses((status = 200, body = [u8], content_type = "application/octet-stream")))]
@@ -86,18 +103,20 @@ async fn plan_backup(
 
 /// For `backup` alone: all records of one page of an owner that were acknowledged before this call.
 #[utoipa::path(get, path = "/v1/backup/{owner}/pages/{page}", tag = "backups",
-    params(("owner" = String, Path), ("page" = u32, Path)),
+    params(("owner" = String, Path), ("page" = u32, Path), Paging),
     responses((status = 200, body = [u8], content_type = "application/octet-stream")))]
 async fn list_page(
     State(server): State<Arc<Server>>,
     Auth(by): Auth,
     Path((owner, page)): Path<(String, u32)>,
+    Query(paging): Query<Paging>,
 ) -> Result<Bytes, Failure> {
     by.may_administer()?;
     let (owner, catalogue) = (parse_owner(&owner)?, server.control.read().await?);
     server.store.reach(catalogue.members_version).await;
     let expected = needs::expected(&server, &catalogue, owner, page).await?;
-    Ok(encode(&server.store.list_page(owner, page, &expected).await?))
+    let part = server.store.list_page(owner, (page, paging.groups()), &expected).await?;
+    Ok(paging.reply(part))
 }
 
 /// For `backup` alone: the bytes of listed records, one after another.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ripplecast_api::backup::{FinishRestore, RestoreState};
@@ -13,7 +13,7 @@ use ripplecast_store::backup::Bundle;
 use ripplecast_trace::ChunkHash;
 use utoipa_axum::routes;
 
-use super::{OWNERS_AT_ONCE, decode, encode, parse_owner};
+use super::{OWNERS_AT_ONCE, Paging, decode, encode, parse_owner};
 use crate::Server;
 use crate::auth::Auth;
 use crate::collect::parse_hash;
@@ -106,15 +106,17 @@ async fn begin_restore(
 
 /// For `cluster init --from` alone: the records of one page that need not be sent again.
 #[utoipa::path(get, path = "/v1/restores/{backup}/owners/{owner}/pages/{page}", tag = "backups",
-    params(("backup" = String, Path), ("owner" = String, Path), ("page" = u32, Path)),
+    params(("backup" = String, Path), ("owner" = String, Path), ("page" = u32, Path), Paging),
     responses((status = 200, body = [u8], content_type = "application/octet-stream")))]
 async fn restored_page(
     State(server): State<Arc<Server>>,
     Auth(by): Auth,
     Path((backup, owner, page)): Path<(String, String, u32)>,
+    Query(paging): Query<Paging>,
 ) -> Result<Bytes, Failure> {
     check_begun(&server, &by, &backup).await?;
-    Ok(encode(&server.store.saved_of_page(parse_owner(&owner)?, page).await?))
+    let part = server.store.saved_of_page(parse_owner(&owner)?, (page, paging.groups())).await?;
+    Ok(paging.reply(part))
 }
 
 /// For `cluster init --from` alone: saves records, each checked against its hash.

@@ -17,12 +17,13 @@ use ripplecast_api::{ApiError, TraceId};
 use ripplecast_control::{Caller, Catalogue, Command, Trace};
 use ripplecast_memo::Bounded;
 use ripplecast_net::Net;
-use ripplecast_store::{BlobRef, Health, Owner, Seal, SealedTrace, Settings, Store};
+use ripplecast_store::{BlobRef, Health, Owner, Reserved, Seal, SealedTrace, Settings, Store};
 
 pub(crate) use self::routes::parse_hash;
 pub use self::routes::routes;
 pub(crate) use self::seal::{build_needs, seal};
 pub(crate) use self::warrant::REVOCATION_WAIT;
+use crate::memory::{self, User};
 use crate::{Config, Folder, Server};
 
 /// The parts of `--memory` for the loaded indexes of packs, and for the tallies of all others.
@@ -73,6 +74,14 @@ pub(crate) fn register(server: &Arc<Server>) {
     let control = server.control.clone();
     server.store.keep_spare_room(move || {
         control.catalogue().traces.uploading().map(|trace| Owner::Trace(trace.id.0)).collect()
+    });
+    let weak = Arc::downgrade(server);
+    server.store.reserve_with(move |bytes| {
+        let server = weak.clone();
+        Box::pin(async move {
+            let Some(server) = server.upgrade() else { return Box::new(()) as Reserved };
+            Box::new(memory::reserve(&server, User::Other, bytes).await)
+        })
     });
     warrant::register(server);
     server.control.govern(&server.store);

@@ -9,8 +9,9 @@ use futures::stream::{self, StreamExt};
 use ripplecast_net::Request;
 use serde::{Deserialize, Serialize};
 
-use super::{Bundle, Expected, GROUPS_AT_ONCE, Item, groups_of, items};
+use super::{Bundle, Expected, GROUPS_AT_ONCE, Item, groups_of, items, sealed_ids};
 use crate::inventory::{Selection, Sightings, changing};
+use crate::pieces::Piece;
 use crate::record::{Entry, Group};
 use crate::spread::Spread;
 use crate::store::BULK_TIMEOUT;
@@ -91,8 +92,9 @@ impl Store {
     ) -> Option<Bundle> {
         let seen = seen.filter(|seen| !expected.is_open && seen.0.len() <= MOST_RECORDS)?;
         let mut ids = self.blob_ids(owner, expected).await.ok()?;
-        for number in groups_of(0) {
-            ids.extend(expected.sealed_ids(Group { owner, number }).await.ok()?);
+        let page = Piece::all(owner, u32::MAX, &Vec::from_iter(groups_of(0).map(|it| (it, 0))));
+        for piece in &page {
+            ids.extend(sealed_ids(&expected.sealed, piece).await.ok()?);
         }
         let is_plain = seen.contested().is_empty() && ids.iter().all(|id| seen.0.contains_key(id));
         let mut items = items(seen);

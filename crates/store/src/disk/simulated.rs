@@ -45,6 +45,8 @@ struct State {
     life: u64,
     changes_left: Option<u32>,
     outage: Option<Outage>,
+    /// What each piece of blocking work takes beyond the usual.
+    slowness: Duration,
     /// How often its files have been copied one by one.
     copies: u64,
 }
@@ -84,6 +86,7 @@ impl SimDisk {
             life: 0,
             changes_left: None,
             outage: None,
+            slowness: Duration::ZERO,
             copies: 0,
         };
         Self { state: Arc::new(Mutex::new(state)), life: 0 }
@@ -148,6 +151,10 @@ impl SimDisk {
         for Content { synced_bytes, holes, .. } in &mut self.state.lock().contents {
             holes.push(*synced_bytes / 2..*synced_bytes * 3 / 4);
         }
+    }
+
+    pub fn set_slowness(&self, slowness: Duration) {
+        self.state.lock().slowness = slowness;
     }
 
     pub fn set_capacity(&self, capacity_bytes: u64) {
@@ -251,7 +258,8 @@ impl Disk for SimDisk {
     }
 
     fn simulated_delay(&self) -> Option<Duration> {
-        Some(Duration::from_millis(self.state.lock().random.u64(..8)))
+        let mut state = self.state.lock();
+        Some(state.slowness + Duration::from_millis(state.random.u64(..8)))
     }
 }
 

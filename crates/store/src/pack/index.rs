@@ -3,13 +3,14 @@
 //! Only a *sound* record counts as a copy: it has been fsynced, and its last read was good. Any
 //! other stays listed, and keeps its pack on the disk, until there is a sound one in its stead.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use ripplecast_trace::RankId;
 
-use super::places::{Page, Places, Spill};
+use super::places::{Page, Places, Selected, Spill, Take, in_pack};
 use super::tally::{GroupTally, OwnerTally, PackTally, blob_mark};
 use super::{Changes, Folder};
 use crate::Owner;
@@ -42,6 +43,10 @@ pub enum State {
 impl Place {
     pub fn is_sound(self) -> bool {
         self.is_synced && self.state == State::Readable
+    }
+
+    pub fn entry(self, id: Id) -> Entry {
+        Entry { id, bytes: self.bytes, voteless: self.voteless }
     }
 
     /// Whether trying again is likely to make it sound.
@@ -206,10 +211,6 @@ impl Index {
         self.groups.get(&id.group())?.places.get(id)
     }
 
-    pub fn has(&self, id: Id) -> bool {
-        self.get(id).is_some_and(Place::is_sound)
-    }
-
     /// Adds a record, or points it at a newer copy.
     pub fn insert(&mut self, id: Id, place: Place) {
         let pack = self.packs.entry(place.pack).or_default();
@@ -274,14 +275,17 @@ impl Index {
         ids.collect::<Option<_>>().unwrap_or_default()
     }
 
-    /// Takes note of the chunks that a group's manifests list. If that is unknown, all count.
-    pub fn note_listed(&mut self, group: u32, listed: Option<BTreeSet<Id>>) {
+    /// Changes with any change to which of a group's chunks can be read.
+    pub fn stamp(&self, group: u32) -> Option<(Digest, u64)> {
+        self.groups.get(&group).map(|group| (group.digest, group.readable_chunks))
+    }
+
+    /// Takes note of how many of a group's readable chunks its manifests list. If that is unknown, all count.
+    pub fn note_listed(&mut self, group: u32, listed: Option<u64>) {
         self.note_change();
-        let Some(group) = self.groups.get_mut(&group) else { return };
-        let is_readable =
-            |&id: &Id| group.places.get(id).is_some_and(|it| it.state == State::Readable);
-        let count = listed.map(|ids| ids.into_iter().filter(is_readable).count() as u64);
-        group.listed_chunks = count.or(Some(group.readable_chunks));
+        if let Some(group) = self.groups.get_mut(&group) {
+            group.listed_chunks = listed.or(Some(group.readable_chunks));
+        }
     }
 
     /// A group's records in order: all of them, or the variants of one key.
@@ -289,26 +293,34 @@ impl Index {
         let ids = only.map_or(Id::ALL, Id::variants);
         let group = self.groups.get(&group).into_iter();
         let places = group.flat_map(move |group| group.places.range(ids.clone()));
-        places.map(|(id, it)| (Entry { id, bytes: it.bytes, voteless: it.voteless }, it))
+        places.map(|(id, place)| (place.entry(id), place))
     }
 
-    /// A rank's chunks from a number on.
-    pub fn chunks_from(
-        &self,
-        rank: RankId,
-        number: u32,
-    ) -> impl DoubleEndedIterator<Item = (Entry, Place)> {
-        let [first, last] =
-            [number, u32::MAX].map(|number| Id::variants(Key::Chunk { rank, number }));
-        let (group, ids) = (self.groups.get(&first.start().group()), *first.start()..=*last.end());
-        let places = group.into_iter().flat_map(move |group| group.places.range(ids.clone()));
-        places.map(|(id, it)| (Entry { id, bytes: it.bytes, voteless: it.voteless }, it))
+    pub fn select(&self, group: u32, ids: RangeInclusive<Id>, take: Take) -> Option<Selected> {
+        Some(self.groups.get(&group)?.places.select(ids, take))
     }
 
-    /// Those of them that could be read when last tried, or those that could not.
-    pub fn entries(&self, group: u32, only: Option<Key>, readable: bool) -> Vec<Entry> {
-        let places = self.places(group, only);
-        places.filter(|it| (it.1.state == State::Readable) == readable).map(|it| it.0).collect()
+    /// Whether any of it may be on the disk.
+    pub fn has_spilled(&self) -> bool {
+        self.spill.is_used()
+    }
+
+    /// Whether looking this id up would read the disk.
+    pub fn is_spilled(&self, id: Id) -> bool {
+        self.has_spilled()
+            && self.groups.get(&id.group()).is_some_and(|group| group.places.is_spilled(id.key))
+    }
+
+    /// Whether it has this record, or another variant of it that is spilled. It reads no disk.
+    pub fn may_name(&self, id: Id) -> bool {
+        self.is_spilled(id) || self.get(id).is_some()
+    }
+
+    /// Whether any of a group's chunks or declarations has two variants. Those are never spilled.
+    pub fn has_rivals(&self, group: u32) -> bool {
+        let places = self.groups.get(&group).into_iter().flat_map(|it| it.places.in_memory(None));
+        let (mut keys, mut last) = (places.map(|(id, _)| id.key), None);
+        keys.any(|key| last.replace(key) == Some(key) && key.conflict().is_some())
     }
 
     pub fn group_tally(&self, number: u32) -> GroupTally {
@@ -342,7 +354,7 @@ impl Index {
 
     /// Marks the readable records that reach beyond a pack's `end` as unreadable, and gives them.
     pub fn note_end(&mut self, pack: u32, end: u64) -> Vec<Id> {
-        let mut cut = self.in_pack(pack);
+        let mut cut = in_pack(pack, self.around_pack(pack));
         cut.retain(|(_, it)| {
             it.state == State::Readable && u64::from(it.offset) + u64::from(it.bytes) > end
         });
@@ -350,7 +362,7 @@ impl Index {
         cut.into_iter().map(|it| it.0).collect()
     }
 
-    pub fn in_pack(&self, pack: u32) -> Vec<(Id, Place)> {
-        self.groups.values().flat_map(|group| group.places.in_pack(pack)).collect()
+    pub fn around_pack(&self, pack: u32) -> Vec<Selected> {
+        self.groups.values().map(|group| group.places.around_pack(pack)).collect()
     }
 }

@@ -18,7 +18,7 @@ use super::tally::OwnerTally;
 use super::{EXTENSION, Folder, Queue, Write, check_tokens};
 use crate::cache::reserve_bytes;
 use crate::disk::DiskFile;
-use crate::record::{Entry, Id, Record};
+use crate::record::{Entry, Id, Key, Record};
 use crate::{Owner, RankManifest, manifest};
 
 const PACK_BYTES: u64 = 64 << 20;
@@ -100,16 +100,25 @@ impl Log {
     }
 
     fn match_manifests(&self, group: u32) {
-        let ids = self.index.read().manifests(group);
+        let state = |index: &Index| (index.manifests(group), index.stamp(group));
+        let before = state(&self.index.read());
         let decode = |bytes: Option<Bytes>| match manifest::decode_prefix(bytes.as_ref()?) {
             Some(_) => Some(Vec::new()),
             None => manifest::decode::<RankManifest>(&bytes?).ok(),
         };
         let ranks: Option<Vec<_>> =
-            self.read(&ids).ok().and_then(|it| it.into_iter().map(decode).collect());
-        let listed = ranks.map(|it| it.iter().flatten().flat_map(manifest::chunk_ids).collect());
+            self.read(&before.0).ok().and_then(|it| it.into_iter().map(decode).collect());
+        let count = |all: Vec<Vec<RankManifest>>| {
+            let is_listed = |Id { key, hash }| {
+                let Key::Chunk { rank, number } = key else { return false };
+                let own = all.iter().flatten().filter(|it| it.rank == rank);
+                own.filter_map(|it| it.chunks.get(number as usize)).any(|it| it.hash == hash)
+            };
+            self.walk(group).filter(|it| it.1.state == State::Readable && is_listed(it.0)).count()
+        };
+        let listed = ranks.map(|all| count(all) as u64);
         let mut index = self.index.write();
-        if index.manifests(group) == ids {
+        if state(&index) == before {
             index.note_listed(group, listed);
         }
     }
@@ -121,7 +130,7 @@ impl Log {
         open: &mut Option<(u32, Box<dyn DiskFile>)>,
     ) -> io::Result<Option<Bytes>> {
         loop {
-            let Some(place) = self.index.read().get(id) else { return Ok(None) };
+            let Some(place) = self.place(id) else { return Ok(None) };
             let file = match open.take() {
                 Some((pack, file)) if pack == place.pack => Ok(file),
                 _ => self.folder.disk.open(&self.name(place.pack)),
@@ -184,8 +193,7 @@ impl Log {
         loop {
             let (mut taken, mut open) = (BTreeSet::new(), None);
             // Reading the old copy keeps a damaged one from standing in for this one.
-            let mut is_stored =
-                |id| self.read_one(id, &mut open).is_ok() && self.index.read().has(id);
+            let mut is_stored = |id| self.read_one(id, &mut open).is_ok() && self.has(id);
             let mut records = Vec::from_iter(writes.iter().flat_map(|it| &it.records).cloned());
             records.retain(|record| taken.insert(record.id) && !is_stored(record.id));
             if self.append_if(&mut tail, &records, || check_tokens(writes))? {
@@ -201,7 +209,7 @@ impl Log {
     pub(super) fn commit_to_spare(&self, mut records: Vec<Record>) -> io::Result<()> {
         let (mut tail, mut taken) = (self.tail.lock(), BTreeSet::new());
         self.check_is_kept(&tail)?;
-        records.retain(|record| taken.insert(record.id) && !self.index.read().has(record.id));
+        records.retain(|record| taken.insert(record.id) && !self.has(record.id));
         if records.is_empty() {
             return Ok(());
         }

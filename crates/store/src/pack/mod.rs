@@ -8,6 +8,7 @@ mod format;
 mod index;
 mod loading;
 mod log;
+mod lookup;
 mod marks;
 mod places;
 mod recovery;
@@ -29,12 +30,14 @@ use tokio::sync::oneshot;
 use self::index::{Index, State};
 use self::loading::{Owners, Totals};
 pub use self::log::Log;
+pub use self::lookup::Stretch;
+pub use self::places::PAGE_CHUNKS;
 use self::places::Swap;
 use self::roll::Roll;
 pub use self::tally::GroupTally;
 use self::tally::{OwnerTally, blob_mark};
 use crate::disk::{Disk, offload};
-use crate::record::{Entry, Group, Id, Key, Only, Record};
+use crate::record::{Group, Id, Key, Record};
 use crate::spare::SpareDisk;
 use crate::warrant::TokenCheck;
 use crate::{Owner, Settings, StoreError};
@@ -323,44 +326,11 @@ impl Packs {
         totals
     }
 
-    /// A group's records that can be read.
-    pub fn entries(&self, group: Group, only: Option<Key>) -> Vec<Entry> {
-        let log = self.log(group.owner);
-        log.map(|log| log.index.read().entries(group.number, only, true)).unwrap_or_default()
-    }
-
-    /// A group's records, each with whether its copy is sound.
-    pub fn list(&self, group: Group, only: &Only) -> Vec<(Entry, bool)> {
-        let Some(log) = self.log(group.owner) else { return Vec::new() };
-        let index = log.index.read();
-        let listed = |(entry, place): (Entry, index::Place)| (entry, place.is_sound());
-        match only {
-            Only::Key(key) => index.places(group.number, *key).map(listed).collect(),
-            Only::From(firsts) => {
-                let own = |&(rank, number): &_| {
-                    let declarations = index.places(group.number, Some(Key::Declaration { rank }));
-                    index.chunks_from(rank, number).chain(declarations)
-                };
-                firsts.iter().flat_map(own).map(listed).collect()
-            }
-            Only::Last(count) => {
-                let own = |rank| index.chunks_from(rank, 0).rev().take(*count as usize);
-                group.ranks(u32::MAX).flat_map(own).map(listed).collect()
-            }
-        }
-    }
-
-    /// Whether any of a group's chunks has two variants here.
-    pub fn has_rivals(&self, group: Group) -> bool {
-        let (Some(log), mut last) = (self.log(group.owner), None) else { return false };
-        let index = log.index.read();
-        let mut keys = index.places(group.number, None).map(|(entry, _)| entry.id.key);
-        keys.any(|key| last.replace(key) == Some(key) && key.conflict().is_some())
-    }
-
     /// Whether a record is listed here, and has no sound copy.
     pub fn is_unsound(&self, owner: Owner, id: Id) -> bool {
-        self.loaded(owner).and_then(|log| log.index.read().get(id)).is_some_and(|it| !it.is_sound())
+        let is_unsound =
+            |index: &Index| !index.is_spilled(id) && index.get(id).is_some_and(|it| !it.is_sound());
+        self.loaded(owner).is_some_and(|log| is_unsound(&log.index.read()))
     }
 
     /// Whether any write has been let in and has not ended.
@@ -374,15 +344,6 @@ impl Packs {
             found.map(|at| groups[at]).unwrap_or_default()
         };
         self.peek(owner, |index| index.group_tally(number), of_tally)
-    }
-
-    /// Those of `entries` that have no sound copy here.
-    pub fn lacking(&self, owner: Owner, mut entries: Vec<Entry>) -> Vec<Entry> {
-        if let Some(log) = self.log(owner) {
-            let index = log.index.read();
-            entries.retain(|entry| !index.has(entry.id));
-        }
-        entries
     }
 
     /// How many damaged copies have been found since the start.

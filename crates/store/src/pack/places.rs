@@ -4,7 +4,7 @@
 //! A *page* of a rank's consecutive chunks, each sound and in one variant, then leaves one marker in memory.
 //! Any change to a page brings it back first. The file has no name, and is as much memory as swap is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -22,6 +22,8 @@ use crate::record::{Id, Key};
 pub const PAGE_CHUNKS: u32 = 128;
 const ENTRY_BYTES: usize = 29;
 const PAGE_BYTES: usize = PAGE_CHUNKS as usize * ENTRY_BYTES + 4;
+/// Each of so many readers at once finds its page still decoded.
+const RECENT_PAGES: usize = 16;
 /// A file has this name only while it is made.
 const NAME: &str = "index.spill";
 
@@ -78,7 +80,7 @@ pub(super) struct Spill {
     file: OnceLock<Box<dyn DiskFile>>,
     /// How many pages the file has. Held while some are added.
     pages: Mutex<u32>,
-    last_read: Mutex<Option<(u32, Page)>>,
+    recent: Mutex<VecDeque<(u32, Page)>>,
 }
 
 fn checksum(marker: Id, entries: &[u8]) -> u32 {
@@ -87,8 +89,8 @@ fn checksum(marker: Id, entries: &[u8]) -> u32 {
 
 impl Spill {
     pub fn new(swap: Arc<Swap>) -> Arc<Self> {
-        let (file, pages, last_read) = Default::default();
-        Arc::new(Self { swap, file, pages, last_read })
+        let (file, pages, recent) = Default::default();
+        Arc::new(Self { swap, file, pages, recent })
     }
 
     /// Adds pages to the file, and gives the number of the first. It blocks.
@@ -123,10 +125,26 @@ impl Spill {
         Ok(first)
     }
 
+    pub fn is_used(&self) -> bool {
+        self.file.get().is_some()
+    }
+
+    fn expand(
+        &self,
+        (&id, &slot): (&Id, &Slot),
+    ) -> impl DoubleEndedIterator<Item = (Id, Place)> + use<> {
+        let page = match slot {
+            Slot::Here(_) => None,
+            Slot::Page { number, .. } => Some(self.read(id, number)),
+        };
+        let spilled = page.into_iter().flat_map(|page| (0..page.len()).map(move |at| page[at]));
+        slot.place().map(|place| (id, place)).into_iter().chain(spilled)
+    }
+
     /// # Panics
     /// If the disk does not give it back. An error would have to pass for "no such chunk".
     fn read(&self, marker: Id, number: u32) -> Page {
-        if let Some((_, page)) = self.last_read.lock().as_ref().filter(|it| it.0 == number) {
+        if let Some((_, page)) = self.recent.lock().iter().find(|it| it.0 == number) {
             return page.clone();
         }
         let file = self.file.get().expect("a page was written to it");
@@ -149,8 +167,50 @@ impl Spill {
         };
         let page =
             Page::from_iter(bytes.chunks_exact(ENTRY_BYTES).zip(first..=u32::MAX).map(entry));
-        *self.last_read.lock() = Some((number, page.clone()));
+        let mut recent = self.recent.lock();
+        recent.truncate(RECENT_PAGES - 1);
+        recent.push_front((number, page.clone()));
         page
+    }
+}
+
+/// Which of a range's records are wanted.
+#[derive(Clone, Copy)]
+pub enum Take {
+    All,
+    First(usize),
+    /// They come in descending order.
+    Last(usize),
+}
+
+/// Slots copied out of an index, so that its lock is free while their pages are read.
+pub struct Selected {
+    slots: Vec<(Id, Slot)>,
+    ids: RangeInclusive<Id>,
+    take: Take,
+    spill: Arc<Spill>,
+}
+
+impl Selected {
+    /// It blocks.
+    pub fn read(self) -> Vec<(Id, Place)> {
+        let all = self.slots.iter().flat_map(|(id, slot)| self.spill.expand((id, slot)));
+        self.take.of(all.filter(|(id, _)| self.ids.contains(id)))
+    }
+}
+
+/// Those of the selected records that are in a pack. It blocks.
+pub fn in_pack(pack: u32, selected: Vec<Selected>) -> Vec<(Id, Place)> {
+    selected.into_iter().flat_map(Selected::read).filter(|it| it.1.pack == pack).collect()
+}
+
+impl Take {
+    fn of<T>(self, all: impl DoubleEndedIterator<Item = T>) -> Vec<T> {
+        match self {
+            Self::All => all.collect(),
+            Self::First(count) => all.take(count).collect(),
+            Self::Last(count) => all.rev().take(count).collect(),
+        }
     }
 }
 
@@ -173,6 +233,10 @@ impl Places {
         let marker = marker(key)?;
         let Slot::Page { number, .. } = *self.slots.get(&marker)? else { return None };
         Some((marker, self.spill.read(marker, number)))
+    }
+
+    pub fn is_spilled(&self, key: Key) -> bool {
+        matches!(marker(key).and_then(|it| self.slots.get(&it)), Some(Slot::Page { .. }))
     }
 
     pub fn get(&self, id: Id) -> Option<Place> {
@@ -200,23 +264,29 @@ impl Places {
         self.slots.remove(&id).and_then(Slot::place)
     }
 
-    fn expand(
-        &self,
-        (&id, &slot): (&Id, &Slot),
-    ) -> impl DoubleEndedIterator<Item = (Id, Place)> + use<> {
-        let page = match slot {
-            Slot::Here(_) => None,
-            Slot::Page { number, .. } => Some(self.spill.read(id, number)),
-        };
-        let spilled = page.into_iter().flat_map(|page| (0..page.len()).map(move |at| page[at]));
-        slot.place().map(|place| (id, place)).into_iter().chain(spilled)
+    fn slots_of(&self, ids: RangeInclusive<Id>) -> impl DoubleEndedIterator<Item = (&Id, &Slot)> {
+        let last_page = marker(ids.end().key).filter(|marker| marker > ids.end());
+        let last_page = last_page.and_then(|marker| self.slots.get_key_value(&marker));
+        self.slots.range(ids).chain(last_page)
     }
 
     pub fn range(&self, ids: RangeInclusive<Id>) -> impl DoubleEndedIterator<Item = (Id, Place)> {
-        let last_page = marker(ids.end().key).filter(|marker| marker > ids.end());
-        let last_page = last_page.and_then(|marker| self.slots.get_key_value(&marker));
-        let slots = self.slots.range(ids.clone()).chain(last_page);
-        slots.flat_map(|slot| self.expand(slot)).filter(move |(id, _)| ids.contains(id))
+        let slots = self.slots_of(ids.clone());
+        slots.flat_map(|slot| self.spill.expand(slot)).filter(move |(id, _)| ids.contains(id))
+    }
+
+    pub fn select(&self, ids: RangeInclusive<Id>, take: Take) -> Selected {
+        // The page at an end of the range may have nothing in it.
+        let enough = match take {
+            Take::All => Take::All,
+            Take::First(count) => Take::First(count.saturating_add(1)),
+            Take::Last(count) => Take::Last(count.saturating_add(1)),
+        };
+        let mut slots = enough.of(self.slots_of(ids.clone()).map(|(&id, &slot)| (id, slot)));
+        if matches!(take, Take::Last(_)) {
+            slots.reverse();
+        }
+        Selected { slots, ids, take, spill: self.spill.clone() }
     }
 
     /// Those from an id on that are not spilled, as all are that are unsound or no chunks.
@@ -225,13 +295,14 @@ impl Places {
         slots.filter_map(|(&id, slot)| Some((id, slot.place()?)))
     }
 
-    pub fn in_pack(&self, pack: u32) -> impl Iterator<Item = (Id, Place)> {
-        let may_be_in = move |(_, slot): &(&Id, &Slot)| match **slot {
-            Slot::Here(_) => true,
+    /// All that are in a pack, and some others.
+    pub fn around_pack(&self, pack: u32) -> Selected {
+        let may_be_in = |(_, slot): &(Id, Slot)| match *slot {
+            Slot::Here(place) => place.pack == pack,
             Slot::Page { packs: [first, last], .. } => (first..=last).contains(&pack),
         };
-        let places = self.slots.iter().filter(may_be_in).flat_map(|slot| self.expand(slot));
-        places.filter(move |(_, place)| place.pack == pack)
+        let slots = self.slots.iter().map(|(&id, &slot)| (id, slot)).filter(may_be_in).collect();
+        Selected { slots, ids: Id::ALL, take: Take::All, spill: self.spill.clone() }
     }
 
     /// The pages that could be spilled. A rank's latest chunks are asked for all the time, and stay.
@@ -330,9 +401,14 @@ mod tests {
                 let own = |(id, place): (&Id, &Place)| (*id, *place);
                 assert_eq!(places.get(asked), truth.get(&asked).copied());
                 assert!(places.range(Id::ALL).eq(truth.iter().map(own)));
-                assert!(places.in_pack(1).eq(truth.iter().map(own).filter(|it| it.1.pack == 1)));
+                let in_pack = in_pack(1, vec![places.around_pack(1)]).into_iter();
+                assert!(in_pack.eq(truth.iter().map(own).filter(|it| it.1.pack == 1)));
                 for ids in [from.min(to)..=from.max(to), Id::variants(asked.key)] {
                     assert!(places.range(ids.clone()).eq(truth.range(ids.clone()).map(own)));
+                    for take in [Take::All, Take::First(3), Take::Last(1), Take::Last(200)] {
+                        let selected = places.select(ids.clone(), take).read();
+                        assert_eq!(selected, take.of(truth.range(ids.clone()).map(own)));
+                    }
                     assert!(places.range(ids.clone()).rev().eq(truth.range(ids).rev().map(own)));
                 }
             }

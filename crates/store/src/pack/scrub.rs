@@ -51,9 +51,9 @@ impl Log {
         {
             let is_here =
                 |place: Place| place.pack == scrub.pack && u64::from(place.offset) == offset;
-            if self.index.read().get(entry.id).is_some_and(is_here) {
+            if self.place(entry.id).is_some_and(is_here) {
                 let read = self.read_one(entry.id, &mut open);
-                scrub.good_records += u64::from(read.is_ok() && self.index.read().has(entry.id));
+                scrub.good_records += u64::from(read.is_ok() && self.has(entry.id));
                 read_bytes += entry.weight_bytes();
             }
         }

@@ -8,6 +8,7 @@ use ripplecast_net::Payload;
 
 use super::index::{Index, Place};
 use super::log::Log;
+use super::places::in_pack;
 use crate::cache::reserve_bytes;
 use crate::record::{Id, Record, batches};
 
@@ -100,8 +101,8 @@ impl Log {
     pub(super) fn evacuate(&self, pack: u32) -> io::Result<()> {
         self.tail.lock().open.take_if(|(open, _)| *open == pack);
         self.tail.lock().spare.take_if(|(open, _)| *open == pack);
-        let live = self.index.read().in_pack(pack);
-        self.rewrite(live)?;
+        let around = self.index.read().around_pack(pack);
+        self.rewrite(in_pack(pack, around))?;
         self.recover(pack)?;
         let _no_commit = self.tail.lock();
         if !self.strike_if_spent(pack)? || !self.is_understood(pack) {

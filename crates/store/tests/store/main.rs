@@ -1,8 +1,10 @@
 //! The store on a simulated network and simulated disks, in virtual time.
 
+mod allocations;
 mod cache;
 mod cases;
 mod history;
+mod long_jobs;
 mod outages;
 mod power_loss;
 mod prefixes;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ripplecast_store::backup::{Expected, Item};
+use ripplecast_store::backup::{Expected, Groups, Item};
 use ripplecast_store::disk::SimDisk;
 use ripplecast_store::{BlobRef, Sealing, Standing, StoreError};
 use ripplecast_trace::{ChunkHash, RankId};
@@ -214,13 +214,13 @@ fn a_listing_for_a_backup_has_an_acknowledged_chunk_or_waits() {
             return_without(&world, if is_keeper_off { keeper } else { full }, (old, backup)).await;
             let (store, open) =
                 (world.store(old), Expected { is_open: true, ..Expected::default() });
-            match store.list_page(TRACE, 0, &open).await {
-                Ok(items) => assert!(items.iter().any(Item::is_chunk) && !is_keeper_off),
+            match store.list_page(TRACE, (0, Groups::All), &open).await {
+                Ok(part) => assert!(part.items.iter().any(Item::is_chunk) && !is_keeper_off),
                 Err(error) => assert!(error.is_transient() && is_keeper_off, "{error}"),
             }
             let never_saved = BlobRef { hash: ChunkHash::of(b"other"), ..blob };
             let expected = Expected { blobs: vec![never_saved], ..Expected::default() };
-            store.list_page(TRACE, 0, &expected).await.unwrap_err();
+            assert!(store.list_page(TRACE, (0, Groups::All), &expected).await.is_err());
         });
     }
 }

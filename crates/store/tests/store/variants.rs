@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ripplecast_store::backup::Expected;
+use ripplecast_store::backup::{Expected, Groups};
 use ripplecast_store::disk::{Disk, SimDisk};
 use ripplecast_store::{Arrival, Owner, Sealing, SharedPast, Standing, Store, StoreError, Upload};
 use ripplecast_trace::{ChunkHash, RankId, ServerId};
@@ -276,8 +276,9 @@ fn a_backup_has_what_was_sealed_although_other_bytes_have_a_later_vote() {
         world.upload(owner, RANKS, single(chunk(owner, 1, 0, 1))).await.unwrap();
 
         let sealed = vec![store.open_trace(&seal).await.unwrap()];
-        let items = store.list_page(owner, 0, &Expected { sealed, ..Expected::default() }).await;
-        let bytes = store.read_bundle(owner, &items.unwrap()).await.unwrap();
+        let expected = Expected { sealed, ..Expected::default() };
+        let part = store.list_page(owner, (0, Groups::All), &expected).await.unwrap();
+        let bytes = store.read_bundle(owner, &part.items).await.unwrap();
         assert!(memchr::memmem::find(&bytes, &chunk(owner, 1, 0, 0).bytes).is_some());
     });
 }
