@@ -104,7 +104,11 @@ pub(super) async fn glimpse(
     let _ = timeout(wait, known.wait_for(|known| known.has_heard(time_of_day()))).await;
     let (known, now) = (known.borrow(), time_of_day());
     let sighting = &known.pulse.as_ref().filter(|_| known.has_heard(now))?.sighting;
-    let status = known.status(server.control.catalogue().trace(id).ok()?, None, now);
+    let mut status = known.status(server.control.catalogue().trace(id).ok()?, None, now);
+    // A gauge can carry no note.
+    if known.has_left_its_loop(&status) {
+        (status.trend, status.pace) = (None, None);
+    }
     (sighting.newest.is_some() || status.state == JobState::Silent).then_some(status)
 }
 

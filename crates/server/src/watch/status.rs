@@ -90,6 +90,12 @@ impl Known {
         })
     }
 
+    /// Whether all that is known of its steps is about a loop which has long had no round.
+    pub fn has_left_its_loop(&self, status: &JobStatus) -> bool {
+        let members = self.analysis.as_ref().map_or(0, |it| it.progress.members.len());
+        status.counts_rounds && members > 0 && self.behind().count() == members
+    }
+
     /// Adds the faults that a watcher has missed since the step it was `shown`. Gives a sentence for each.
     fn add_missed(&self, status: &mut JobStatus, shown: Step) -> Vec<String> {
         let missed = self.account.missed(shown, &status.findings);
