@@ -38,6 +38,7 @@ mod stats;
 mod steps;
 mod summary;
 mod switches;
+mod talk;
 mod tasks;
 mod timelines;
 mod view;

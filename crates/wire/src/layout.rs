@@ -42,7 +42,8 @@ pub struct LayoutComponent {
     pub ranks: u32,
     /// The least and the most that the recordings give it.
     pub recorded_ranks: [u32; 2],
-    /// In one of its steps, so split: the compute of its busiest rank, and the mean rank's calls without their waiting.
+    /// In one of its steps, so split: the compute of its busiest rank, and the mean rank's calls without their waiting,
+    /// with the file calls of the rank that has most.
     pub compute_ns: Nanos,
     pub calls_ns: Nanos,
 }
@@ -61,4 +62,13 @@ pub struct LayoutRecording {
     pub total_ns: Nanos,
     /// What a replay of the first predicts for its split.
     pub replayed_ns: Nanos,
+}
+
+/// Who talks to whom in some steps of a run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Talk {
+    /// The members of each communicator that has collectives, ascending.
+    pub communicators: Vec<Vec<u32>>,
+    /// For each region, the pairs of ranks that have messages in it.
+    pub messages: Vec<Vec<[u32; 2]>>,
 }

@@ -29,7 +29,7 @@ pub use doubt::{Doubt, DoubtKind};
 pub use evidence::{Evidence, Outside, Reference, TimeSpent};
 pub use hang::{Hang, HangLink, RankPlace, RankState};
 pub use interval::{Interval, Intervals};
-pub use layout::{Layout, LayoutComponent, LayoutRange, LayoutRecording, LayoutRequest};
+pub use layout::{Layout, LayoutComponent, LayoutRange, LayoutRecording, LayoutRequest, Talk};
 pub use nodes::{HostHarm, HurtJob, Nodes, NodesQuery, SwitchHarm};
 pub use profile::{
     Activity, Profile, ProfileQuery, ProfiledFunction, ProfiledLine, RankThreads, SharedCores,

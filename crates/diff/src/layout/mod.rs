@@ -1,52 +1,54 @@
 //! `layout`: how to split ranks among a coupled job's components.
 //!
-//! The recordings show how each component's compute and calls [scale](scaling). A split is then a replay of the
+//! The recordings show how each of the [`parts`] of a component's time [scales](scaling). A split is then a replay of the
 //! first recording with each component's times scaled so, which keeps who waits for whom. A [`LayoutSearch`] asks
 //! for such replays in batches, and does no I/O.
 
 mod components;
+mod faults;
+mod notes;
+mod parts;
 mod planes;
+mod ranks;
 mod scaling;
+mod times;
 
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use ripplecast_sim::Scenario;
-use ripplecast_trace::Nanos;
 use ripplecast_trace::words::{count, counted, time};
+use ripplecast_trace::{MAX_RANKS, Nanos};
 use ripplecast_wire::{Layout, LayoutComponent, LayoutRange, LayoutRecording};
 
 pub use self::components::Recording;
+use self::parts::{Factors, Parts};
 use self::planes::{Free, Plane};
-use self::scaling::Curve;
+use self::times::Time;
+use crate::summary::Steps;
 
 const MOST_ROUNDS: usize = 8;
 /// With no more free components than this, the search ends by trying each move of one rank.
 const FEW_COMPONENTS: usize = 4;
 /// A slope comes from a replay in which one component takes so much longer.
 const NUDGE: f64 = 0.02;
-const LEAST_FACTOR: f64 = 1e-4;
-/// More ranks were no help if they left so much of the time.
-const NO_QUICKER: f64 = 0.97;
 /// A range of over this share of the length is worth another recording.
 const WIDE: f64 = 0.05;
-
-/// For each component, what its compute and its calls are multiplied by.
-type Factors = Vec<[f64; 2]>;
 
 enum Stage {
     /// So many rounds have gone before this split's, which has a replay for each slope too.
     Slopes(usize, Vec<u32>),
     Neighbours(Vec<Vec<u32>>),
-    /// The split, its two ends, and each of the other recordings.
+    /// The split, its two ends, and that of each recording.
     Last(Vec<u32>),
     Done(Vec<u32>, Vec<i64>),
 }
 
 pub struct LayoutSearch {
     recordings: Vec<Recording>,
-    /// For each component, its compute and its calls.
-    curves: Vec<[Curve; 2]>,
+    parts: Parts,
+    /// For each component, the least and the most ranks that were recorded.
+    sizes: Vec<[u32; 2]>,
     /// Those that were recorded in several sizes.
     free: Vec<Free>,
     planes: Vec<Plane>,
@@ -62,50 +64,44 @@ impl LayoutSearch {
         ranks: Option<u32>,
         split: Option<Vec<u32>>,
     ) -> Result<Self, String> {
-        let Some((first, others)) = recordings.split_first_mut() else {
+        if recordings.is_empty() {
             return Err("no trace is given; give two recordings or more of one coupled job".into());
-        };
+        }
+        let sum = split.iter().flatten().copied().map(u64::from).sum::<u64>();
+        if sum.max(ranks.unwrap_or(0).into()) > MAX_RANKS.into() {
+            return Err(format!("a job has at most {}; ask for fewer", counted(MAX_RANKS, "rank")));
+        }
+        Recording::agree(&mut recordings)?;
+        let first = &recordings[0];
         let (trace, components) = (&first.trace, first.in_words());
-        if others.is_empty() {
+        if recordings.len() == 1 {
             return Err(format!(
                 "{trace} has {components}, but one recording does not show how they scale; add one with other numbers of ranks"
             ));
         }
-        others.iter_mut().try_for_each(|other| other.align(first))?;
         let (own_split, components_count) = (first.split(), first.components.len());
-        let curves = Vec::from_iter((0..components_count).map(|at| {
-            let each = || {
-                recordings
-                    .iter()
-                    .map(move |it| (it.components[at].ranks.len() as u32, &it.components[at]))
-            };
-            [
-                Curve::new(each().map(|it| (it.0, it.1.compute_ns)), -1.),
-                Curve::new(each().map(|it| (it.0, it.1.calls_ns)), 0.),
-            ]
+        let sizes = Vec::from_iter((0..components_count).map(|at| {
+            let each = recordings.iter().map(|own| own.split()[at]);
+            each.fold([u32::MAX, 0], |[least, most], ranks| [least.min(ranks), most.max(ranks)])
         }));
         // A component that barely scales would be cut to one rank, on which it may not even fit.
         let own_ranks: u32 = own_split.iter().sum();
         let shrinks = (f64::from(ranks.unwrap_or(own_ranks)) / f64::from(own_ranks)).min(1.) / 2.;
-        let sizes = curves
-            .iter()
-            .map(|it| it[0].sizes())
-            .enumerate()
-            .filter(|(_, [least, most])| least < most);
-        let free = Vec::from_iter(sizes.map(|(component, [least, _])| Free {
+        let varied = sizes.iter().enumerate().filter(|(_, [least, most])| least < most);
+        let free = Vec::from_iter(varied.map(|(component, &[least, _])| Free {
             component,
             least_ranks: ((f64::from(least) * shrinks) as u32).max(1),
         }));
         if free.is_empty() {
             return Err(format!(
-                "all the recordings have {components}, so they do not show how those scale; add one with other numbers of ranks"
+                "all the recordings have {components}, so they do not show how those scale; add one with other numbers of ranks. \
+                 If one of those is several models, mark each model's work with a region of its own"
             ));
         }
         let is_given = split.is_some();
         let stage = match split {
             Some(split) => {
-                let sum: u64 = split.iter().copied().map(u64::from).sum();
-                if split.len() != components_count || split.contains(&0) || sum > u32::MAX.into() {
+                if split.len() != components_count || split.contains(&0) {
                     return Err(format!(
                         "the job has {components}; give the split one number of ranks for each, of 1 or more"
                     ));
@@ -121,8 +117,9 @@ impl LayoutSearch {
             None => Stage::Slopes(0, evenly(own_split, &free, ranks)?),
         };
         let mut search = Self {
+            parts: Parts::new(&recordings),
             recordings,
-            curves,
+            sizes,
             free,
             planes: Vec::new(),
             totals_ns: BTreeMap::new(),
@@ -141,45 +138,22 @@ impl LayoutSearch {
         Ok(search)
     }
 
-    fn own_ns(&self, component: usize, ranks: u32) -> f64 {
-        self.curves[component].iter().map(|it| it.at(ranks.into())[0]).sum()
+    fn own_ns(&self, component: usize, split: &[u32]) -> f64 {
+        self.parts.own_ns(component, &Time::ALL, split)
     }
 
     fn lowest(&self, from: &[u32]) -> Vec<u32> {
-        planes::lowest(&self.planes, (from.to_vec(), &self.free), |at, ranks| {
-            self.own_ns(at, ranks)
+        planes::lowest(&self.planes, (from.to_vec(), &self.free), |at, split| {
+            self.own_ns(at, split)
         })
     }
 
-    /// `reading` is an index into what a curve gives.
     fn factors(&self, split: &[u32], reading: usize) -> Factors {
-        let each = itertools::izip!(&self.curves, split, &self.recordings[0].components);
-        let of_component = each.map(|(curves, &ranks, first)| {
-            let recorded_ns = [first.compute_ns, first.calls_ns];
-            [0, 1].map(|kind| {
-                (curves[kind].at(ranks.into())[reading] / recorded_ns[kind].max(1.))
-                    .max(LEAST_FACTOR)
-            })
-        });
-        of_component.collect()
+        self.parts.factors(split, reading)
     }
 
     fn scenario(&self, factors: &Factors) -> Scenario {
-        let mut scenario = Scenario::default();
-        for (own, factors) in self.recordings[0].components.iter().zip(factors) {
-            let runs = own.ranks.chunk_by(|a, b| a + 1 == *b);
-            let ranks = runs.map(|run| format!("{}..{}", run[0], run[run.len() - 1])).join(",");
-            let steps = if own.steps > 0 { ",step=0.." } else { "" };
-            let kinds = [("slow-compute", own.compute_ns), ("slow-comm", own.calls_ns)];
-            for ((flag, recorded_ns), factor) in kinds.into_iter().zip(factors) {
-                let percent = (factor * 1e4 - 1e4).round() / 100.;
-                if percent != 0. && recorded_ns > 0. {
-                    let text = format!("rank={ranks}{steps},by={percent}%");
-                    scenario.add_flag(flag, &text).expect("it is a plain clause");
-                }
-            }
-        }
-        scenario
+        self.parts.scenario(&self.recordings[0], factors)
     }
 
     /// The next replays of the first recording, or none once it [has its answer](Self::answer).
@@ -187,16 +161,12 @@ impl LayoutSearch {
         let all = match &self.stage {
             Stage::Slopes(_, split) => {
                 let own = self.factors(split, 0);
-                let nudged = |at: usize| {
-                    let mut all = own.clone();
-                    all[at] = all[at].map(|it| it * (1. + NUDGE));
-                    all
-                };
-                [own.clone()].into_iter().chain((0..own.len()).map(nudged)).collect()
+                let nudged = |at| self.parts.nudged(&own, at, 1. + NUDGE);
+                [own.clone()].into_iter().chain((0..split.len()).map(nudged)).collect()
             }
             Stage::Neighbours(splits) => splits.iter().map(|it| self.factors(it, 0)).collect(),
             Stage::Last(split) => {
-                let others = self.recordings[1..].iter().map(|it| self.factors(&it.split(), 0));
+                let others = self.recordings.iter().map(|it| self.factors(&it.split(), 0));
                 Vec::from_iter((0..3).map(|reading| self.factors(split, reading)).chain(others))
             }
             Stage::Done(..) => return None,
@@ -209,11 +179,9 @@ impl LayoutSearch {
         let totals_ns = Vec::from_iter(gains_ns.iter().map(|ns| self.recordings[0].total_ns - ns));
         self.stage = match std::mem::replace(&mut self.stage, Stage::Neighbours(Vec::new())) {
             Stage::Slopes(round, split) => {
-                let own_ns = Vec::from_iter(
-                    split.iter().enumerate().map(|(at, &ranks)| self.own_ns(at, ranks)),
-                );
+                let own_ns = Vec::from_iter((0..split.len()).map(|at| self.own_ns(at, &split)));
                 let slope = |(total_ns, own_ns): (&i64, &f64)| {
-                    (total_ns - totals_ns[0]) as f64 / (NUDGE * own_ns)
+                    (total_ns - totals_ns[0]) as f64 / (NUDGE * own_ns.max(1.))
                 };
                 let weights = Vec::from_iter(totals_ns[1..].iter().zip(&own_ns).map(slope));
                 let constant_ns = weights
@@ -258,7 +226,7 @@ impl LayoutSearch {
     pub fn answer(&self, run_range_ns: Option<[Nanos; 2]>) -> Layout {
         let ((split, totals_ns), first) = (self.outcome(), &self.recordings[0]);
         let total_ns = totals_ns[0];
-        let replayed_ns = [first.total_ns].into_iter().chain(totals_ns[3..].iter().copied());
+        let replayed_ns = totals_ns[3..].iter().copied();
         let recordings =
             Vec::from_iter(self.recordings.iter().zip(replayed_ns).map(|(own, ns)| {
                 LayoutRecording {
@@ -268,21 +236,24 @@ impl LayoutSearch {
                     replayed_ns: Nanos(ns),
                 }
             }));
-        // What the replays miss of the other recordings, they may miss here.
+        // What the replays miss of the recordings' steps, they may miss here.
+        let steps_ns = |total_ns: i64| (total_ns - first.outside_ns).max(1) as f64;
         let miss = |it: &LayoutRecording| {
-            (it.total_ns.0 as f64 / it.replayed_ns.0.max(1) as f64 - 1.).abs()
+            (steps_ns(it.total_ns.0) / steps_ns(it.replayed_ns.0) - 1.).abs()
         };
         let most_miss = recordings.iter().map(miss).fold(0., f64::max);
         let open_ns = run_range_ns.map_or([0; 2], |ends| ends.map(|ns| ns.0 - total_ns));
-        let ends_ns = [(1, 1. / (1. + most_miss)), (2, 1. + most_miss)]
-            .map(|(at, factor)| Nanos(((totals_ns[at] + open_ns[at - 1]) as f64 * factor) as i64));
+        let ends_ns = [(1, 1. / (1. + most_miss)), (2, 1. + most_miss)].map(|(at, factor)| {
+            Nanos(first.outside_ns + (steps_ns(totals_ns[at] + open_ns[at - 1]) * factor) as i64)
+        });
         let mut first_rank = 0;
-        let components = Vec::from_iter(first.names().into_iter().enumerate().map(|(at, name)| {
-            let (ranks, steps) = (split[at], first.components[at].steps.max(1) as f64);
+        let names = first.names();
+        let components = Vec::from_iter(names.iter().cloned().enumerate().map(|(at, name)| {
+            let (ranks, steps) = (split[at], first.components[at].steps_ns.len().max(1) as f64);
             first_rank += ranks;
-            let [compute_ns, calls_ns] =
-                self.curves[at].each_ref().map(|it| Nanos((it.at(ranks.into())[0] / steps) as i64));
-            let recorded_ranks = self.curves[at][0].sizes();
+            let [compute_ns, calls_ns] = [&[Time::Compute][..], &[Time::Calls, Time::Files]]
+                .map(|times| Nanos((self.parts.own_ns(at, times, split) / steps) as i64));
+            let recorded_ranks = self.sizes[at];
             LayoutComponent {
                 name,
                 first_rank: first_rank - ranks,
@@ -296,10 +267,10 @@ impl LayoutSearch {
             !(it.recorded_ranks[0]..=it.recorded_ranks[1]).contains(&it.ranks)
         };
         let outside = Vec::from_iter(components.iter().filter(is_outside).map(|it| &*it.name));
-        let is_wide = (totals_ns[2] - totals_ns[1]) as f64 > WIDE * total_ns as f64;
+        let is_wide = (totals_ns[2] - totals_ns[1]) as f64 > WIDE * steps_ns(total_ns);
         let to_record = (is_wide || !outside.is_empty()).then(|| split.to_vec());
 
-        let mut notes = Vec::new();
+        let mut notes = self.fault_notes(&names);
         if to_record.is_some() {
             let cause = match outside[..] {
                 [] => "The recorded sizes lie far from this split".to_owned(),
@@ -309,33 +280,10 @@ impl LayoutSearch {
             };
             notes.push(format!("{cause}, which widens the range. A recording of a few steps with the split {} would narrow it.", split.iter().join(",")));
         }
-        let is_no_quicker = |it: &&Free| {
-            let [on_least, on_most] = self.curves[it.component][0]
-                .sizes()
-                .map(|ranks| self.curves[it.component][0].at(ranks.into())[0]);
-            on_most > NO_QUICKER * on_least
-        };
-        let stuck = self
-            .free
-            .iter()
-            .filter(is_no_quicker)
-            .map(|it| &*components[it.component].name)
-            .join(", ");
-        notes.extend((!stuck.is_empty()).then(|| {
-            format!("More ranks did not shorten the compute of {stuck}. If the recordings solve problems of different sizes, the answer does not hold.")
-        }));
-        let is_kept =
-            |&(at, _): &(usize, _)| !self.is_given && self.free.iter().all(|it| it.component != at);
-        notes.extend(components.iter().enumerate().filter(is_kept).map(|(_, own)| {
-            format!(
-                "All the recordings give {} {}, so the search keeps that.",
-                own.name,
-                counted(own.ranks, "rank")
-            )
-        }));
+        notes.extend(self.scaling_notes(&names));
         notes.push(format!(
-            "Each component's compute and calls are scaled as the recordings show, in a replay of {}. The model must allow those numbers of ranks. \
-             Such replays miss the other recordings by up to {:.1}%, which the range includes.",
+            "Each component's compute, calls and file calls are scaled as the recordings show, in a replay of {}. The model must allow those numbers of ranks. \
+             Such replays miss the recordings by up to {:.1}%, which the range includes.",
             first.trace,
             100. * most_miss
         ));
@@ -366,14 +314,16 @@ impl LayoutSearch {
             true => format!("With {ranks} split into {split}, the"),
             false => format!("The best split of {ranks} is {split}. The"),
         };
+        let steps = |total_ns: Nanos| time(total_ns - Nanos(first.outside_ns));
         format!(
-            "{lead} steps of {} would take {} ({} to {}), where the split {} took {}.",
+            "{lead} {} of {} would take {} ({} to {}), where the split {} took {}.",
+            if first.steps == Steps::None { "run" } else { "steps" },
             first.trace,
-            time(total_ns),
-            time(least),
-            time(most),
+            steps(total_ns),
+            steps(least),
+            steps(most),
             first.split().iter().join(","),
-            time(Nanos(first.total_ns))
+            steps(Nanos(first.total_ns))
         )
     }
 }

@@ -21,15 +21,14 @@ pub(super) struct Free {
 const SMOOTHING: f64 = 0.001;
 
 /// Moves ranks between the `free` components of a split until the highest plane is lowest.
-/// `own_ns` gives a component's time on so many ranks.
+/// `own_ns` gives a component's time in a split.
 pub(super) fn lowest(
     planes: &[Plane],
     (mut split, free): (Vec<u32>, &[Free]),
-    own_ns: impl Fn(usize, u32) -> f64,
+    own_ns: impl Fn(usize, &[u32]) -> f64,
 ) -> Vec<u32> {
     let height_ns = |split: &[u32]| {
-        let times_ns =
-            Vec::from_iter(split.iter().enumerate().map(|(at, &ranks)| own_ns(at, ranks)));
+        let times_ns = Vec::from_iter((0..split.len()).map(|at| own_ns(at, split)));
         let of_plane = |it: &Plane| {
             it.weights
                 .iter()

@@ -27,11 +27,6 @@ impl Curve {
         Self { points: sizes.map(mean).collect(), ideal }
     }
 
-    /// The least and the most ranks that were recorded.
-    pub fn sizes(&self) -> [u32; 2] {
-        [self.points[0][0], self.points[self.points.len() - 1][0]].map(|it| it as u32)
-    }
-
     /// The likeliest time on so many ranks, and then the least and the most.
     ///
     /// Between two recorded sizes it follows Amdahl's law, and a power law or a straight line bound it. Outside them it goes on from

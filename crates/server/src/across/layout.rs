@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use ripplecast_api::queries::{Layout, LayoutRequest, Reply};
+use ripplecast_api::queries::{Layout, LayoutRequest, Reply, Talk};
 use ripplecast_api::{ApiError, RunId, RunRequest, Scenario};
+use ripplecast_control::Trace;
 use ripplecast_diff::{LayoutSearch, Recording};
 
 use super::diff::{Chosen, side, side_bytes};
-use super::questions::{Price, ask};
+use super::questions::{Price, ReadTalk, ask};
 use crate::auth::{Auth, Caller};
 use crate::http::{Answer, describe, ended};
 use crate::memory::{self, Holder};
@@ -39,13 +40,17 @@ pub(super) async fn layout(
         let bytes = memory::guess_bytes(&server, side_bytes(&server, &caller, &chosen).await?);
         let _holding = memory::hold(&server, Holder::Client, "this layout", bytes).await?;
         let own = side(&server, &caller, &chosen).await?;
-        first.get_or_insert((own.run, own.source.clone()));
+        first.get_or_insert((own.run, own.source.clone(), chosen.trace));
+        let talk = match own.run {
+            Some(run) => ask(&server, run, ReadTalk).await?,
+            None => Talk::default(),
+        };
         let recording =
-            server.compute(move || Recording::new(own.source.trace, &own.summary)).await;
+            server.compute(move || Recording::new(own.source.trace, &own.summary, &talk)).await;
         recordings.push(recording.map_err(ApiError::invalid)?);
     }
     let search = server.compute(move || LayoutSearch::new(recordings, ranks, split)).await;
-    let (mut search, (recorded, source)) =
+    let (mut search, (recorded, source, trace)) =
         (search.map_err(ApiError::invalid)?, first.expect("it has a recording"));
     let recorded = recorded.ok_or_else(|| {
         ApiError::conflict(format!(
@@ -66,7 +71,7 @@ pub(super) async fn layout(
             })
             .await;
     }
-    let run = publish(&server, &caller, &source.trace, search.chosen()).await?;
+    let run = publish(&server, &caller, &trace, search.chosen()).await?;
     let info = describe::run(&server, &server.control.catalogue(), run).await?;
     let Some(summary) = info.summary else {
         return Err(info
@@ -81,15 +86,11 @@ pub(super) async fn layout(
 async fn publish(
     server: &Arc<Server>,
     caller: &Caller,
-    trace: &str,
+    trace: &Trace,
     scenario: Scenario,
 ) -> Result<RunId, ApiError> {
-    let (catalogue, request) = (
-        server.control.catalogue(),
-        RunRequest { trace: trace.into(), scenario, ..RunRequest::default() },
-    );
-    let run =
-        run::submit(server, caller.clone(), catalogue.find_trace(caller, trace)?, request).await?;
+    let request = RunRequest { trace: trace.name.clone(), scenario, ..RunRequest::default() };
+    let run = run::submit(server, caller.clone(), trace, request).await?;
     ended(server, run).await?;
     Ok(run)
 }

@@ -25,6 +25,7 @@ pub(crate) fn register(server: &Arc<Server>) {
     query::accept::<questions::Summarise>(server);
     query::accept::<fingerprint::TakeFingerprint>(server);
     query::accept::<questions::ReadNetwork>(server);
+    query::accept::<questions::ReadTalk>(server);
     query::accept::<questions::Price>(server);
     query::accept::<start_up::ReadStartUp>(server);
 }

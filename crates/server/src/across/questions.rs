@@ -1,4 +1,4 @@
-//! What `diff` and a trace's summary ask of one recording.
+//! What `diff`, `layout` and a trace's summary ask of one recording.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
-use ripplecast_api::queries::Network;
+use ripplecast_api::queries::{Network, Talk};
 use ripplecast_api::{ApiError, Scenario};
 use ripplecast_blame::Summary;
 use ripplecast_diff::TraceSummary;
@@ -69,6 +69,23 @@ impl Question for ReadNetwork {
     async fn answer(self, opened: Opened) -> Result<Network, ApiError> {
         let answer = opened.ask(&self, Work::Detail { events: 0 }, move |_, run| run?.network());
         answer.await
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct ReadTalk;
+
+impl Question for ReadTalk {
+    const NAME: &'static str = "query.talk";
+    type Answer = Talk;
+
+    fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {
+        Some(summary.surveyed_windows())
+    }
+
+    async fn answer(self, opened: Opened) -> Result<Talk, ApiError> {
+        let events = opened.summary.events_in(opened.summary.surveyed_windows());
+        opened.ask(&self, Work::Detail { events }, move |_, run| run?.talk()).await
     }
 }
 
