@@ -47,7 +47,7 @@ mod why;
 
 pub use absence::Chunks;
 pub use account::Account;
-pub use advice::{Proposal, Proposals};
+pub use advice::{Proposal, Proposals, SteadyLoads};
 pub use inside::{Recording, StartUp};
 pub use mend_tables::IfLacking;
 pub use mended::{Mend, Replay};

@@ -1,28 +1,33 @@
 //! Changes to a job's calls and to its placement, chosen by the time that each could save.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use ripplecast_sim::{Clause, Scenario};
-use ripplecast_tile::GraphPlan;
-use ripplecast_trace::words::{count, counted, shorten};
-use ripplecast_trace::{Collective, Op};
+use ripplecast_tile::{GraphPlan, Phase};
+use ripplecast_trace::words::{counted, shorten};
+use ripplecast_trace::{Collective, RankId};
 
+use super::counts::{Counts, Fewer};
 use super::sites::{Kind, Site, Sites};
-use super::{NAMED_REGIONS, PAYING_PARTS, Proposal, Proposals, clause, holds, name_of, named};
+use super::{
+    NAMED_REGIONS, PAYING_PARTS, Proposal, Proposals, clause, holds, listed, name_of, named,
+};
 use crate::answer::AdviceKind;
 use crate::{Result, Run};
 
 const MOST_TRIED: usize = 6;
-/// With so many in a step, sums and exchanges are those of a solver's iterations.
-const ITERATIONS: u64 = 16;
+/// A packed call is replayed as longer if its bytes add this share to it.
+const LEAST_GROWTH: f64 = 0.005;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// What a line's words, its flags and the time at stake all follow from.
+#[derive(Clone, PartialEq, Eq)]
 enum Change {
     Overlap,
     DropAll,
-    Keep(u32),
+    /// On some ranks, or else on all.
+    Fewer(Fewer, Option<Vec<RankId>>),
     Merge(u32),
 }
 
@@ -36,6 +41,9 @@ struct Place<'a> {
     has_others: bool,
     /// The costliest first.
     sites: Vec<(&'a str, &'a Site)>,
+    counts: Counts,
+    /// The own time of the other collectives that its region or its paths select.
+    beside_ns: i64,
 }
 
 /// The shortest end of a path that none of the `others` has.
@@ -46,7 +54,7 @@ fn telling_end<'a>(path: &'a str, others: &[(&str, &Site)]) -> &'a str {
 }
 
 /// Barriers are taken together. Other calls go by their function, with its caller if one has most of its time.
-fn places<'a>(sites: &'a Sites<'a>) -> impl Iterator<Item = Place<'a>> {
+fn places<'a>(sites: &'a Sites<'a>, steps: &BTreeSet<Phase>) -> impl Iterator<Item = Place<'a>> {
     let mut by_name = BTreeMap::<_, Vec<_>>::new();
     for (&(kind, path), site) in &sites.all {
         let name = if kind == Kind::Collective(Collective::Barrier) { "" } else { name_of(path) };
@@ -64,7 +72,12 @@ fn places<'a>(sites: &'a Sites<'a>) -> impl Iterator<Item = Place<'a>> {
         let inside = all.keys().filter(|(_, path)| holds(region, path));
         let has_collectives = inside.clone().any(|&(other, _)| other != Kind::Exchange);
         let has_others = inside.clone().any(|&(other, path)| other == kind && !is_listed(path));
-        Place { kind, region, has_collectives, has_others, sites }
+        let is_beside = |&(other, path): &(Kind, &str)| {
+            ![kind, Kind::Exchange].contains(&other) && (!has_others || is_listed(path))
+        };
+        let beside_ns = inside.filter(|key| is_beside(key)).map(|key| all[key].own_ns).sum();
+        let counts = Counts::new(sites.iter().map(|own| own.1), steps);
+        Place { kind, region, has_collectives, has_others, sites, counts, beside_ns }
     })
 }
 
@@ -73,31 +86,35 @@ impl Place<'_> {
         self.sites.iter().map(|(_, site)| ns(site)).sum()
     }
 
-    /// How often a rank is here in a step.
-    fn in_a_step(&self) -> u64 {
-        let each = self.sites.iter().map(|(_, site)| site.count as f64 / site.series as f64);
-        each.sum::<f64>().round() as u64
+    /// The share of its collectives' own time that their bytes take.
+    fn share_of_bytes(&self) -> f64 {
+        let fitted_ns = self.sum(|site| site.fitted_ns).max(1);
+        (self.sum(|site| site.bytes_ns) as f64 / fitted_ns as f64).clamp(0., 1.)
     }
 
     /// Each with about the time that it could take off all ranks together.
     fn changes(&self) -> Vec<(Change, i64)> {
         use Collective::*;
-        let (ns, count) = (self.sum(|site| site.ns), self.in_a_step());
-        let overlap = (Change::Overlap, self.sum(|site| site.hidable_ns));
+        let (ns, own_ns) = (self.sum(|site| site.ns), self.sum(|site| site.own_ns));
         let saved = |ns: i64, every: u32| ns - ns / i64::from(every);
-        match self.kind {
-            Kind::Collective(Barrier) => vec![(Change::DropAll, ns)],
-            Kind::Collective(Sync) => Vec::new(),
-            Kind::Collective(Allreduce | Reduce) if count > 1 => {
-                let keep = if count >= ITERATIONS { 10 } else { 2 };
-                vec![overlap, (Change::Keep(keep), saved(ns, keep))]
+        let fewer = match self.kind {
+            Kind::Collective(Barrier) => return vec![(Change::DropAll, ns)],
+            Kind::Collective(Sync) => return Vec::new(),
+            Kind::Collective(Allreduce | Reduce) => self.counts.fewer().map(|(fewer, ranks)| {
+                let saved_ns = match fewer {
+                    Fewer::Pack(size) => {
+                        saved(ns - (own_ns as f64 * self.share_of_bytes()) as i64, size)
+                    }
+                    Fewer::Keep(keep) => saved(ns, keep),
+                };
+                (Change::Fewer(fewer, ranks), saved_ns)
+            }),
+            Kind::Exchange => {
+                self.counts.to_merge().map(|every| (Change::Merge(every), saved(own_ns, every)))
             }
-            Kind::Exchange if count > 1 => {
-                let every = if count >= ITERATIONS { 4 } else { 2 };
-                vec![overlap, (Change::Merge(every), saved(self.sum(|site| site.own_ns), every))]
-            }
-            _ => vec![overlap],
-        }
+            Kind::Collective(_) => None,
+        };
+        [(Change::Overlap, self.sum(|site| site.hidable_ns))].into_iter().chain(fewer).collect()
     }
 
     /// Such as " in sum, called from cg".
@@ -109,11 +126,19 @@ impl Place<'_> {
     }
 
     /// What to do, and what that assumes.
-    fn words(&self, change: Change, has_steps: bool) -> (AdviceKind, String, &'static str) {
-        let (place, word) = (self.in_words(), self.call().unwrap_or_default());
-        let call = word.get(..1).map(|first| format!("MPI_{}{}", first.to_uppercase(), &word[1..]));
-        let (call, span) = (call.unwrap_or_default(), if has_steps { "a step" } else { "in all" });
-        let place = format!("{place} ({} {span})", count(self.in_a_step()));
+    fn words(
+        &self,
+        change: &Change,
+        often: &str,
+        has_messages: bool,
+    ) -> (AdviceKind, String, &'static str) {
+        let (place, calls) = (format!("{} ({often})", self.in_words()), self.calls());
+        let whose = match change {
+            Change::Fewer(_, Some(ranks)) => {
+                format!(" of ranks {}", listed(ranks.iter().map(|rank| rank.0)))
+            }
+            _ => String::new(),
+        };
         match change {
             Change::Overlap if self.kind == Kind::Exchange => (
                 AdviceKind::Overlap,
@@ -127,29 +152,41 @@ impl Place<'_> {
             Change::Overlap => (
                 AdviceKind::Overlap,
                 format!(
-                    "Replace {call}{place} with MPI_I{word}, and wait for it after the compute that follows."
+                    "Make the {calls}{place} non-blocking: call their MPI_I form, and wait after the compute that follows."
                 ),
                 "All the compute up to the next MPI call does not need the result. A solver needs \
                  a pipelined method for that, whose extra work is not counted.",
             ),
+            // A trace has each message's sender and tag, and not what its receive asked for.
+            Change::DropAll if has_messages => (
+                AdviceKind::Drop,
+                format!(
+                    "Remove the {calls}{place}, unless the job uses MPI_ANY_SOURCE, MPI_ANY_TAG or MPI_Rsend, \
+                     which the trace does not show."
+                ),
+                "The barriers order nothing that the job needs, such as files, shared memory or messages. Without \
+                 them a wildcard receive can silently match a later step's message. Timers that rely on them will include waiting.",
+            ),
             Change::DropAll => (
                 AdviceKind::Drop,
-                format!("Remove the calls of {call}{place}."),
+                format!("Remove the {calls}{place}."),
                 "The barriers order nothing that the job needs, such as files or shared memory. \
                  Timers that rely on them will then include waiting.",
             ),
-            Change::Keep(2) => (
+            &Change::Fewer(Fewer::Pack(size), _) => (
                 AdviceKind::Drop,
                 format!(
-                    "Make half as many calls of {call}{place}: pack two reductions into one call."
+                    "Make fewer {calls}{place}{whose}: pack {} in a row into one call.",
+                    if size == 2 { "two".to_owned() } else { size.to_string() }
                 ),
-                "The first result of each pair is not needed before the second, and the longer call costs no more.",
+                "No result is needed before the last of those that are packed. The packed call takes longer by \
+                 the share that the trace's network needs for its bytes.",
             ),
-            Change::Keep(keep) => (
+            Change::Fewer(Fewer::Keep(keep), _) => (
                 AdviceKind::Drop,
                 format!(
-                    "Make only every {keep}th call of {call}{place}: test for convergence less often, or \
-                     use a solver with fewer inner products, such as a Chebyshev iteration."
+                    "In each step, make only one in {keep} of the {calls}{place}{whose}: test for convergence less \
+                     often, or use a solver with fewer inner products, such as a Chebyshev iteration."
                 ),
                 "The job does the same work without the other sums. A solver that needs more iterations gains less.",
             ),
@@ -165,42 +202,77 @@ impl Place<'_> {
         }
     }
 
-    fn call(&self) -> Option<&'static str> {
+    /// A trace keeps only a collective's kind, which may be that of several functions.
+    fn calls(&self) -> &'static str {
+        use Collective::*;
         match self.kind {
-            Kind::Collective(kind) => Some(Op::Collective(kind).word()),
-            Kind::Exchange => None,
+            Kind::Exchange => "exchanges",
+            Kind::Collective(Barrier) => "calls of MPI_Barrier",
+            Kind::Collective(Bcast) => "broadcasts",
+            Kind::Collective(Reduce) => "reductions to a root",
+            Kind::Collective(Allreduce) => "reductions",
+            Kind::Collective(Gather) => "gathers",
+            Kind::Collective(Scatter) => "scatters",
+            Kind::Collective(Allgather) => "all-gathers",
+            Kind::Collective(Alltoall) => "all-to-alls",
+            Kind::Collective(Scan) => "scans",
+            Kind::Collective(Sync) => "collectives",
         }
     }
 
-    fn scenario(&self, plan: &GraphPlan, change: Change, steps: Option<&str>) -> Scenario {
+    /// The share by which the collectives that are left take longer, once so many carry the bytes of all.
+    fn growth(&self, size: u32) -> f64 {
+        let kept_ns = self.sum(|site| site.own_ns) as f64 / f64::from(size);
+        let added_ns = kept_ns * self.share_of_bytes() * f64::from(size - 1);
+        added_ns / (kept_ns + self.beside_ns as f64).max(1.)
+    }
+
+    fn scenario(&self, plan: &GraphPlan, change: &Change, steps: Option<&str>) -> Scenario {
         // An overlap that names no call would take the region's collectives too.
         let calls = self.sites.iter().flat_map(|(_, site)| &site.calls);
         let ops = calls.clone().map(|call| call.0).sorted().dedup();
         let paths = calls.map(|call| plan.regions[call.1.index()].path.clone()).sorted().dedup();
         let only = self.has_others.then(|| Clause::list(&paths.collect_vec()));
         let names_calls =
-            self.call().is_some() || self.has_collectives && change == Change::Overlap;
+            self.kind != Kind::Exchange || self.has_collectives && *change == Change::Overlap;
         let call = names_calls.then(|| ops.map(|op| op.word()).join(","));
-        let [keep, every] = match change {
-            Change::Keep(keep) => [Some(keep), None],
-            Change::Merge(every) => [None, Some(every)],
-            _ => [None; 2],
-        };
-        let own = vec![clause([
+        let ranks = if let Change::Fewer(_, ranks) = change { ranks.as_ref() } else { None };
+        let selector = clause([
             (
                 "region",
                 Some(self.region.to_owned()).filter(|name| !name.is_empty() && only.is_none()),
             ),
             ("only", only),
-            ("call", call),
+            ("rank", ranks.map(|ranks| listed(ranks.iter().map(|rank| rank.0)))),
             ("step", steps.map(str::to_owned)),
-            ("keep", keep.map(|keep| keep.to_string())),
-            ("every", every.map(|every| every.to_string())),
-        ])];
-        match change {
-            Change::Overlap => Scenario { overlap: own, ..Scenario::default() },
-            Change::DropAll | Change::Keep(_) => Scenario { drop: own, ..Scenario::default() },
-            Change::Merge(_) => Scenario { merge: own, ..Scenario::default() },
+        ]);
+        let with = |more: Clause| Clause(selector.0.clone().into_iter().chain(more.0).collect());
+        let own = |key, count: Option<u32>| {
+            vec![with(clause([
+                ("call", call.clone()),
+                (key, count.map(|count| count.to_string())),
+            ]))]
+        };
+        let none = Scenario::default();
+        match *change {
+            Change::Overlap => Scenario { overlap: own("share", None), ..none },
+            Change::DropAll => Scenario { drop: own("keep", None), ..none },
+            Change::Fewer(Fewer::Keep(keep), _) => {
+                Scenario { drop: own("keep", Some(keep)), ..none }
+            }
+            Change::Fewer(Fewer::Pack(size), _) => {
+                let growth = Some(self.growth(size)).filter(|&growth| growth >= LEAST_GROWTH);
+                let longer = growth.map(|growth| {
+                    let by = format!("{:.1}%", 100. * growth);
+                    with(clause([("kind", Some("collective".to_owned())), ("by", Some(by))]))
+                });
+                Scenario {
+                    drop: own("keep", Some(size)),
+                    slow_comm: Vec::from_iter(longer),
+                    ..none
+                }
+            }
+            Change::Merge(every) => Scenario { merge: own("every", Some(every)), ..none },
         }
     }
 }
@@ -218,6 +290,7 @@ fn placement() -> Proposal {
         scenarios: vec![Scenario { place, ..Scenario::default() }],
         call_paths: Vec::new(),
         gain_range_ns: None,
+        beyond: None,
     }
 }
 
@@ -225,7 +298,9 @@ impl Run {
     /// The changes to its calls and its placement that could save most.
     pub fn call_proposals(&self) -> Result<Proposals> {
         let (plan, sites) = (&self.summary.plan, self.sites()?);
-        let places = places(&sites).collect_vec();
+        let whole = self.summary.surveyed_steps();
+        let places = places(&sites, &whole).collect_vec();
+        let has_messages = places.iter().any(|place| place.kind == Kind::Exchange);
         // The critical path may have more of a place's time than the mean rank does.
         let could_pay = |ns: i64| ns > 0 && 2 * ns * PAYING_PARTS >= sites.total_ns;
         let each = places.iter().flat_map(|place| {
@@ -241,7 +316,8 @@ impl Run {
         }
         let has_steps = !plan.main_group().steps.is_empty();
         for (_, place, change) in promising.take(MOST_TRIED) {
-            let (kind, words, assumes) = place.words(change, has_steps);
+            let (kind, words, assumes) =
+                place.words(&change, &place.counts.in_words(&self.summary, &whole), has_messages);
             // A call that only some of its ranks make within a step cannot be changed in the steps alone.
             let steps = has_steps.then_some(Some("0..")).into_iter().chain([None]);
             let examples = place.sites.iter().filter_map(|(_, site)| site.examples.as_ref());
@@ -249,9 +325,10 @@ impl Run {
                 kind,
                 change: words,
                 assumes: assumes.to_owned(),
-                scenarios: steps.map(|steps| place.scenario(plan, change, steps)).collect(),
+                scenarios: steps.map(|steps| place.scenario(plan, &change, steps)).collect(),
                 call_paths: self.costliest_paths(examples.take(NAMED_REGIONS))?,
                 gain_range_ns: None,
+                beyond: None,
             });
         }
         if (2..plan.ranks() as usize).contains(&plan.nodes.len()) && could_pay(sites.off_node_ns) {

@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use ripplecast_sim::{Clause, Scenario};
-use ripplecast_trace::words::counted;
-use ripplecast_trace::{Nanos, RankId};
+use ripplecast_trace::words::{counted, time};
+use ripplecast_trace::{CallSite, Nanos, RankId};
 
-use super::{Proposal, Proposals, clause, holds, name_of, named};
+use super::{Proposal, Proposals, SteadyLoads, clause, holds, listed, name_of, named};
 use crate::Summary;
 use crate::answer::{AdviceKind, Diagnosis, Finding, FindingKind, OffCpuCause, TimeSpent};
 
@@ -16,19 +16,8 @@ const MOST_TRIED: usize = 4;
 /// A run takes no more balances.
 const MOST_REGIONS: usize = 8;
 const NAMED_HOSTS: usize = 4;
-
-/// Ascending numbers, as a selector takes them.
-fn listed(numbers: impl Iterator<Item = u32>) -> String {
-    let runs =
-        numbers.map(|number| [number; 2]).coalesce(|run, next| match run[1] + 1 == next[0] {
-            true => Ok([run[0], next[1]]),
-            false => Err((run, next)),
-        });
-    runs.map(
-        |[first, last]| if first == last { first.to_string() } else { format!("{first}..{last}") },
-    )
-    .join(",")
-}
+/// A gain is that of a fixed decomposition if it is over that by no more than one part in so many.
+const FIXED_PARTS: i64 = 4;
 
 fn members(runs: &[[u32; 2]]) -> impl Iterator<Item = u32> {
     runs.iter().flat_map(|&[first, last]| first..=last)
@@ -40,13 +29,21 @@ fn scenario_of(finding: &Finding) -> Option<Scenario> {
     scenario.add_flags(flags).ok().map(|()| scenario)
 }
 
+fn call_paths(finding: &Finding) -> Vec<Vec<CallSite>> {
+    let paths = [&finding.sampled_call_path, &finding.call_path];
+    paths.into_iter().find(|path| !path.is_empty()).cloned().into_iter().collect()
+}
+
 /// The regions in which a finding's ranks compute longer, the costliest first. Empty stands for all their work.
-fn uneven_paths(finding: &Finding) -> Vec<&str> {
+fn uneven_paths(finding: &Finding, own: &Scenario) -> Vec<String> {
+    if let Some(path) = finding.region_path.as_ref().filter(|_| own.balance.is_empty()) {
+        return vec![path.clone()];
+    }
     let computed = finding.evidence.iter().filter(|own| own.time == TimeSpent::Compute);
-    let paths = computed.sorted_by_key(|own| Reverse(own.excess_ns)).map(|own| &*own.region_path);
-    let paths =
-        finding.region_path.as_deref().map_or_else(|| paths.unique().collect(), |path| vec![path]);
-    if paths.len() > MOST_REGIONS || paths.contains(&"") { Vec::new() } else { paths }
+    let paths = computed.sorted_by_key(|own| Reverse(own.excess_ns)).map(|own| &own.region_path);
+    let shortened =
+        own.slow_compute.iter().chain(&own.balance).filter_map(|clause| clause.0.get("only"));
+    paths.chain(shortened).unique().cloned().collect()
 }
 
 /// What to do about a finding that is no matter of load, and what that assumes.
@@ -111,20 +108,38 @@ fn cure(finding: &Finding, diagnosis: &Diagnosis) -> Option<(AdviceKind, String,
     }
 }
 
+/// The peers of a finding's ranks. None if it has them all: they can share their work only with ranks that have other work.
+fn peers_to_share(finding: &Finding, diagnosis: &Diagnosis) -> Option<Vec<u32>> {
+    let rank = finding.ranks.first()?.0;
+    let peers =
+        members(diagnosis.peers.iter().find(|runs| members(runs).contains(&rank))?).collect_vec();
+    let has_all = peers.iter().all(|&rank| finding.ranks.binary_search(&RankId(rank)).is_ok());
+    Some(peers).filter(|_| !has_all || !finding.evidence.is_empty() || is_balance(finding))
+}
+
+fn is_load(finding: &Finding) -> bool {
+    matches!(finding.kind, FindingKind::Slow | FindingKind::Imbalance)
+}
+
+fn is_balance(finding: &Finding) -> bool {
+    finding.scenario.iter().any(|word| word == "--balance")
+}
+
 impl Summary {
     /// Takes the peers of a finding's ranks to their mean, in its regions. It leaves out the steps of stalls,
     /// which it would spread, while half of the steps remain.
-    fn balance(&self, finding: &Finding, diagnosis: &Diagnosis) -> Option<Vec<Clause>> {
-        let rank = finding.ranks.first()?.0;
-        let peers = diagnosis.peers.iter().find(|runs| members(runs).contains(&rank))?;
-        let mut peers = members(peers).collect_vec();
-        // Ranks that all have too much can share it only with those that have other work.
-        let is_of_roles =
-            peers.iter().all(|&rank| finding.ranks.binary_search(&RankId(rank)).is_ok())
-                && finding.evidence.is_empty();
-        if is_of_roles {
-            peers = self.plan.group_ranks(finding.group as usize).map(|rank| rank.0).collect();
-        }
+    fn balance(
+        &self,
+        finding: &Finding,
+        paths: &[String],
+        diagnosis: &Diagnosis,
+    ) -> Option<Vec<Clause>> {
+        finding.ranks.first()?;
+        let peers = peers_to_share(finding, diagnosis);
+        let is_of_roles = peers.is_none();
+        let of_group =
+            || self.plan.group_ranks(finding.group as usize).map(|rank| rank.0).collect();
+        let peers = peers.unwrap_or_else(of_group);
         let steps = &self.plan.groups[finding.group as usize].steps;
         let stalls = diagnosis.findings.iter().filter(|other| {
             matches!(other.kind, FindingKind::Stall | FindingKind::Recurring)
@@ -141,15 +156,21 @@ impl Summary {
         let kept = steps.iter().map(|step| step.0).filter(|step| !stalled.contains(step));
         let steps = Some(if stalled.is_empty() { "0..".to_owned() } else { listed(kept) });
         let is_all = peers.len() == self.plan.ranks() as usize;
-        let ranks = (!is_all).then(|| listed(peers.into_iter()));
-        let of = |path: Option<&str>| {
+        let ranks = (!is_all).then(|| listed(peers));
+        let of = |paths: &[String]| {
             // A name is shorter than a path, and will do if it selects no other work.
             let is_alone = |name: &&str| {
-                self.plan.regions.iter().filter(|own| holds(name, &own.path)).count() == 1
+                let selected = self.plan.regions.iter().filter(|own| holds(name, &own.path));
+                !name.is_empty() && selected.count() == 1
             };
-            let name = path.map(name_of).filter(is_alone);
-            let [region, only] =
-                [name, path.filter(|_| name.is_none())].map(|own| own.map(str::to_owned));
+            let (region, only) = match paths {
+                [] => (None, None),
+                [path] => match Some(name_of(path)).filter(is_alone) {
+                    Some(name) => (Some(name.to_owned()), None),
+                    None => (None, Some(path.clone())),
+                },
+                _ => (None, Some(Clause::list(paths))),
+            };
             clause([
                 ("region", region),
                 ("only", only),
@@ -157,65 +178,95 @@ impl Summary {
                 ("step", steps.clone()),
             ])
         };
-        let paths = if is_of_roles { Vec::new() } else { uneven_paths(finding) };
-        Some(if paths.is_empty() {
-            vec![of(None)]
-        } else {
-            paths.into_iter().map(Some).map(of).collect()
-        })
+        if is_of_roles || paths.is_empty() {
+            return Some(vec![of(&[])]);
+        }
+        // The last clause takes all that are left. One for all the work would make the even regions uneven.
+        let (single, rest) = paths.split_at((paths.len() - 1).min(MOST_REGIONS - 1));
+        Some(single.chunks(1).chain([rest]).map(of).collect())
     }
 
-    fn proposal(&self, finding: &Finding, diagnosis: &Diagnosis) -> Option<Proposal> {
-        let own = scenario_of(finding)?;
-        let is_load = matches!(finding.kind, FindingKind::Slow | FindingKind::Imbalance);
-        let (mut text, mut gain_range_ns) = (&*finding.text, finding.gain_range_ns);
-        let (kind, cure, assumes, scenario) = match cure(finding, diagnosis) {
-            // Its scenario mends the finding that hides it too.
-            Some(_) if finding.behind.is_some() => return None,
-            Some((kind, cure, assumes)) => (kind, cure, assumes, own),
-            None if is_load => {
-                let balance = match own.balance.is_empty() {
-                    true => self.balance(finding, diagnosis)?,
-                    false => own.balance,
-                };
-                // A balance also evens out the scatter from step to step, which a fixed decomposition does not.
-                let fixed_ns = finding.gain_ns - finding.kept_ns.unwrap_or_default();
-                gain_range_ns = Some([fixed_ns.max(Nanos::ZERO); 2]);
-                text = text.split("; if that is more work").next().unwrap_or(text);
-                (
-                    AdviceKind::Balance,
-                    format!(
-                        "Share the work{} evenly, by weighting the decomposition by cost or by giving the heavy part more ranks",
-                        named(uneven_paths(finding).into_iter())
-                    ),
-                    "The work can be divided anew in each step, and no message changes. A fixed decomposition \
-                     leaves the scatter from step to step, and may gain less.",
-                    Scenario { balance, ..Scenario::default() },
-                )
-            }
-            None => return None,
+    /// Its run shares the work anew in each step. Fixed weights are proposed only if they gain about as much.
+    fn sharing(
+        &self,
+        finding: &Finding,
+        own: Scenario,
+        (diagnosis, loads): (&Diagnosis, &SteadyLoads),
+    ) -> Option<Proposal> {
+        let paths = uneven_paths(finding, &own);
+        let balance = match own.balance.is_empty() {
+            true => self.balance(finding, &paths, diagnosis)?,
+            false => own.balance,
         };
-        let paths = [&finding.sampled_call_path, &finding.call_path];
-        Some(Proposal {
-            kind,
-            change: format!("{cure}. In the recording, {text}."),
-            assumes: assumes.to_owned(),
-            gain_range_ns,
-            scenarios: vec![scenario],
-            call_paths: paths
-                .into_iter()
-                .find(|path| !path.is_empty())
-                .cloned()
-                .into_iter()
-                .collect(),
-        })
+        let place = named(paths.iter().map(String::as_str));
+        let text = finding.text.split("; if that is more work").next().unwrap_or_default();
+        let steady_ns = peers_to_share(finding, diagnosis)
+            .and_then(|peers| loads.excess_ns(&self.plan, RankId(peers[0]), &paths));
+        let shared_ns = (finding.gain_ns - finding.kept_ns.unwrap_or_default()).max(Nanos::ZERO);
+        let fixed = Proposal {
+            kind: AdviceKind::Balance,
+            change: format!(
+                "Share the work{place} evenly, by weighting the decomposition by cost or by giving the heavy \
+                 part more ranks. In the recording, {text}."
+            ),
+            assumes: "The work can be divided at will, and no message changes.".to_owned(),
+            scenarios: vec![Scenario { balance, ..Scenario::default() }],
+            call_paths: call_paths(finding),
+            gain_range_ns: Some([shared_ns.min(steady_ns.unwrap_or(shared_ns)); 2]),
+            beyond: None,
+        };
+        let beyond = steady_ns.map(|steady_ns| {
+            let moving = Proposal {
+                change: format!(
+                    "Share the work{place} anew in each step, by dynamic load balancing or work stealing. \
+                     Fixed weights would gain no more than about {}. In the recording, {text}.",
+                    time(steady_ns)
+                ),
+                assumes: "The work can be moved between ranks within a step at no cost, and no message changes."
+                    .to_owned(),
+                gain_range_ns: None,
+                ..fixed.clone()
+            };
+            (Nanos(steady_ns.0 + steady_ns.0 / FIXED_PARTS), moving.into())
+        });
+        Some(Proposal { beyond, ..fixed })
     }
 
-    pub fn finding_proposals(&self, diagnosis: &Diagnosis) -> Proposals {
+    fn proposal(
+        &self,
+        finding: &Finding,
+        diagnosis: &Diagnosis,
+        loads: &SteadyLoads,
+    ) -> Option<Proposal> {
+        let own = scenario_of(finding)?;
+        match cure(finding, diagnosis) {
+            // Its scenario mends the finding that hides it too.
+            Some(_) if finding.behind.is_some() => None,
+            Some((kind, cure, assumes)) => Some(Proposal {
+                kind,
+                change: format!("{cure}. In the recording, {}.", finding.text),
+                assumes: assumes.to_owned(),
+                scenarios: vec![own],
+                call_paths: call_paths(finding),
+                gain_range_ns: finding.gain_range_ns,
+                beyond: None,
+            }),
+            None if is_load(finding) => self.sharing(finding, own, (diagnosis, loads)),
+            None => None,
+        }
+    }
+
+    /// Whether its [proposals](Self::finding_proposals) read the loads.
+    pub fn needs_loads(&self, diagnosis: &Diagnosis) -> bool {
+        let paying_ns = self.paying_ns();
+        diagnosis.findings.iter().any(|own| is_load(own) && own.gain_ns >= paying_ns)
+    }
+
+    pub fn finding_proposals(&self, diagnosis: &Diagnosis, loads: &SteadyLoads) -> Proposals {
         let (paying_ns, mut proposals) = (self.paying_ns(), Proposals::default());
         let mut left = Vec::new();
         for finding in diagnosis.findings.iter().filter(|own| own.gain_ns >= paying_ns) {
-            match self.proposal(finding, diagnosis) {
+            match self.proposal(finding, diagnosis, loads) {
                 Some(new) if proposals.all.iter().any(|own| own.scenarios == new.scenarios) => {}
                 Some(new) if proposals.all.len() < MOST_TRIED => proposals.all.push(new),
                 None if finding.kind != FindingKind::Bottleneck && !finding.kind.is_fault() => {}

@@ -3,7 +3,9 @@
 //! This only chooses and words them. What each gains is up to a run of its scenario.
 
 mod calls;
+mod counts;
 mod findings;
+mod loads;
 mod sites;
 
 use itertools::Itertools;
@@ -12,6 +14,7 @@ use ripplecast_trace::words::shorten;
 use ripplecast_trace::{CallSite, Nanos};
 use serde::{Deserialize, Serialize};
 
+pub use self::loads::SteadyLoads;
 use crate::Summary;
 use crate::answer::AdviceKind;
 
@@ -30,6 +33,15 @@ pub struct Proposal {
     pub call_paths: Vec<Vec<CallSite>>,
     /// Gains that the real job may have, beside those in the range of its run.
     pub gain_range_ns: Option<[Nanos; 2]>,
+    /// If its run gains more than so much, that is the gain of another cure, which is then the one proposed.
+    pub beyond: Option<(Nanos, Box<Proposal>)>,
+}
+
+impl Proposal {
+    /// The one whose cure has that gain.
+    pub fn gaining(&self, gain_ns: Nanos) -> &Self {
+        self.beyond.as_ref().filter(|(most_ns, _)| gain_ns > *most_ns).map_or(self, |own| &own.1)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -73,6 +85,11 @@ fn named<'a>(paths: impl Iterator<Item = &'a str>) -> String {
 /// Whether `region=` selects the region of a path.
 fn holds(region: &str, path: &str) -> bool {
     region.is_empty() || format!("/{path}/").contains(&format!("/{region}/"))
+}
+
+/// Ascending numbers, as a selector takes them.
+fn listed(numbers: impl IntoIterator<Item = u32>) -> String {
+    crate::ranges::listed(crate::ranges::runs(numbers))
 }
 
 /// Of the settings that have a value.

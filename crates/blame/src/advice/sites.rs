@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ripplecast_sim::exchange::{Cue, Exchange, Standing};
-use ripplecast_tile::{GraphPlan, Phase, RegionId, WindowId};
+use ripplecast_tile::{GraphPlan, Link, Phase, RegionId, WindowId};
 use ripplecast_trace::{Collective, Op, RankId};
 use rustc_hash::FxHashMap;
 
@@ -35,9 +35,11 @@ pub(super) struct Site {
     pub own_ns: i64,
     /// The time that the compute after each call could hide.
     pub hidable_ns: i64,
-    pub count: u64,
-    /// How many runs of calls those are, each of one rank in one step on one communicator.
-    pub series: u64,
+    /// By rank, step and communicator.
+    pub counts: FxHashMap<(RankId, Phase, u32), u32>,
+    /// What the fitted network takes for its collectives, and what twice their bytes would add to that.
+    pub fitted_ns: i64,
+    pub bytes_ns: i64,
     /// Some events of one rank, with their times.
     pub examples: Option<(RankId, Vec<(u64, i64)>)>,
 }
@@ -74,8 +76,6 @@ struct Track<'a> {
     exchange: Exchange,
     visit: Option<Visit<'a>>,
     phase: Option<Phase>,
-    /// The last step in which it was at each site.
-    seen: FxHashMap<(Kind, &'a str, u32), Phase>,
 }
 
 fn kind_of(op: Op) -> Option<Kind> {
@@ -133,6 +133,14 @@ impl<'a> Sites<'a> {
         }
         let own_ns = (ns - call.waited_ns()).max(0);
         self.off_node_ns += if call.links().any(|(link, _)| link.off_node) { own_ns } else { 0 };
+        if let Some((kind, (link, _))) =
+            kind.filter(|&own| own != Kind::Exchange).zip(call.links().next())
+        {
+            let site = self.all.entry((kind, path)).or_default();
+            let twice = Link { bytes: link.bytes.saturating_mul(2), ..*link };
+            site.bytes_ns += plan.network.cost_ns(&twice) - plan.network.cost_ns(link);
+            site.fitted_ns += plan.network.cost_ns(link);
+        }
         // A wait alone ends a collective that does not block, or an exchange that is overlapped already.
         let Some(kind) = kind.filter(|_| goes_on || !waits) else { return };
         let visit = track.visit.get_or_insert(Visit {
@@ -165,8 +173,7 @@ impl<'a> Sites<'a> {
         site.ns += ns;
         site.own_ns += own_ns;
         site.hidable_ns += ns.min(after_ns);
-        site.count += 1;
-        site.series += u64::from(track.seen.insert((kind, path, comm), phase) != Some(phase));
+        *site.counts.entry((rank, phase, comm)).or_default() += 1;
         let (of, events) = site.examples.get_or_insert_with(|| (rank, Vec::new()));
         events.extend((*of == rank && events.len() < MOST_EXAMPLES).then_some((longest.1, ns)));
     }

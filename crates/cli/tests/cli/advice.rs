@@ -15,16 +15,23 @@ type Block<'a> = (&'a str, &'a dyn Fn(usize, usize) -> i64, Option<&'a str>);
 
 /// A job whose collectives take 5 us after the last rank has come.
 fn import(site: &Site, blocks: &[Block]) {
+    import_sized(site, blocks, &|_| (8, 5));
+}
+
+/// `sized` gives the bytes of a region's collectives, and their microseconds.
+fn import_sized(site: &Site, blocks: &[Block], sized: &dyn Fn(&str) -> (u64, i64)) {
     let (mut rows, mut clocks_us) = (vec![String::new(); RANKS], [0; RANKS]);
     for step in 0..STEPS {
         for (region, work_us, call) in blocks {
             let ends_us: [i64; RANKS] = std::array::from_fn(|at| clocks_us[at] + work_us(at, step));
-            let last_us = ends_us.iter().max().unwrap() + 5;
+            let (bytes, call_us) = sized(region);
+            let last_us = ends_us.iter().max().unwrap() + call_us;
             for (rank, rows) in rows.iter_mut().enumerate() {
                 let mut row = |op: &str, region: &str, to_us: i64| {
                     let from_us = std::mem::replace(&mut clocks_us[rank], to_us);
                     let (from_ns, to_ns) = (1000 * from_us, 1000 * to_us);
-                    writeln!(rows, "{rank},{step},{op},{region},{from_ns},{to_ns},8").unwrap();
+                    writeln!(rows, "{rank},{step},{op},{region},{from_ns},{to_ns},{bytes}")
+                        .unwrap();
                 };
                 row("compute", region, ends_us[rank]);
                 call.iter().for_each(|op| row(op, &format!("{region}/sync"), last_us));
@@ -100,6 +107,109 @@ fn a_solver_sums_less_often_but_a_steps_only_sum_stays() {
     let site = Site::embedded();
     import(&site, &[iteration]);
     assert_eq!(gain_us(&advice(&site), "drop"), None);
+}
+
+fn line<'a>(lines: &'a [Value], kind: &str) -> &'a str {
+    let found = lines.iter().find(|line| line["kind"] == kind);
+    found.unwrap_or_else(|| panic!("{lines:?}"))["change"].as_str().unwrap()
+}
+
+#[test]
+fn packing_leaves_no_sum_out() {
+    for (sums, saved, words) in
+        [(3, 2, "pack 3 in a row"), (4, 2, "pack two"), (9, 6, "pack 3 in a row")]
+    {
+        let (site, sum): (_, Block) = (Site::embedded(), ("budget", &|_, _| 20, Some("allreduce")));
+        import(&site, &vec![sum; sums]);
+        let lines = advice(&site);
+        assert_eq!(gain_us(&lines, "drop"), Some(saved * 5 * STEPS as i64), "{lines:?}");
+        assert!(line(&lines, "drop").contains(words), "{lines:?}");
+    }
+}
+
+#[test]
+fn packing_does_not_pay_where_the_bytes_take_the_time() {
+    let site = Site::embedded();
+    let [field, small]: [Block; 2] =
+        [("field", &|_, _| 20, Some("allreduce")), ("dt", &|_, _| 5000, Some("allreduce"))];
+    let sized = |region: &str| if region == "field" { (8_000_000, 1620) } else { (8, 20) };
+    import_sized(&site, &[field, field, field, field, small], &sized);
+    assert_eq!(gain_us(&advice(&site), "drop"), None);
+}
+
+#[test]
+fn the_sums_of_other_ranks_and_rare_calls_are_counted_apart() {
+    let (site, mut table) =
+        (Site::embedded(), "rank,step,op,region,start_ns,end_ns,comm,bytes\n".to_owned());
+    for rank in 0..RANKS {
+        let (model, mut now_us) = (rank / 2 + 1, 0);
+        for step in 0..STEPS {
+            let calls = [("allreduce", "sum", model), ("MPI_Allgatherv", "output", 0)];
+            for (op, region, comm) in &calls[..1 + usize::from(step % 4 == 0)] {
+                for (op, region) in [("compute", "work"), (op, region)] {
+                    let (from_us, path) = (now_us, format!("model{model}/{region}"));
+                    now_us += 1000;
+                    writeln!(table, "{rank},{step},{op},{path},{from_us}000,{now_us}000,{comm},8")
+                        .unwrap();
+                }
+            }
+        }
+    }
+    std::fs::write(site.path("t.csv"), table).unwrap();
+    site.json("import t.csv --name t");
+    let lines = advice(&site);
+    assert_eq!(gain_us(&lines, "drop"), None, "{lines:?}");
+    let said = Value::from(lines).to_string();
+    assert!(said.contains("reductions in sum (1 a step)"), "{said}");
+    assert!(said.contains("all-gathers in output (1 at a time, in 25% of the steps)"), "{said}");
+}
+
+#[test]
+fn a_barrier_among_messages_may_guard_wildcards() {
+    let (site, mut table) =
+        (Site::embedded(), "rank,step,op,region,start_ns,end_ns,peer,bytes\n".to_owned());
+    for rank in 0..2 {
+        for step in 0..STEPS {
+            for (at, op) in ["compute", ["send", "recv"][rank], "barrier"].into_iter().enumerate() {
+                let (from_ns, peer) = (100_000 * (3 * step + at), ["", ["1", "0"][rank], ""][at]);
+                writeln!(table, "{rank},{step},{op},{op},{from_ns},{},{peer},8", from_ns + 100_000)
+                    .unwrap();
+            }
+        }
+    }
+    std::fs::write(site.path("t.csv"), table).unwrap();
+    site.json("import t.csv --name t");
+    assert!(line(&advice(&site), "drop").contains("MPI_ANY_SOURCE"));
+}
+
+#[test]
+fn a_load_in_many_regions_is_shared_in_just_those() {
+    let (site, cells) = (Site::embedded(), |rank: usize, _| [800, 800, 400, 1][rank]);
+    let names = Vec::from_iter((0..10).map(|part| format!("part{part}")));
+    let mut blocks =
+        Vec::from_iter(names.iter().map(|name| -> Block { (name, &cells, Some("allreduce")) }));
+    blocks.push(("pack", &|_, _| 50, Some("allreduce")));
+    import(&site, &blocks);
+    let lines = advice(&site);
+    let true_us = 10 * 300 * STEPS as i64;
+    assert!(
+        gain_us(&lines, "balance").is_some_and(|us| (us - true_us).abs() < true_us / 50),
+        "{lines:?}"
+    );
+}
+
+#[test]
+fn weights_are_advised_only_for_a_load_that_stays() {
+    for stays in [false, true] {
+        let work_us = |rank: usize, step: usize| {
+            let step = if stays { 0 } else { step };
+            [1000, 1300, 1600, 2500][(rank + step) % RANKS]
+        };
+        let site = Site::embedded();
+        import(&site, &[("physics", &work_us, Some("allreduce"))]);
+        let lines = advice(&site);
+        assert_eq!(line(&lines, "balance").contains("weighting"), stays, "{lines:?}");
+    }
 }
 
 #[test]

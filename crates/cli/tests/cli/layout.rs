@@ -115,8 +115,144 @@ fn what_cannot_be_split_is_refused_with_the_components() {
         ("a b --split 8,4,0", "one number of ranks for each"),
         ("a b --split 8,4,1 --ranks 12", "13 ranks, not 12"),
         ("a b --ranks 2", "need 3 ranks"),
+        ("a b --ranks 4294967295", "ask for fewer"),
     ] {
         let error = site.error(&format!("layout {arguments}"));
         assert!(error.contains(cause), "{arguments}: {error}");
     }
+}
+
+/// Work in a region, or with the op of a file call, in microseconds. The ranks of a communicator then sum.
+type Work = (&'static str, &'static str, i64, u32);
+
+/// A job of four ranks a node, whose ranks each do as many pieces of work in a step and then all meet.
+/// Gives the time of its steps in nanoseconds.
+fn import_job(
+    site: &Site,
+    name: &str,
+    ranks: i64,
+    steps: i64,
+    work: impl Fn(i64, i64) -> Vec<Work>,
+) -> i64 {
+    const START_UP_US: i64 = 5_000_000;
+    let mut rows = Vec::from_iter(
+        (0..ranks).map(|rank| format!("{rank},{},,compute,read,0,{START_UP_US}000,0,\n", rank / 4)),
+    );
+    let mut clocks_us = vec![START_UP_US; ranks as usize];
+    for step in 0..steps {
+        let all = Vec::from_iter((0..ranks).map(|rank| work(rank, step)));
+        for turn in 0..=all[0].len() {
+            let each = Vec::from_iter(
+                all.iter().map(|own| *own.get(turn).unwrap_or(&("compute", "couple", 1, 0))),
+            );
+            let ends_us = Vec::from_iter(clocks_us.iter().zip(&each).map(|(us, own)| us + own.2));
+            for (rank, &(op, region, _, comm)) in each.iter().enumerate() {
+                let members = each.iter().zip(&ends_us).filter(|own| own.0.3 == comm);
+                let last_us = members.map(|own| own.1).max().unwrap() + 5;
+                let (from_us, to_us) = (clocks_us[rank], ends_us[rank]);
+                let (rows, lead) = (&mut rows[rank], format!("{rank},{},{step}", rank / 4));
+                writeln!(rows, "{lead},{op},{region},{from_us}000,{to_us}000,0,").unwrap();
+                writeln!(rows, "{lead},allreduce,{region}/sum,{to_us}000,{last_us}000,{comm},8")
+                    .unwrap();
+                clocks_us[rank] = last_us;
+            }
+        }
+    }
+    let table = format!("rank,node,step,op,region,start_ns,end_ns,comm,bytes\n{}", rows.concat());
+    std::fs::write(site.path("t.csv"), table).unwrap();
+    site.json(&format!("import t.csv --name {name}"));
+    1000 * (clocks_us[0] - START_UP_US)
+}
+
+/// Records two splits, each with its number of steps, and checks the prediction of a third.
+fn predicts<const N: usize>(
+    recorded: [([i64; N], i64); 2],
+    wanted: [i64; N],
+    work: impl Fn([i64; N], i64, i64) -> Vec<Work>,
+) -> Value {
+    let site = Site::embedded();
+    let import = |name, split: [i64; N], steps| {
+        import_job(&site, name, split.iter().sum(), steps, |rank, step| work(split, rank, step))
+    };
+    import("a", recorded[0].0, recorded[0].1);
+    import("b", recorded[1].0, recorded[1].1);
+    let true_ns = import("truth", wanted, recorded[0].1);
+    let reply = site
+        .json(&format!("layout a b --split {}", wanted.map(|ranks| ranks.to_string()).join(",")));
+    assert!(
+        (int(&reply["total_ns"]) - 5_000_000_000 - true_ns).abs() < true_ns / 100,
+        "{true_ns}: {reply}"
+    );
+    reply
+}
+
+/// The first model's work is given, and the second has 40 ms.
+fn beside_ice(
+    [first, ice]: [i64; 2],
+    rank: i64,
+    own: (&'static str, &'static str, i64),
+) -> Vec<Work> {
+    vec![if rank < first { (own.0, own.1, own.2, 1) } else { ("compute", "ice", 40_000 / ice, 2) }]
+}
+
+#[test]
+fn a_long_first_step_counts_once_and_start_up_is_no_step() {
+    let reply = predicts([([4, 8], 40), ([10, 2], 5)], [8, 4], |split, rank, step| {
+        let first_us = if step == 0 { 300_000 } else { 0 };
+        beside_ice(split, rank, ("compute", "ocean", 80_000 / split[0] + first_us))
+    });
+    assert!(reply["answer"].as_str().unwrap().contains("would take 700."), "{reply}");
+}
+
+#[test]
+fn file_calls_scale_too() {
+    predicts([([2, 10], STEPS), ([8, 4], STEPS)], [4, 8], |split, rank, _| {
+        beside_ice(split, rank, ("MPI_File_write_at", "output", 80_000 / split[0]))
+    });
+}
+
+#[test]
+fn a_slow_node_in_either_recording_is_taken_out_and_named() {
+    let splits = [([8, 8], STEPS), ([20, 4], STEPS)];
+    for (slow, _) in splits {
+        let reply = predicts(splits, [16, 8], |split, rank, _| {
+            let percent = if split == slow && rank / 4 == 1 { 160 } else { 100 };
+            beside_ice(split, rank, ("compute", "ocean", 1_600 * percent / split[0]))
+        });
+        assert!(reply["notes"][0].as_str().unwrap().contains("60% longer"), "{reply}");
+    }
+}
+
+#[test]
+fn a_model_on_the_ranks_of_two_others_scales_with_their_sum() {
+    for air_us in [60_000, 600_000] {
+        predicts([([8, 8], STEPS), ([16, 4], STEPS)], [12, 4], |split, rank, _| {
+            let mut all = beside_ice(split, rank, ("compute", "land", 120_000 / split[0]));
+            all.push(("compute", "air", air_us / (split[0] + split[1]), 0));
+            all
+        });
+    }
+}
+
+#[test]
+fn models_with_one_library_are_known_by_their_communicators() {
+    predicts([([2, 4], STEPS), ([5, 1], STEPS)], [4, 2], |split, rank, _| {
+        beside_ice(split, rank, ("compute", "ice", 120_000 / split[0]))
+    });
+}
+
+#[test]
+fn the_rows_of_a_grid_are_one_model() {
+    let reply = predicts([([4], STEPS), ([12], STEPS)], [6], |[ranks], rank, _| {
+        vec![("compute", "ocean", 120_000 / ranks, 1 + (rank % 2) as u32)]
+    });
+    assert_eq!(reply["components"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn a_model_whose_work_has_another_name_on_one_rank_is_paired() {
+    predicts([([1, 2], STEPS), ([3, 3], STEPS)], [2, 3], |split, rank, _| {
+        let region = if split[0] == 1 { "before_forces" } else { "before_transpose" };
+        beside_ice(split, rank, ("compute", region, 90_000 / split[0]))
+    });
 }

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use utoipa_axum::routes;
 
 pub(crate) use self::diff::diff;
-pub(crate) use self::questions::ask;
+pub(crate) use self::questions::{FIRST_WINDOWS, ask};
 use crate::http::Routes;
 use crate::{Server, query};
 

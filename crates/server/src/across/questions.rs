@@ -16,7 +16,7 @@ pub(crate) use crate::query::route::ask_anywhere as ask;
 use crate::query::{Opened, Question, Work};
 
 /// Their holder has the loss table at hand.
-pub(super) const FIRST_WINDOWS: Option<Range<u32>> = Some(0..1);
+pub(crate) const FIRST_WINDOWS: Option<Range<u32>> = Some(0..1);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Summarise;

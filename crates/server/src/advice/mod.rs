@@ -17,7 +17,7 @@ use ripplecast_api::{Advice, AdviceRequest, ApiError, Progress, RunId, Wait};
 use tokio::sync::watch;
 use utoipa_axum::routes;
 
-use self::search::{Search, SurveyCalls};
+use self::search::{Search, SurveyCalls, SurveyLoads};
 use crate::auth::{Auth, Caller};
 use crate::http::describe::find_run;
 use crate::http::{Answer, Routes, hold};
@@ -46,6 +46,7 @@ impl Searches {
 
 pub(crate) fn register(server: &Arc<Server>) {
     query::accept::<SurveyCalls>(server);
+    query::accept::<SurveyLoads>(server);
 }
 
 pub(crate) fn routes() -> Routes {

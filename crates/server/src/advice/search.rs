@@ -9,7 +9,7 @@ use ripplecast_api::queries::DiagnosisQuery;
 use ripplecast_api::{
     Advice, ApiError, ErrorKind, GainRange, RunId, RunInfo, RunRequest, Scenario, TriedChange,
 };
-use ripplecast_blame::{Proposal, Proposals, Summary};
+use ripplecast_blame::{Proposal, Proposals, SteadyLoads, Summary};
 use ripplecast_control::{Command, JobId, Trace};
 use ripplecast_trace::Nanos;
 use ripplecast_trace::words::{counted, time};
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
 
 use super::Stage;
-use crate::across::ask;
+use crate::across::{FIRST_WINDOWS, ask};
 use crate::auth::Caller;
 use crate::http::{describe, ended};
 use crate::query::{Opened, Question, Work};
@@ -43,6 +43,25 @@ impl Question for SurveyCalls {
         let survey = |opened: Opened| {
             opened.ask(&self, Work::Detail { events }, move |_, run| run?.call_proposals())
         };
+        opened.stored(&self, survey).await
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct SurveyLoads;
+
+impl Question for SurveyLoads {
+    const NAME: &'static str = "query.survey-loads";
+    const MAY_HEDGE: bool = false;
+    type Answer = SteadyLoads;
+
+    fn windows(&self, _: &Arc<Summary>) -> Option<Range<u32>> {
+        FIRST_WINDOWS
+    }
+
+    async fn answer(self, opened: Opened) -> Result<SteadyLoads, ApiError> {
+        let work = Work::Sweep { events: opened.summary.plan.events() };
+        let survey = |opened: Opened| opened.ask(&self, work, move |_, run| run?.steady_loads());
         opened.stored(&self, survey).await
     }
 }
@@ -82,7 +101,11 @@ impl Search {
         let of_calls = async { try_all(ask(server, *recorded, SurveyCalls).await?).await };
         let of_findings = async {
             let diagnosis = ask(server, *recorded, DiagnosisQuery::default()).await?;
-            Ok((try_all(summary.finding_proposals(&diagnosis)).await?, diagnosis.total_ns))
+            let loads = match summary.needs_loads(&diagnosis) {
+                true => ask(server, *recorded, SurveyLoads).await?,
+                false => SteadyLoads::default(),
+            };
+            Ok((try_all(summary.finding_proposals(&diagnosis, &loads)).await?, diagnosis.total_ns))
         };
         let (calls, (findings, total_ns)) = tokio::try_join!(of_calls, of_findings)?;
         let (mut tried, mut notes) = (Vec::new(), [findings.1, calls.1].concat());
@@ -196,6 +219,7 @@ fn priced(
     let recorded_ns = against.total.base_ns;
     let others = |[low, high]: [Nanos; 2]| [recorded_ns - high, recorded_ns - low];
     let gain_ns = recorded_ns - summary.total_ns;
+    let proposal = proposal.gaining(gain_ns);
     let ends =
         summary.range.map(|range| others(range.total_ns)).into_iter().chain(proposal.gain_range_ns);
     let [low, high] =
