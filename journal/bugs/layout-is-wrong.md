@@ -11,8 +11,9 @@
 - File calls scale by `--slow-io`.
 - A region in which several components' ranks take the same time in every recording is scaled with the sum of their ranks.
 - Whole nodes that are a tenth slower than all other ranks are taken out if another recording has none. They may also be a heavy part of the work, so a note gives both readings, and that recording's miss widens the range. Large delays are named.
+- The 96 largest delays of the replayed recording keep their length. Scaled with their component, they made a real job on a busy machine get the wrong split.
 - The sentence and the miss are of the steps alone. More ranks than a trace can have are refused. The run is submitted for the trace that was read, and not by its name.
 
 **Cost.** One more replay in the last batch, and the shares of each region's steps in memory.
 
-**Tests.** `crates/cli/tests/cli/layout.rs`: `a_long_first_step_counts_once_and_start_up_is_no_step`, `file_calls_scale_too`, `a_slow_node_in_either_recording_is_taken_out_and_named`, `a_model_on_the_ranks_of_two_others_scales_with_their_sum`. No test races a name's reuse.
+**Tests.** `crates/cli/tests/cli/layout.rs`: `a_long_first_step_counts_once_and_start_up_is_no_step`, `file_calls_scale_too`, `a_stall_in_the_replayed_recording_keeps_its_length`, `a_slow_node_in_either_recording_is_taken_out_and_named`, `a_model_on_the_ranks_of_two_others_scales_with_their_sum`. No test races a name's reuse.

@@ -9,9 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Result, Run};
 
-/// For each set of peers with steps, under its first rank: by region, the busiest rank's compute less the mean rank's.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SteadyLoads(BTreeMap<RankId, Vec<(u32, i64)>>);
+pub struct SteadyLoads {
+    /// For each set of peers with steps, under its first rank: by region, the busiest rank's compute less the mean rank's.
+    peers: Vec<(RankId, Vec<(u32, i64)>)>,
+}
 
 impl SteadyLoads {
     /// About the most that fixed weights gain among some peers, in the regions with some `paths`, or else in all.
@@ -23,7 +25,8 @@ impl SteadyLoads {
     ) -> Option<Nanos> {
         let is_named =
             |region: u32| paths.is_empty() || paths.contains(&plan.regions[region as usize].path);
-        Some(Nanos(self.0.get(&first)?.iter().filter(|own| is_named(own.0)).map(|own| own.1).sum()))
+        let (_, regions) = self.peers.iter().find(|peers| peers.0 == first)?;
+        Some(Nanos(regions.iter().filter(|own| is_named(own.0)).map(|own| own.1).sum()))
     }
 }
 
@@ -54,6 +57,6 @@ impl Run {
             (peers.ranks[0], each.collect())
         };
         let all = table.peers.iter().filter(|peers| peers.has_steps && peers.ranks.len() > 1);
-        Ok(SteadyLoads(all.map(of_peers).collect()))
+        Ok(SteadyLoads { peers: all.map(of_peers).collect() })
     }
 }

@@ -224,6 +224,14 @@ fn a_slow_node_in_either_recording_is_taken_out_and_named() {
 }
 
 #[test]
+fn a_stall_in_the_replayed_recording_keeps_its_length() {
+    predicts([([4, 8], STEPS), ([10, 2], STEPS)], [2, 10], |split, rank, step| {
+        let stall_us = if (rank, step) == (1, 5) { 200_000 } else { 0 };
+        beside_ice(split, rank, ("compute", "ocean", 80_000 / split[0] + stall_us))
+    });
+}
+
+#[test]
 fn a_model_on_the_ranks_of_two_others_scales_with_their_sum() {
     for air_us in [60_000, 600_000] {
         predicts([([8, 8], STEPS), ([16, 4], STEPS)], [12, 4], |split, rank, _| {

@@ -7,7 +7,7 @@ use ripplecast_trace::Nanos;
 use ripplecast_trace::words::counted;
 use ripplecast_wire::Talk;
 
-use super::faults::{SlowNodes, most_delayed};
+use super::faults::{Delay, SlowNodes, delays, most_delayed};
 use super::ranks::{MOST_COMPONENTS, Ranks, SHARED, Sets, share_in};
 use super::times::{Times, in_steps_of};
 use crate::summary::{Kind, Role, Steps, TraceSummary};
@@ -46,6 +46,7 @@ pub struct Recording {
     /// If some of those have ranks that keep to themselves: all so divided, and whether they surely are models.
     finer: Option<(Vec<Component>, bool)>,
     pub(super) steps: Steps,
+    pub(super) delays: Vec<Delay>,
     pub(super) most_delayed: Option<(u32, Nanos)>,
 }
 
@@ -85,6 +86,7 @@ impl Recording {
             components: components(&sets),
             finer: (finer.len() > sets.len()).then(|| (components(&finer), is_sure)),
             steps: summary.steps,
+            delays: delays(&ranks),
             most_delayed: most_delayed(&ranks),
         })
     }

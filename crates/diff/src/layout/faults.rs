@@ -1,14 +1,21 @@
 //! What went wrong in a recording, and says nothing of how its components scale.
 
+use std::collections::BTreeMap;
+
 use itertools::Itertools;
 use ripplecast_trace::Nanos;
 
 use super::ranks::Ranks;
+use super::times::Time;
 use crate::summary::Kind;
 
 /// Nodes are slow if each of their ranks computes so many times as long as any other rank.
 const SLOW: f64 = 1.1;
 const NAMED_HOSTS: usize = 4;
+/// Each takes a clause of a scenario.
+const MOST_DELAYS: usize = 96;
+/// A delay counts from one part in so many of the steps' time.
+const DELAY_PARTS: f64 = 1000.;
 
 /// Up to half of a component's ranks, on whole nodes.
 #[derive(Clone, Debug)]
@@ -48,6 +55,41 @@ impl SlowNodes {
             ratio: nodes[0].0 as f64 / nodes[slow].0 as f64,
         })
     }
+}
+
+/// Time that one rank lost in one step. More ranks would not shorten it, nor fewer lengthen it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Delay {
+    pub rank: u32,
+    pub step: u32,
+    pub time: Time,
+    /// Of the rank's time of that kind in that step.
+    pub share: f64,
+}
+
+/// The largest.
+pub(super) fn delays(ranks: &Ranks) -> Vec<Delay> {
+    let summary = ranks.summary;
+    let least_ns = summary.steps_ns.iter().sum::<i64>() as f64 / DELAY_PARTS;
+    let mut lost_ns = BTreeMap::<_, f64>::new();
+    for series in &summary.series {
+        let Some(time) = Time::of(series.kind) else { continue };
+        for own in series.departures.iter().filter(|own| own.step_ns() > least_ns) {
+            let numbers = summary.step_numbers_of(own.rank);
+            for &step in &numbers[own.places(numbers)] {
+                *lost_ns.entry((own.rank, step, time)).or_default() += own.step_ns();
+            }
+        }
+    }
+    let largest = lost_ns.into_iter().sorted_by(|a, b| b.1.total_cmp(&a.1)).take(MOST_DELAYS);
+    let delay = |((rank, step, time), ns): ((u32, u32, Time), f64)| {
+        let own =
+            ranks.times(rank).filter(|own| Time::of(summary.series[own.0].kind) == Some(time));
+        let steady_ns =
+            own.map(|own| own.1).sum::<f64>() / summary.step_numbers_of(rank).len() as f64;
+        Delay { rank, step, time, share: ns / (ns + steady_ns) }
+    };
+    largest.map(delay).collect()
 }
 
 /// The rank that lost most to delays in its compute and its files, and that time.

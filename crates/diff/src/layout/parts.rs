@@ -9,7 +9,9 @@ use super::components::{Recording, name_in};
 use super::scaling::Curve;
 use super::times::{Time, in_steps_of};
 
+/// What one clause can multiply a time by.
 const LEAST_FACTOR: f64 = 1e-4;
+const MOST_FACTOR: f64 = 1e3;
 /// A first step is scaled apart if it takes so many times as long as the mean of the others.
 const LONG_FIRST_STEP: f64 = 2.;
 /// Work that is divided among several components' ranks gives them the same time, within this ratio.
@@ -167,7 +169,7 @@ impl Parts {
         each.map(|(part, own)| if part.component == component { own * by } else { *own }).collect()
     }
 
-    /// The `first` recording with its parts so scaled, and its slow nodes mended.
+    /// The `first` recording with its parts so scaled, its delays as long as they were, and its slow nodes mended.
     pub fn scenario(&self, first: &Recording, factors: &Factors) -> Scenario {
         let mut scenario = Scenario::default();
         let mut scale = |time: Time, mut clause: Clause, factor: f64| {
@@ -197,6 +199,24 @@ impl Parts {
             let of_rest = part.shared.and(rest).map_or(1., |(_, factor)| *factor);
             let only = part.shared.map(|at| Clause::list(&self.shared[at].paths));
             scale(part.time, selecting(&own.ranks, steps, only), factor / of_rest);
+        }
+        for delay in &first.delays {
+            let holds = |part: &Part| {
+                let own = &first.components[part.component];
+                let span =
+                    if own.first_step == Some(delay.step) { Span::First } else { Span::Later };
+                own.ranks.binary_search(&delay.rank).is_ok()
+                    && (part.time, part.shared) == (delay.time, None)
+                    && [Span::All, span].contains(&part.span)
+            };
+            if let Some((_, factor)) = each().find(|(part, _)| holds(part)) {
+                let clause = selecting(&[delay.rank], Some(delay.step.to_string()), None);
+                scale(
+                    delay.time,
+                    clause,
+                    (1. - delay.share + delay.share / factor).min(MOST_FACTOR),
+                );
+            }
         }
         for own in &first.components {
             if let Some(slow) = own.mended() {

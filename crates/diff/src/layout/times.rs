@@ -6,7 +6,7 @@ use super::ranks::Ranks;
 use crate::summary::{Kind, Series};
 
 /// The kinds of time that scale apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Time {
     Compute,
     Calls,
@@ -15,6 +15,16 @@ pub(super) enum Time {
 
 impl Time {
     pub const ALL: [Self; 3] = [Self::Compute, Self::Calls, Self::Files];
+
+    /// The one whose flag scales a kind.
+    pub fn of(kind: Kind) -> Option<Self> {
+        match kind {
+            Kind::Compute | Kind::OffCpu => Some(Self::Compute),
+            Kind::Calls | Kind::Transfers => Some(Self::Calls),
+            Kind::Files => Some(Self::Files),
+            Kind::Polling | Kind::Tracer => None,
+        }
+    }
 
     pub fn flag(self) -> &'static str {
         match self {
