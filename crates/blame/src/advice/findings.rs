@@ -178,7 +178,7 @@ impl Summary {
                 ("step", steps.clone()),
             ])
         };
-        if is_of_roles || paths.is_empty() {
+        if is_of_roles || paths.iter().all(String::is_empty) {
             return Some(vec![of(&[])]);
         }
         // The last clause takes all that are left. One for all the work would make the even regions uneven.
@@ -212,7 +212,7 @@ impl Summary {
             assumes: "The work can be divided at will, and no message changes.".to_owned(),
             scenarios: vec![Scenario { balance, ..Scenario::default() }],
             call_paths: call_paths(finding),
-            gain_range_ns: Some([shared_ns.min(steady_ns.unwrap_or(shared_ns)); 2]),
+            gain_range_ns: Some([shared_ns.min(steady_ns.unwrap_or(shared_ns)), shared_ns]),
             beyond: None,
         };
         let beyond = steady_ns.map(|steady_ns| {
