@@ -25,26 +25,17 @@ def spelt(numbers: Ranks) -> str | None:
     return str(numbers)
 
 
-_SHORT_FIELDS = (
-    *("notes", "exclude", "total", "old", "new", "rest", "baseline"),
-    *("switches", "range", "to_record"),
-)
+def frame(reply: Json, field: str, columns: str, tables: str = "") -> pd.DataFrame:
+    """The list `field` of a reply, with the reply's other fields in `attrs`.
 
-
-def frame(reply: Json, field: str, columns: str) -> pd.DataFrame:
-    """The list `field` of a reply, with the reply's sentences and single figures in `attrs`.
-
-    `columns` come first, and an empty frame has them too.
+    `columns` come first, and an empty frame has them too. `tables` are lists that have
+    frames of their own. They stay out, since pandas copies `attrs` at every operation.
     """
     rows = reply[field]
     names = dict.fromkeys([*columns.split(), *(name for row in rows for name in row)])
     table = pd.DataFrame({name: _column([row.get(name) for row in rows]) for name in names})
-    # pandas copies these at every operation, so long lists stay out.
-    table.attrs = {
-        name: value
-        for name, value in reply.items()
-        if name in _SHORT_FIELDS or not isinstance(value, (list, dict))
-    }
+    left_out = {field, *tables.split()}
+    table.attrs = {name: value for name, value in reply.items() if name not in left_out}
     return table
 
 

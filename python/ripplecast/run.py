@@ -64,7 +64,9 @@ class Run:
     ) -> pd.DataFrame:
         """A recording's functions and plain file I/O, longest on the critical path first."""
         reply = self.ask("profile", steps=spelt(steps), start_up=start_up or None, group=group)
-        return frame(reply, "functions", "function activity critical_ns total_ns file line")
+        return frame(
+            reply, "functions", "function activity critical_ns total_ns file line", "threads"
+        )
 
     def threads(self) -> pd.DataFrame:
         """Each thread's cores, its time on one and its waits for one. Thread 0 is the main one.
@@ -78,7 +80,7 @@ class Run:
             for number, thread in enumerate(rank["threads"])
         ]
         columns = "rank host thread cores cpu_ns queued_ns"
-        return frame({**reply, "threads": rows}, "threads", columns)
+        return frame({**reply, "threads": rows}, "threads", columns, "functions")
 
     def steps(self, steps: Steps = None, *, group: int | None = None) -> pd.DataFrame:
         """How long each step took."""
@@ -115,7 +117,7 @@ class Run:
         if by not in ("rank", "node", "region"):
             raise ValueError(f"waits go by rank, node or region, and not by {by!r}")
         reply = self.ask("waits", steps=spelt(steps), group=group, no_path=True)
-        return frame(reply, f"{by}s", f"{by} waiting_ns caused_ns")
+        return frame(reply, f"{by}s", f"{by} waiting_ns caused_ns", "ranks nodes regions")
 
     def prediction(self) -> pd.DataFrame:
         """A row for each seed and sweep value, with the range that the trace allows."""

@@ -65,7 +65,11 @@ class Transport:
     ) -> None:
         self._servers, self._patience_s = servers, patience_s
         self._named = servers[:MOST_SERVERS]
-        self._tls = ssl.create_default_context(cafile=ca)
+        try:
+            self._tls = ssl.create_default_context(cafile=ca)
+        except OSError as error:
+            cure = "give the file of the cluster's certificate authority"
+            raise Error("invalid", f"{ca} cannot be read: {error}", cure) from error
         self._headers = {"Content-Type": "application/json", VERSION: "0"}
         if len(servers) > 1:
             self._headers[SERVERS] = ",".join(self._named)

@@ -80,6 +80,19 @@ class Answers:
         given = self.client.layout("few", "more", split=layout.ranks)
         self.assertEqual(given.attrs["total_ns"], said["total_ns"])
         self.assertEqual(given.attrs["range"], said["range"])
+        self.assertEqual(layout.attrs["scenario"], said["scenario"])
+
+    def test_attrs_have_every_field_but_the_rows(self):
+        for frame, line, rows in [
+            (self.client.run("t").findings(), "diagnose t", "findings"),
+            (self.client.advise("t"), "advise t", "advice"),
+            (self.client.nodes(), "nodes", "nodes"),
+        ]:
+            self.assertEqual({*frame.attrs, rows}, set(command(line)))
+
+    def test_a_missing_certificate_is_an_error_of_the_package(self):
+        with self.assertRaises(ripplecast.Error):
+            ripplecast.connect("https://127.0.0.1:1", ca="missing.pem")
 
     def test_events_say_how_long_they_waited_and_for_whom(self):
         longest = self.client.run("t").events(12, ranks=[3, 41]).nlargest(1, "waited_ns").iloc[0]
