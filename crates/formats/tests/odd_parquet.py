@@ -23,9 +23,26 @@ def write(name: str, columns: dict[str, object], **options: object) -> None:
 
 
 write("plain", {})
+
+
+def times(*kinds: object) -> dict[str, object]:
+    columns = {name: pa.array(PLAIN[name]) for name in ("start_ns", "end_ns")}
+    for kind in kinds:
+        columns = {name: column.cast(kind) for name, column in columns.items()}
+    return dict(columns)
+
+
 for unit in ("us", "ms"):
-    times = {name: pa.array(PLAIN[name], pa.timestamp("ns")) for name in ("start_ns", "end_ns")}
-    write(unit, {name: column.cast(pa.timestamp(unit)) for name, column in times.items()})
+    write(unit, times(pa.timestamp("ns"), pa.timestamp(unit)))
+    write(f"duration-{unit}", times(pa.duration("ns"), pa.duration(unit)))
+write("spark", times(pa.timestamp("ns")), use_deprecated_int96_timestamps=True)
+write("wide-decimal", times(pa.decimal128(22, 2)) | {"cost": [Decimal("1.5")] * 2})
+write("categories", {name: pa.array(PLAIN[name]).dictionary_encode() for name in ("op", "region")})
+write("others", {"half": pa.array([1, 2], pa.uint8()).cast(pa.float16()), "lists": [[1], [2, 3]]})
+write("negative", {"start_ns": ["-3000000", "0"], "end_ns": ["0", "2000000"]})
+write("names", {"region": ['#a,"b"\n1,2,3', "'=c"]})
+write("float32", times(pa.float32()) | {"end_ns": pa.array([3e6, 123456789.0], pa.float32())})
+write("dates", {"start_ns": pa.array([1, 2], pa.date32())})
 write("decimal", {"bytes": [None, Decimal("8.00")]}, store_decimal_as_integer=True)
 write("nested", {"region": [["work"], ["sum"]]})
 write("gzip", {}, compression="gzip")

@@ -8,7 +8,9 @@ from typing import Any
 
 def parquet(path: str) -> None:
     pandas: Any = importlib.import_module("pandas")
-    frame = pandas.read_parquet(path, dtype_backend="numpy_nullable")
+    frame = pandas.read_parquet(
+        path, dtype_backend="numpy_nullable", page_checksum_verification=True
+    )
     print(frame.to_csv(index=False), end="")
 
 

@@ -2,6 +2,7 @@
 
 mod csv;
 mod goal;
+mod page_checksums;
 mod pairing;
 mod parquet;
 mod perfetto;

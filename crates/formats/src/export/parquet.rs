@@ -9,13 +9,14 @@ use parquet::column::writer::{ColumnCloseResult, get_column_writer, get_typed_co
 use parquet::data_type::{ByteArray, ByteArrayType, DataType, Int64Type};
 use parquet::errors::ParquetError;
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesPtr};
-use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
+use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 use parquet::schema::types::ColumnDescPtr;
 use rayon::prelude::*;
 use ripplecast_trace::{RankId, Step};
 
 use super::Output;
+use super::page_checksums::ChecksummedPages;
 use super::table::{self, Group, Kind, Row};
 use crate::table::cells::{COLUMNS, Column, WAIT_COLUMNS};
 
@@ -119,8 +120,8 @@ impl<'a> ColumnOf<'a> {
     }
 
     fn values<T: DataType>(&self, value: impl Fn(&Row) -> Option<T::T>) -> Chunk {
-        let mut bytes = TrackedWrite::new(Vec::new());
-        let pages = Box::new(SerializedPageWriter::new(&mut bytes));
+        let mut bytes = Vec::new();
+        let pages = Box::new(ChecksummedPages(&mut bytes));
         let writer = get_column_writer(self.column.clone(), self.properties.clone(), pages);
         let mut writer = get_typed_column_writer::<T>(writer);
         let (mut values, mut present) = (Vec::new(), Vec::new());
@@ -134,6 +135,6 @@ impl<'a> ColumnOf<'a> {
             writer.write_batch(&values, Some(&present), None)?;
         }
         let closed = writer.close()?;
-        Ok((bytes.into_inner()?.into(), closed))
+        Ok((bytes.into(), closed))
     }
 }

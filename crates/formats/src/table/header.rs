@@ -39,8 +39,7 @@ impl Header {
                     continue;
                 }
                 if let Some(name) = twice {
-                    let cause = format!("the header has the column `{name}` twice; remove one");
-                    return Err(Fault { line, cause });
+                    return Err(Fault { line, cause: repeating(name) });
                 }
                 let is_row = |text: &[u8]| header.fits(text) && !text.starts_with(b"#");
                 if let Some(above) = lines(&block.text[..end]).position(is_row) {
@@ -54,13 +53,24 @@ impl Header {
             }
         }
         let (known, line, places) = best;
-        let missing = REQUIRED.iter().filter(|&&column| places[column as usize] == usize::MAX);
-        let missing: Vec<&str> = missing.map(|&column| COLUMNS[column as usize]).collect();
         let cause = match known {
-            ..2 => "there is no header. An event table is CSV that starts with".to_owned(),
-            _ => format!("the header has no column `{}`. The columns are", missing.join("`, `")),
+            ..2 => format!(
+                "there is no header. An event table is CSV that starts with {}",
+                COLUMNS.join(",")
+            ),
+            _ => lacking(&places),
         };
-        Err(Fault { line, cause: format!("{cause} {}", COLUMNS.join(",")) })
+        Err(Fault { line, cause })
+    }
+
+    /// Of a file that names its columns apart from its rows.
+    pub fn of_columns(names: &ByteRecord) -> Result<Self, Fault> {
+        let cause = match Self::of(names, b',') {
+            (_, Some(name)) => repeating(name),
+            (header, _) if REQUIRED.iter().all(|&column| header.has(column)) => return Ok(header),
+            (header, _) => lacking(&header.places),
+        };
+        Err(Fault { line: 1, cause })
     }
 
     /// The line as a header, and a column that it names twice.
@@ -147,6 +157,16 @@ impl Header {
         }
         Ok(required > 1)
     }
+}
+
+fn lacking(places: &[usize; COLUMNS.len()]) -> String {
+    let missing = REQUIRED.iter().filter(|&&column| places[column as usize] == usize::MAX);
+    let missing = Vec::from_iter(missing.map(|&column| COLUMNS[column as usize])).join("`, `");
+    format!("the header has no column `{missing}`. The columns are {}", COLUMNS.join(","))
+}
+
+fn repeating(name: &str) -> String {
+    format!("the header has the column `{name}` twice; remove one")
 }
 
 /// Where the quote that `text` starts with is closed. Two quotes in a row stand for one.

@@ -1,6 +1,6 @@
-//! The event table: CSV with one row per call or compute block.
+//! The event table: CSV or Parquet with one row per call or compute block.
 //!
-//! The text is read once, in blocks that are parsed side by side, and its rows are put aside by
+//! It is read once, in blocks that are parsed side by side, and its rows are put aside by
 //! rank. So memory is bounded however ranks interleave, the chunks do not depend on how they do,
 //! and the whole table is checked before any of it is sent.
 
@@ -30,8 +30,8 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use rayon::prelude::*;
 
 use self::header::Header;
-use self::lines::{Block, last_row_end, lines};
-use self::row::Names;
+use self::lines::{Block, Records, last_row_end, lines};
+use self::row::{Names, Rows};
 use self::spill::Spill;
 use self::unit::Lengths;
 use crate::import::{Job, refuse};
@@ -107,22 +107,38 @@ pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError
     let file = File::open(path).map_err(ImportError::io(path))?;
     let bytes = file.metadata().map_err(ImportError::io(path))?.len();
     let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file);
-    import_text(path, text, bytes, job)
+    let mut blocks = Blocks { path, text, first: None, rest: Vec::new(), line: 1 };
+    let Some(mut first) = blocks.next()? else {
+        refuse!("{} is empty; an event table starts with a header", path.display());
+    };
+    let header = Header::take_from(&mut first).map_err(|fault| fault.of(path))?;
+    blocks.first = Some(first);
+    import_rows(path, (blocks, header), bytes, job)
 }
 
 pub(crate) fn import_parquet(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError> {
-    let text = File::open(path).and_then(parquet::Text::new).map_err(ImportError::io(path))?;
-    let bytes = text.likely_bytes();
-    import_text(path, text, bytes, job)
+    let (batches, header) = parquet::Batches::open(path)?;
+    let bytes = batches.likely_bytes;
+    import_rows(path, (batches, header), bytes, job)
 }
 
-fn import_text(
+/// A file's rows, in blocks that are parsed side by side.
+trait Source {
+    type Block: Sync;
+
+    /// About so many, or none after the last.
+    fn blocks(&mut self, count: usize) -> Result<Vec<Self::Block>, ImportError>;
+    fn bytes(block: &Self::Block) -> u64;
+    fn parse(block: &Self::Block, by: (&Header, &Names), partial: bool) -> Result<Rows, Fault>;
+}
+
+fn import_rows(
     path: &Path,
-    text: impl Read,
+    rows: (impl Source, Header),
     bytes: u64,
     job: &Job<'_>,
 ) -> Result<Imported, ImportError> {
-    let table = read(path, text, bytes, job)?;
+    let table = read(path, rows, bytes, job)?;
     if table.rows == 0 {
         refuse!("{} has a header and no rows", path.display());
     }
@@ -130,17 +146,12 @@ fn import_text(
     table.send(job)
 }
 
-fn read<'a>(
+fn read<'a, S: Source>(
     path: &'a Path,
-    text: impl Read,
+    (mut source, header): (S, Header),
     bytes: u64,
     job: &Job<'_>,
 ) -> Result<Table<'a>, ImportError> {
-    let mut blocks = Blocks { path, text, rest: Vec::new(), line: 1 };
-    let Some(mut first) = blocks.next()? else {
-        refuse!("{} is empty; an event table starts with a header", path.display());
-    };
-    let header = Header::take_from(&mut first).map_err(|fault| fault.of(path))?;
     let mut table = Table::new(path, ripplecast_trace::TraceHeader::TABLE, bytes);
     table.has_regions = header.has(cells::Column::Region);
     table
@@ -148,13 +159,13 @@ fn read<'a>(
         .extend(header.ignored.iter().map(|name| (format!("column {name:?} ignored"), 1)));
 
     let at_once = rayon::current_num_threads().min(MAX_BLOCKS_AT_ONCE);
-    let mut batch = vec![first];
+    let mut batch = source.blocks(1)?;
     while !batch.is_empty() {
-        let parse = |block| row::parse(block, &header, &table.names, job.options.partial);
+        let parse = |block| S::parse(block, (&header, &table.names), job.options.partial);
         let (mut parsed, mut next) = (Vec::new(), Ok(Vec::new()));
         rayon::in_place_scope(|scope| {
             scope.spawn(|_| parsed = batch.par_iter().map(parse).collect());
-            next = blocks.batch(at_once * BLOCK_BYTES);
+            next = source.blocks(at_once);
         });
         for (rows, block) in parsed.into_iter().zip(&batch) {
             let rows = rows.map_err(|fault| fault.of(path))?;
@@ -164,7 +175,7 @@ fn read<'a>(
             table.is_continued |= rows.is_continued;
             table.overlaps = table.overlaps.max(rows.overlaps);
             table.spill.append(rows.bins)?;
-            job.advance(block.text.len() as u64 / 2, bytes);
+            job.advance(S::bytes(block) / 2, bytes);
         }
         batch = next?;
     }
@@ -175,14 +186,20 @@ fn read<'a>(
 struct Blocks<'a, R> {
     path: &'a Path,
     text: R,
+    /// The block that had the header, until it is taken.
+    first: Option<Block>,
     rest: Vec<u8>,
     line: u64,
 }
 
-impl<R: Read> Blocks<'_, R> {
-    /// The next blocks, until they have about so many bytes.
-    fn batch(&mut self, mut bytes: usize) -> Result<Vec<Block>, ImportError> {
-        let mut batch = Vec::new();
+impl<R: Read> Source for Blocks<'_, R> {
+    type Block = Block;
+
+    fn blocks(&mut self, count: usize) -> Result<Vec<Block>, ImportError> {
+        if let Some(first) = self.first.take() {
+            return Ok(vec![first]);
+        }
+        let (mut batch, mut bytes) = (Vec::new(), count * BLOCK_BYTES);
         while bytes > 0
             && let Some(block) = self.next()?
         {
@@ -192,6 +209,21 @@ impl<R: Read> Blocks<'_, R> {
         Ok(batch)
     }
 
+    fn bytes(block: &Block) -> u64 {
+        block.text.len() as u64
+    }
+
+    fn parse(
+        block: &Block,
+        (header, names): (&Header, &Names),
+        partial: bool,
+    ) -> Result<Rows, Fault> {
+        let mut records = Records::new(block, header);
+        row::parse(|cells| records.next(cells), header, names, partial)
+    }
+}
+
+impl<R: Read> Blocks<'_, R> {
     fn next(&mut self) -> Result<Option<Block>, ImportError> {
         let mut text = std::mem::take(&mut self.rest);
         loop {

@@ -21,7 +21,9 @@ pub(super) enum Meaning {
 
 /// A spreadsheet keeps 15 digits of a number, and a float hardly more.
 const EXACT_IN_A_FLOAT: i128 = 1_000_000_000_000_000;
-const ROUNDED_ID: &str = "has passed through a float, and may have lost its last digits; read and \
+/// A float is written with at most so many.
+const FLOAT_DIGITS: usize = 17;
+const ROUNDED: &str = "has passed through a float, and may have lost its last digits; read and \
     save this column as text, as with `dtype=str` in pandas";
 
 /// The number in a trimmed cell, `None` for no value, or what is wrong with it.
@@ -86,7 +88,7 @@ fn parse_decimal(cell: &[u8], style: Style) -> Result<Option<i128>, &'static str
     let scale = 10i128.checked_pow(shift.unsigned_abs());
     let may_be_rounded = style.meaning == Meaning::Id && count != text.len();
     let exact = |value: i128| match may_be_rounded && value >= EXACT_IN_A_FLOAT {
-        true => Err(ROUNDED_ID),
+        true => Err(ROUNDED),
         false => Ok(Some(sign * value)),
     };
     if shift > 0 {
@@ -94,6 +96,12 @@ fn parse_decimal(cell: &[u8], style: Style) -> Result<Option<i128>, &'static str
         // A spreadsheet shows, and then saves, 6 digits of any number that has 12 or more.
         if value >= 100_000_000_000 && (3..=6).contains(&count) {
             return Err("has lost its last digits in a spreadsheet; save it with all its digits");
+        }
+        if style.meaning == Meaning::Time
+            && value >> f64::MANTISSA_DIGITS > 0
+            && count <= FLOAT_DIGITS
+        {
+            return Err(ROUNDED);
         }
         return exact(value);
     }

@@ -1,4 +1,4 @@
-//! Parses a block of the table's text into rows, each checked on its own.
+//! Parses a block of the table's cells into rows, each checked on its own.
 
 use csv::ByteRecord;
 use parking_lot::Mutex;
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::Fault;
 use super::cells::{self, COLUMNS, CONTINUED, Column, NO_EVENTS, NO_MESSAGE, OVERLAPS};
 use super::header::Header;
-use super::lines::{Block, Place, Records};
+use super::lines::Place;
 use super::mentions::Mention;
 use super::number::{self, Meaning};
 use super::spill::Bins;
@@ -84,18 +84,18 @@ impl Names {
 /// Rank 0's `MPI_COMM_SELF`. Each other rank's follows it, above the numbers that names get.
 const SELF: CommId = CommId(0xa << 60);
 
+/// `next` reads a row into its cells.
 pub(super) fn parse(
-    block: &Block,
+    mut next: impl FnMut(&mut ByteRecord) -> Result<Option<Place>, Fault>,
     header: &Header,
     names: &Names,
     partial: bool,
 ) -> Result<Rows, Fault> {
-    let mut records = Records::new(block, header);
     let (nodes, regions, ops, parts, cells) = Default::default();
     let mut parser = Parser { header, names, cells, nodes, regions, ops, parts };
     let mut rows = Rows::default();
     let mut has_short_rows = false;
-    while let Some(Place { line, is_unended }) = records.next(&mut parser.cells)? {
+    while let Some(Place { line, is_unended }) = next(&mut parser.cells)? {
         let is_short = parser.cells.len() < header.width;
         let row = parser.row(line);
         if is_unended && is_short && (!has_short_rows || row.is_err()) {

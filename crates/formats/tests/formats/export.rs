@@ -197,6 +197,18 @@ fn parquet_imports_as_the_events_that_were_exported() {
 }
 
 #[test]
+fn no_flipped_bit_in_the_pages_of_an_export_gives_another_trace() {
+    let trace = table(CLEAN).unwrap();
+    let sound = std::fs::read(trace.export(Format::Parquet, Vec::new()).path()).unwrap();
+    let footer = u32::from_le_bytes(*sound[..sound.len() - 4].last_chunk().unwrap()) as usize;
+    for at in 4..sound.len() - 8 - footer {
+        let mut bytes = sound.clone();
+        bytes[at] ^= 1 << (at % 8);
+        assert!(!table(bytes).is_ok_and(|again| again.csv() != trace.csv()), "byte {at}");
+    }
+}
+
+#[test]
 fn a_trace_of_another_tool_is_refused_by_the_name_of_its_format() {
     assert_refused(table(b"SQLite format 3\0\x10\0"), &["SQLite"]);
     assert_refused(table("{\n  \"schemaVersion\": 1,\n  \"traceEvents\": []\n}"), &["Kineto"]);
@@ -211,11 +223,28 @@ fn parquet_of_other_writers_keeps_its_units_or_is_refused() {
         return;
     }
     let open = |name: &str| read(&folder.path().join(name), &Default::default());
-    for name in ["us", "ms", "decimal"] {
+    for name in
+        "us ms duration-us duration-ms spark decimal wide-decimal categories others".split(' ')
+    {
         assert_eq!(open(name).unwrap().csv(), open("plain").unwrap().csv(), "{name}");
     }
     assert_refused(open("nested"), &["`region` is nested"]);
     assert_refused(open("gzip"), &["snappy"]);
     assert_refused(open("rounded"), &["float"]);
     assert_refused(open("damaged"), &["CRC"]);
+    assert_refused(open("float32"), &["line 3", "`end_ns`", "lost its last digits"]);
+    assert_refused(open("dates"), &["`start_ns`", "whole numbers"]);
+    assert!(open("negative").unwrap().csv().contains(",-3000000,0,"));
+    let names = open("names").unwrap().csv();
+    assert!(names.contains("\"#a,\"\"b\"\"\n1,2,3\"") && names.contains(",''=c,"), "{names}");
+
+    let sound = std::fs::read(folder.path().join("plain")).unwrap();
+    for (at, bit) in (4..400).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
+        let mut bytes = sound.clone();
+        bytes[at] ^= 1 << bit;
+        std::fs::write(folder.path().join("flipped"), bytes).unwrap();
+        if let Err(refusal) = open("flipped") {
+            assert!(refusal.to_string().contains("flipped"), "{refusal}");
+        }
+    }
 }

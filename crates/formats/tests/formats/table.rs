@@ -513,3 +513,13 @@ fn a_failed_test_is_a_file_call_if_it_polls_a_file_request() {
     assert_eq!(tests_left(&[post, write, send, fails, fails, "test,2,,", fails, ends]), 3);
     assert_eq!(tests_left(&[post, write, send, fails, fails, ends, fails, "test,2,,"]), 5);
 }
+
+#[test]
+fn a_time_that_a_float_has_rounded_is_refused() {
+    let with_end =
+        |end| table(format!("rank,op,start_ns,end_ns\n0,compute,1799603123456789012,{end}\n"));
+    for end in ["1.7996032e+18", "1.799603123456799e+18"] {
+        assert_refused(with_end(end), &["`end_ns`", "float"]);
+    }
+    assert!(with_end("1799603123456799013.0").is_ok());
+}

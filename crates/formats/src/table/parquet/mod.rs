@@ -1,210 +1,140 @@
-//! A Parquet file as the text of an event table, so that both get the same checks and give the same events.
+//! A Parquet file as the rows of an event table. Its cells get the same checks as those of CSV.
 
+mod values;
+
+use std::cell::Cell;
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
+use std::panic::{self, AssertUnwindSafe};
+use std::path::Path;
+use std::sync::Once;
 
-use parquet::basic::{Compression, ConvertedType};
-use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
-use parquet::data_type::DataType;
-use parquet::errors::{ParquetError, Result};
-use parquet::file::reader::{FileReader, SerializedFileReader};
-use parquet::schema::types::ColumnDescPtr;
+use arrow_array::RecordBatch;
+use csv::ByteRecord;
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
+use parquet::basic::Compression;
 
-use super::cells::{self, WAIT_COLUMNS};
-use super::header::column_named;
+use super::cells::WAIT_COLUMNS;
+use super::header::{Header, column_named};
+use super::lines::Place;
+use super::row::{self, Names, Rows};
+use super::{Fault, Source};
+use crate::ImportError;
 
 pub(crate) const MAGIC: &[u8] = b"PAR1";
-const BATCH_ROWS: usize = 1 << 14;
-const EXACT_IN_A_FLOAT: f64 = 1e15;
+const BATCH_ROWS: usize = 1 << 15;
+/// What a row counts for in the progress.
+const ROW_BYTES: u64 = 64;
 
-pub(super) struct Text {
-    file: SerializedFileReader<File>,
-    /// Those that are read, each with its place in the file.
-    columns: Vec<(usize, ColumnDescPtr)>,
-    next_group: usize,
-    readers: Vec<ColumnReader>,
-    pending: io::Cursor<Vec<u8>>,
-}
-
-/// One column's cells in a batch of rows.
-#[derive(Default)]
-struct Cells {
-    text: Vec<u8>,
-    ends: Vec<usize>,
-}
-
-impl Cells {
-    fn read<T: DataType>(
-        reader: &mut ColumnReaderImpl<T>,
-        is_optional: bool,
-        mut spell: impl FnMut(&T::T, &mut Vec<u8>),
-    ) -> Result<Self> {
-        let (mut levels, mut values, mut cells) = (Vec::new(), Vec::new(), Self::default());
-        let (rows, ..) = reader.read_records(BATCH_ROWS, Some(&mut levels), None, &mut values)?;
-        let mut values = values.iter();
-        for row in 0..rows {
-            if (!is_optional || levels.get(row) > Some(&0))
-                && let Some(value) = values.next()
-            {
-                spell(value, &mut cells.text);
+/// The library panics on some damaged pages.
+fn unless_damaged<T>(read: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    thread_local!(static IS_READING: Cell<bool> = const { Cell::new(false) });
+    static QUIETED: Once = Once::new();
+    QUIETED.call_once(|| {
+        let report = panic::take_hook();
+        panic::set_hook(Box::new(move |info| {
+            if !IS_READING.get() {
+                report(info);
             }
-            cells.ends.push(cells.text.len());
-        }
-        Ok(cells)
-    }
+        }));
+    });
+    IS_READING.set(true);
+    let outcome = panic::catch_unwind(AssertUnwindSafe(read));
+    IS_READING.set(false);
+    outcome.unwrap_or_else(|_| Err(io::Error::other("it is damaged; copy or save it again")))
+}
 
-    fn of(reader: &mut ColumnReader, column: &ColumnDescPtr) -> Result<Self> {
-        let unit = unit_of(column);
-        let whole = |number: i128, text: &mut Vec<u8>| {
-            text.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
-            text.extend_from_slice(unit.as_bytes());
+pub(super) struct Batches<'a> {
+    path: &'a Path,
+    reader: ParquetRecordBatchReader,
+    /// That of the next row. The header counts as the first.
+    line: u64,
+    pub likely_bytes: u64,
+}
+
+impl<'a> Batches<'a> {
+    /// It reads only the table's own columns, so others may have any type.
+    pub fn open(path: &'a Path) -> Result<(Self, Header), ImportError> {
+        let open = || Ok(ParquetRecordBatchReaderBuilder::try_new(File::open(path)?)?);
+        let builder = unless_damaged(open).map_err(ImportError::io(path))?;
+        let fields = builder.schema().fields().clone();
+        let (own, others): (Vec<_>, Vec<_>) =
+            (0..).zip(&fields).partition(|(_, field)| column_named(field.name()).is_some());
+        let names = own.iter().chain(&others).map(|(_, field)| field.name());
+        let names =
+            ByteRecord::from_iter(names.filter(|name| !WAIT_COLUMNS.contains(&name.as_str())));
+        let mut header = Header::of_columns(&names).map_err(|fault| fault.of(path))?;
+        header.width = own.len();
+        let mask = ProjectionMask::roots(builder.parquet_schema(), own.iter().map(|own| own.0));
+        let rows = u64::try_from(builder.metadata().file_metadata().num_rows()).unwrap_or(0);
+        let build = || {
+            own.iter().try_for_each(|(_, field)| values::check(field)).map_err(io::Error::other)?;
+            let groups = builder.metadata().row_groups().iter();
+            let mut chunks = groups.flat_map(|group| group.columns().iter().enumerate());
+            let is_known = |codec| {
+                matches!(
+                    codec,
+                    Compression::UNCOMPRESSED | Compression::SNAPPY | Compression::ZSTD(_)
+                )
+            };
+            if chunks.any(|(at, chunk)| mask.leaf_included(at) && !is_known(chunk.compression())) {
+                return Err(io::Error::other(
+                    "its compression is not supported; save it with snappy",
+                ));
+            }
+            Ok(builder.with_projection(mask).with_batch_size(BATCH_ROWS).build()?)
         };
-        // pandas keeps whole numbers with gaps as fractions, and may write a gap as NaN.
-        fn fraction(number: f64, text: &mut Vec<u8>) {
-            if number.abs() >= EXACT_IN_A_FLOAT {
-                // This shows the table's reader that digits may be lost.
-                text.extend(format!("{number:.1}").bytes());
-            } else if !number.is_nan() {
-                text.extend(number.to_string().bytes());
-            }
-        }
-        let is_optional = column.max_def_level() > 0;
-        let is_unsigned =
-            matches!(column.converted_type(), ConvertedType::UINT_32 | ConvertedType::UINT_64);
-        match reader {
-            ColumnReader::Int32ColumnReader(reader) => {
-                Self::read(reader, is_optional, |&number, text| {
-                    whole(
-                        if is_unsigned { number.cast_unsigned().into() } else { number.into() },
-                        text,
-                    );
-                })
-            }
-            ColumnReader::Int64ColumnReader(reader) => {
-                Self::read(reader, is_optional, |&number, text| {
-                    whole(
-                        if is_unsigned { number.cast_unsigned().into() } else { number.into() },
-                        text,
-                    );
-                })
-            }
-            ColumnReader::FloatColumnReader(reader) => {
-                Self::read(reader, is_optional, |&number, text| fraction(number.into(), text))
-            }
-            ColumnReader::DoubleColumnReader(reader) => {
-                Self::read(reader, is_optional, |&number, text| fraction(number, text))
-            }
-            ColumnReader::ByteArrayColumnReader(reader) => {
-                Self::read(reader, is_optional, |bytes, text| {
-                    text.extend_from_slice(
-                        cells::guard(&String::from_utf8_lossy(bytes.data())).as_bytes(),
-                    );
-                })
-            }
-            ColumnReader::BoolColumnReader(reader) => {
-                Self::read(reader, is_optional, |holds, text| {
-                    text.extend(holds.to_string().bytes())
-                })
-            }
-            _ => Err(ParquetError::General(format!(
-                "the column `{}` holds neither numbers nor text; leave it out",
-                column.name()
-            ))),
-        }
-    }
-
-    fn get(&self, row: usize) -> &[u8] {
-        &self.text[row.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[row]]
+        let reader = unless_damaged(build).map_err(ImportError::io(path))?;
+        Ok((Self { path, reader, line: 2, likely_bytes: rows.saturating_mul(ROW_BYTES) }, header))
     }
 }
 
-/// What follows a column's stored digits, so that a time is in nanoseconds and a decimal has its scale.
-fn unit_of(column: &ColumnDescPtr) -> String {
-    match column.converted_type() {
-        ConvertedType::TIMESTAMP_MILLIS | ConvertedType::TIME_MILLIS => "000000".into(),
-        ConvertedType::TIMESTAMP_MICROS | ConvertedType::TIME_MICROS => "000".into(),
-        ConvertedType::DECIMAL => format!("e-{}", column.type_scale()),
-        _ => String::new(),
-    }
-}
+impl Source for Batches<'_> {
+    /// With the line of its first row.
+    type Block = (RecordBatch, u64);
 
-/// Refuses a file that could be read only in part.
-fn check(file: &SerializedFileReader<File>) -> io::Result<()> {
-    for column in file.metadata().file_metadata().schema_descr().columns() {
-        let path = column.path().parts();
-        if (path.len() > 1 || column.max_rep_level() > 0) && column_named(&path[0]).is_some() {
-            return Err(io::Error::other(format!(
-                "the column `{}` is nested; give each row one number or text",
-                path[0]
-            )));
-        }
-    }
-    let mut chunks = file.metadata().row_groups().iter().flat_map(|group| group.columns());
-    let is_known = |codec| {
-        matches!(codec, Compression::UNCOMPRESSED | Compression::SNAPPY | Compression::ZSTD(_))
-    };
-    match chunks.all(|chunk| is_known(chunk.compression())) {
-        true => Ok(()),
-        false => Err(io::Error::other("its compression is not supported; save it with snappy")),
-    }
-}
-
-impl Text {
-    pub fn new(file: File) -> io::Result<Self> {
-        let file = SerializedFileReader::new(file)?;
-        check(&file)?;
-        let all = file.metadata().file_metadata().schema_descr().columns().iter().cloned();
-        let is_read = |(_, column): &(usize, ColumnDescPtr)| {
-            column.path().parts().len() == 1
-                && column.max_rep_level() == 0
-                && !WAIT_COLUMNS.contains(&column.name())
+    fn blocks(&mut self, count: usize) -> Result<Vec<Self::Block>, ImportError> {
+        let read =
+            || self.reader.by_ref().take(count).map(|it| it.map_err(io::Error::other)).collect();
+        let batches: Vec<RecordBatch> = unless_damaged(read).map_err(ImportError::io(self.path))?;
+        let with_line = |batch: RecordBatch| {
+            let line = self.line;
+            self.line += batch.num_rows() as u64;
+            (batch, line)
         };
-        let columns = Vec::from_iter(all.enumerate().filter(is_read));
-        let mut header = csv::Writer::from_writer(Vec::new());
-        header.write_record(columns.iter().map(|(_, column)| column.name()))?;
-        let pending = io::Cursor::new(header.into_inner().map_err(io::Error::other)?);
-        Ok(Self { file, columns, next_group: 0, readers: Vec::new(), pending })
+        Ok(batches.into_iter().map(with_line).collect())
     }
 
-    /// The next rows, or nothing after the last.
-    fn next_batch(&mut self) -> io::Result<Vec<u8>> {
-        loop {
-            let each = self.readers.iter_mut().zip(&self.columns);
-            let batch = each.map(|(reader, (_, column))| Cells::of(reader, column));
-            let batch: Vec<Cells> = batch.collect::<Result<_>>()?;
-            let rows = batch.first().map_or(0, |cells| cells.ends.len());
-            if batch.iter().any(|cells| cells.ends.len() != rows) {
-                return Err(io::Error::other("its columns differ in length, so it is damaged"));
-            } else if rows > 0 {
-                let mut text = csv::Writer::from_writer(Vec::new());
-                (0..rows).try_for_each(|row| {
-                    text.write_record(batch.iter().map(|cells| cells.get(row)))
-                })?;
-                return text.into_inner().map_err(io::Error::other);
-            } else if self.next_group == self.file.num_row_groups() {
-                return Ok(Vec::new());
+    fn bytes((batch, _): &Self::Block) -> u64 {
+        batch.num_rows() as u64 * ROW_BYTES
+    }
+
+    fn parse(
+        (batch, first_line): &Self::Block,
+        (header, names): (&Header, &Names),
+        partial: bool,
+    ) -> Result<Rows, Fault> {
+        let fields = batch.schema_ref().fields().iter();
+        let columns = Vec::from_iter(
+            fields.zip(batch.columns()).map(|(field, array)| values::of(field, array)),
+        );
+        let (mut rows, mut cell) = (0..batch.num_rows(), Vec::new());
+        let next = |cells: &mut ByteRecord| {
+            for row in rows.by_ref() {
+                let line = first_line + row as u64;
+                cells.clear();
+                for spell in &columns {
+                    cell.clear();
+                    spell(row, &mut cell).map_err(|cause| Fault { line, cause })?;
+                    cells.push_field(&cell);
+                }
+                if !cells.as_slice().is_empty() {
+                    return Ok(Some(Place { line, is_unended: false }));
+                }
             }
-            let group = self.file.get_row_group(self.next_group)?;
-            let readers = self.columns.iter().map(|&(place, _)| group.get_column_reader(place));
-            self.readers = readers.collect::<Result<_>>()?;
-            self.next_group += 1;
-        }
-    }
-
-    /// About how long the text is.
-    pub fn likely_bytes(&self) -> u64 {
-        const ROW_BYTES: u64 = 64;
-        u64::try_from(self.file.metadata().file_metadata().num_rows())
-            .unwrap_or(0)
-            .saturating_mul(ROW_BYTES)
-    }
-}
-
-impl Read for Text {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.pending.position() == self.pending.get_ref().len() as u64 {
-            self.pending = io::Cursor::new(self.next_batch()?);
-        }
-        self.pending.read(buffer)
+            Ok(None)
+        };
+        row::parse(next, header, names, partial)
     }
 }
