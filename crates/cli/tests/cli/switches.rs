@@ -151,3 +151,18 @@ fn a_slower_network_names_no_switch() {
         );
     }
 }
+
+#[test]
+fn the_range_of_a_mended_switch_holds_the_sound_job() {
+    let site = Site::embedded();
+    import(&site, "sound", 0..0, |_, _| false);
+    import(&site, "slowed", STEPS, |own, peer| own / 4 == 1 && peer / 4 != 1);
+    let [sound_ns, slowed_ns] =
+        ["sound", "slowed"].map(|it| int(&site.json(&format!("run {it}"))["total_ns"]));
+    for latency in ["-300us", "5us"] {
+        let run = site.json(&format!("run slowed --network switch=s1,latency={latency}"));
+        let [low_ns, high_ns] = [0, 1].map(|end| int(&run["range"]["total_ns"][end]));
+        let slack_ns = (slowed_ns - sound_ns) / 10;
+        assert!((low_ns - slack_ns..=high_ns).contains(&sound_ns), "{sound_ns}: {run}");
+    }
+}

@@ -50,6 +50,7 @@ use self::survey::Counted;
 pub use self::survey::{Ask, Survey, Told};
 use self::window::{Step, Tiles};
 pub use self::workshop::{Handling, Workshop};
+use crate::link_change::LinkChange;
 use crate::scenario::changes::Changes;
 use crate::scenario::refuse;
 use crate::scenario::reshaping::{Edits, SwitchChange};
@@ -241,7 +242,8 @@ impl Reshaper {
         let crossing = Topology::read(text)
             .and_then(|it| it.crossing(&change.name, &hosts))
             .or_else(refuse)?;
-        Ok(Switch { crossing, network: change.changes.rival(placed.network) })
+        let ends = End::ALL.map(|end| LinkChange::new(placed, change.changes.clone(), Some(end)));
+        Ok(Switch { crossing, network: change.changes.rival(placed.network), ends })
     }
 
     /// The phase from which a window's are counted.

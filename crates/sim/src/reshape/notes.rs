@@ -56,7 +56,8 @@ pub(super) fn of(
             moved.filter(|&rank| recorded.node_of(rank).id != placed.node_of(rank).id).count();
         notes.push(format!(
             "--place moves {}, and the job has {}. Only the links change: compute takes as long as it did, \
-             whoever shares a node's memory and network card.",
+             whoever shares a node's memory and network card. Links between nodes cost the same under any switches, \
+             so neither the figure nor its range has what nearer or farther ones would change.",
             counted(moved as u64, "rank"),
             counted(placed.nodes.len() as u64, "node")
         ));

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::editor::{Findings, Nodes};
 use super::entry::Edge;
+use crate::link_change::LinkChange;
 
 /// On a node and between nodes, the least and the most of a cost that the trace does not show.
 const UNKNOWN_LATENCY_NS: [[i64; 2]; 2] = [[100, 1_000], [800, 50_000]];
@@ -55,6 +56,8 @@ pub(super) struct Switch {
     /// By node.
     pub crossing: Crossing,
     pub network: Rival,
+    /// The same change at each end of the range, as a few nodes' links have it.
+    pub ends: [LinkChange; 2],
 }
 
 /// Where a communicator's members lie.
@@ -245,32 +248,41 @@ impl Prices {
         (share, is_sure): (f64, bool),
         findings: &mut Findings,
     ) -> Readings {
-        let (Rival { recorded, changed }, plain) =
-            (switch.network, Link { own: OwnCost::default(), ..*link });
-        let whole_ns = changed.change_ns(&recorded, &plain);
-        let mut readings_ns = match link.kind {
-            LinkKind::Collective(group) if share.is_finite() => {
-                let rounds_on = |network: &Network| {
-                    let algorithm = network.algorithms[group.kind as usize];
-                    i64::from(network.rounds(algorithm, group, link.bytes)[1].count.max(1))
-                };
-                let rounds = rounds_on(&recorded);
-                let most = self.possible.iter().map(rounds_on).fold(rounds, i64::max);
-                let crossing = (libm::round(share * rounds as f64) as i64).max((share > 0.).into());
-                [crossing, is_sure.into(), most].map(|count| whole_ns * count / rounds)
-            }
-            // A message pays once, whatever its handshake. A large one does so when its data move.
-            LinkKind::Synchronous if link.bytes <= recorded.off_node.eager_bytes => {
-                [0, 0, whole_ns]
-            }
-            LinkKind::Probe if link.bytes > recorded.off_node.eager_bytes => [0, 0, whole_ns],
-            LinkKind::Probe => [whole_ns; 3],
-            _ => [changed.change_ns(&recorded, &Link { kind: LinkKind::Progress, ..plain }); 3],
+        let Rival { recorded, changed } = switch.network;
+        let under = |change_ns: &dyn Fn(&Link) -> i64| {
+            let whole_ns = change_ns(link);
+            let mut readings_ns = match link.kind {
+                LinkKind::Collective(group) if share.is_finite() => {
+                    let rounds_on = |network: &Network| {
+                        let algorithm = network.algorithms[group.kind as usize];
+                        i64::from(network.rounds(algorithm, group, link.bytes)[1].count.max(1))
+                    };
+                    let rounds = rounds_on(&recorded);
+                    let most = self.possible.iter().map(rounds_on).fold(rounds, i64::max);
+                    let crossing =
+                        (libm::round(share * rounds as f64) as i64).max((share > 0.).into());
+                    [crossing, is_sure.into(), most].map(|count| whole_ns * count / rounds)
+                }
+                // A message pays once, whatever its handshake. A large one does so when its data move.
+                LinkKind::Synchronous if link.bytes <= recorded.off_node.eager_bytes => {
+                    [0, 0, whole_ns]
+                }
+                LinkKind::Probe if link.bytes > recorded.off_node.eager_bytes => [0, 0, whole_ns],
+                LinkKind::Probe => [whole_ns; 3],
+                _ => [change_ns(&Link { kind: LinkKind::Progress, ..*link }); 3],
+            };
+            readings_ns[1] *= i64::from(!switch.crossing.has_twin);
+            readings_ns
         };
-        readings_ns[1] *= i64::from(!switch.crossing.has_twin);
-        let [least_ns, most_ns] = [readings_ns.into_iter().min(), readings_ns.into_iter().max()]
-            .map(|it| it.unwrap_or(0));
-        let ends_ns = [least_ns - least_ns.abs() / MARGIN, most_ns + most_ns.abs() / MARGIN];
+        let readings_ns =
+            under(&|link| changed.change_ns(&recorded, &Link { own: OwnCost::default(), ..*link }));
+        let [low, high] =
+            switch.ends.each_ref().map(|end| under(&|link| end.change_of_nodes_ns(link)));
+        let with_margins = readings_ns.map(|ns| [ns - ns.abs() / MARGIN, ns + ns.abs() / MARGIN]);
+        let ends_ns = [
+            with_margins.iter().map(|it| it[0]).chain(low).fold(i64::MAX, i64::min),
+            with_margins.iter().map(|it| it[1]).chain(high).fold(i64::MIN, i64::max),
+        ];
         (0..2).for_each(|at| findings.has_ends[at] |= ends_ns[at] != readings_ns[0]);
         [ends_ns[0], ends_ns[1], readings_ns[0]]
     }
@@ -379,7 +391,8 @@ impl<'a> Priced<'a> {
         let Some(links) = self.prices.links.as_ref().filter(|it| !it.switches.is_empty()) else {
             return;
         };
-        for edge in edges.iter_mut().filter(|edge| edge.link.off_node) {
+        let mut gains_ns = vec![0; edges.len()];
+        for (edge, gain_ns) in edges.iter_mut().zip(&mut gains_ns).filter(|it| it.0.link.off_node) {
             let path = links.path(rank, (comm, edge), nodes);
             for (at, switch) in links.switches.iter().enumerate() {
                 let node = |rank: RankId| links.rank_node.get(rank.index());
@@ -407,8 +420,16 @@ impl<'a> Priced<'a> {
                 let price =
                     || self.prices.switch_ns(switch, &edge.link, (share, is_sure), findings);
                 let known = self.switches_ns.entry((edge.link, at, share.to_bits(), is_sure));
-                edge.cost.add(*known.or_insert_with(price));
+                let price_ns = *known.or_insert_with(price);
+                edge.cost.add(price_ns);
+                *gain_ns -= price_ns[End::Low as usize];
             }
+        }
+        // At the low end all of a slow call's edges have its open time, which may be that of the switch alone.
+        let most_ns = gains_ns.iter().copied().fold(0, i64::max);
+        for (edge, gain_ns) in edges.iter_mut().zip(gains_ns) {
+            let left_ns = most_ns.min(edge.link.own.open_ns.into()) - gain_ns.max(0);
+            edge.cost.add([-left_ns.max(0), 0, 0]);
         }
     }
 }
