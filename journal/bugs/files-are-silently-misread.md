@@ -14,3 +14,7 @@
 **Tests.** `topology::tests` in `crates/trace`, where a property compares random networks with a search of all paths, and `changes::a_host_map_or_a_topology_is_the_same_in_any_encoding` in `crates/cli`.
 
 **Cost.** A topology in which a switch lies below itself is now refused.
+
+## Parquet
+
+Those cases have [a page of their own](parquet-is-misread.md).

@@ -11,3 +11,7 @@
 **Fix.** `trace/src/topology/conf.rs` follows Slurm's rules. It also goes on reading a key that follows a backslash with no blank, as 0.7.0 did. `Include` is still refused, since a server cannot read the client's files.
 
 **Tests.** `topology::tests::each_form_that_slurm_reads_gives_the_same_tree`. Two older cases, a list that is empty or ends in a comma, are no longer expected to be refused.
+
+## Parquet
+
+Those cases have [a page of their own](parquet-is-misread.md).
