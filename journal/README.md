@@ -75,6 +75,8 @@ Each page is one design decision: the problem, the options with their numbers, a
 ## Predicting a change
 
 - [Another program as another graph](changed-graphs.md)
+- [Admitting the edits of changed graphs](admitting-edits.md)
+- [What an exchange is](exchanges.md)
 - [advise: choosing the changes to replay](advise.md)
 - [Calibrating model costs](model-calibration.md)
 - [Open costs and doubtful edges in the range](open-costs.md)
@@ -94,6 +96,7 @@ Each page is one design decision: the problem, the options with their numbers, a
 - [One account of lost time](account.md)
 - [When an answer may deny a loss](denials.md)
 - [Ranks that turn slow under a moving load](ranks-that-turn-slow.md)
+- [Choosing between readings of a loss](choosing-between-readings.md)
 - [An expectation that faults do not move](expectation.md)
 - [What is usual, and when a step is healthy](what-is-usual.md)
 - [Few peers, and faults beside a recording's own](few-peers.md)
@@ -108,6 +111,7 @@ Each page is one design decision: the problem, the options with their numbers, a
 - [Summaries, and bad nodes across jobs](nodes-across-jobs.md)
 - [A gate that knows the scatter between runs](gate.md)
 - [Naming a slow switch](slow-switches.md)
+- [Where a topology is kept, and which paths cross a switch](topologies.md)
 
 ## Making questions fast
 
@@ -195,6 +199,7 @@ Each page is one design decision: the problem, the options with their numbers, a
 - [The answers on 5,000 fresh programs](five-thousand-programs.md)
 - [Auditing the promises on real processes](fault-audit.md)
 - [The audit of 0.7.0](audit-of-0.7.0.md)
+- [Testers of 0.7.0, and of the fixes after it](testers-of-0.7.0.md)
 - [The store's seeds 1733 and 5048](store-seeds-that-failed.md)
 - [Limits that break no promise](limits-that-break-no-promise.md)
 - [Timing the engine against the release](timing-the-engine.md)
