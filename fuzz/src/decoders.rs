@@ -18,7 +18,9 @@ use ripplecast_sim::{Checkpoint, Frame, MemoryGraph, Model, Protocol, Scenario, 
 use ripplecast_store::disk::{Disk, SimDisk};
 use ripplecast_store::{Settings, Store};
 use ripplecast_tile::Tile;
-use ripplecast_trace::{ChunkBody, ChunkHash, MemoryTrace, RankReport, ServerId, TimedPath, Topology};
+use ripplecast_trace::{
+    ChunkBody, ChunkHash, MemoryTrace, RankReport, ServerId, TimedPath, Topology,
+};
 use ripplecast_wire::{Interval, Intervals};
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::{Builder, Runtime};
@@ -205,8 +207,13 @@ pub fn topology(bytes: &[u8]) {
     if let Ok(crossing) = topology.crossing("top", &hosts) {
         assert_eq!(crossing.is_between(0, 3), crossing.is_between(3, 0));
     }
-    let paths = [([0, 1], 2_000), ([2, 3], 2_000), ([1, 2], 50_000)].map(|(ends, ns)| {
-        TimedPath { ends, bytes: 8, at_least_ns: ns, at_most_ns: ns, usual_ns: 2_000 }
+    let paths = [([0, 1], 2_000), ([2, 3], 2_000), ([1, 2], 50_000)].map(|(ends, ns)| TimedPath {
+        ends,
+        bytes: 8,
+        at_least_ns: ns,
+        at_most_ns: ns,
+        usual_ns: 2_000,
     });
-    let _ = topology.fabric(&hosts).map(|fabric| fabric.slow_part(&paths).map(|part| part.in_words()));
+    let _ =
+        topology.fabric(&hosts).map(|fabric| fabric.slow_part(&paths).map(|part| part.in_words()));
 }
