@@ -1,4 +1,4 @@
-# One thread priced every finding of a run with jitter
+# One thread priced every finding of a run with jitter (open)
 
 **Found by** a tester (a model) that had not written the code. On 24 servers, `diagnose` of a jittered run of 400 million events took 113 s, with 47 s of CPU on one server and 2 on the median one.
 
@@ -12,7 +12,7 @@
 
 **What is left.** Under noise on the clock or model costs, and where guesses do not settle, the holders take turns. The work is then spread and no tile moves, but the chain is still one pass for each price. The account of a job without cuts stays on one server, since an accountant's state cannot be handed on.
 
-**Tests.** `spread::holders_share_the_prices_of_a_run_that_is_one_segment` and `they_share_its_account_too`.
+**Tests.** `spread::holders_share_the_prices_of_a_run_that_is_one_segment` and `they_share_its_account_too`. The expected failure `diagnose-of-jitter-is-serial` in `tests/known_issues` shows the turns under periodic jitter: one server of eight works at a time, where all do under random jitter. No fix for that has been tried yet. The likeliest has the holders work on different prices at once.
 
 ## Measured
 

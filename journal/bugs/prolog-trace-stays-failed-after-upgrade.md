@@ -1,4 +1,4 @@
-# A spool was removed though its trace had failed (partly open)
+# A spool was removed though its trace had failed (open)
 
 **Found by** a tester (a model) that had not written the code. A new prolog recorded to servers of 0.6.0, which could not read its chunks. The trace failed, the spool was removed, and the job heard nothing. After the upgrade the trace still said to import it again.
 
@@ -8,8 +8,8 @@
 
 **Not taken.** Keeping the spool until the build has ended would leave that of every large job, since Slurm ends the agents with their step.
 
-**Left.** A build that fails later loses its spool as before. Its chunks are safe, and `rebuild` mends it.
+**Left.** A build that fails later loses its spool as before. Its chunks are safe, and `rebuild` mends it. No fix for that has been tried yet. The likeliest leaves such a spool to `slurm collect`, which removes it once the trace is ready.
 
 **Cost.** A job whose build takes longer ends 0.6 s later.
 
-**Test.** `a_spool_stays_if_its_trace_cannot_be_built` in `record::slurm`.
+**Test.** `a_spool_stays_if_its_trace_cannot_be_built` in `record::slurm`. What is left has the expected failure `prolog-trace-stays-failed-after-upgrade` in `tests/known_issues`.

@@ -3,9 +3,6 @@
 The job stands still after its 300 steps. In the control, rank 1 joins it at once.
 """
 
-import subprocess
-from pathlib import Path
-
 import kit
 
 STEPS = 300
@@ -47,11 +44,6 @@ int main(int argc, char **argv) {
   MPI_Finalize();
 }
 """
-INCLUDE = Path(__file__).resolve().parents[3] / "crates/recorder/include"
-LAUNCH = (
-    "mpirun.openmpi --allow-run-as-root --oversubscribe --bind-to none --mca pml ob1 "
-    "--mca btl self,vader --mca mpi_yield_when_idle 1 -n 2 ./job"
-)
 
 
 def has_reached_its_end():
@@ -60,15 +52,8 @@ def has_reached_its_end():
 
 
 def check():
-    defines = [f"-DSTEPS={STEPS}", f"-DCONTROL={int(kit.CONTROL)}"]
-    compiler = ["mpicc.openmpi", "-pthread", f"-I{INCLUDE}", *defines, "-xc", "-", "-o", "job"]
-    subprocess.run(compiler, input=PROGRAM, text=True, check=True)
-    Path("run").touch()
-    words = [kit.BINARY, "record", "--name", "t", "--", *LAUNCH.split()]
-    kit.AT_END.enter_context(
-        subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    )
-    kit.AT_END.callback(Path("run").unlink)
+    kit.compile_job(PROGRAM, STEPS=STEPS, CONTROL=kit.CONTROL)
+    kit.start_recording("--name t", "-n 2 ./job")
     assert kit.until(has_reached_its_end, 200, pause=1), "the job was not seen to stand still"
     last = kit.cli("snapshot t").must()["last_step"]
     return last >= STEPS - 1, f"a snapshot of all {STEPS} steps", f"one up to step {last}"

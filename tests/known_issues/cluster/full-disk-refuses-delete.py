@@ -4,9 +4,6 @@ A preloaded library stands for both: no file of the home can grow or be overwrit
 freed. The control leaves it out.
 """
 
-import os
-from pathlib import Path
-
 import kit
 
 LIBRARY = r"""
@@ -34,10 +31,8 @@ ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
 
 
 def check() -> tuple[bool, str, object]:
-    Path("full.c").write_text(LIBRARY)
-    kit.shell("cc -shared -fPIC full.c -ldl -o full.so")
     kit.cli("generate ring --name t --ranks 4 --steps 3").must()
-    reply = kit.cli("delete t", {} if kit.CONTROL else {"LD_PRELOAD": os.path.abspath("full.so")})
+    reply = kit.cli("delete t", {} if kit.CONTROL else kit.preloading(LIBRARY))
     assert reply.status == 200 or b"room" in reply.body, reply
     return reply.status == 200, "that the trace is deleted", reply
 

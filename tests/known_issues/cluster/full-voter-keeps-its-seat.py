@@ -15,7 +15,7 @@ def check() -> tuple[bool, str, object]:
     cluster.form(3)
     cluster.cli("generate ring --name ring --ranks 4 --steps 8").must()
     assert cluster.healthy()
-    leader = next(i for i in range(3) if cluster.member(i)["id"] == cluster.status()["leader"])
+    leader = cluster.leader()
     if not kit.CONTROL:
         kit.fill(cluster.disk((leader + 1) % 3), leave=64 << 10)
 
