@@ -12,7 +12,9 @@ A barrier between a program's compute and its exchange gave "+96%: new work befo
 
 A summary has no order of calls, so it cannot say which giver a taker took from. Pairing them by equal times was not built, since it fails as soon as the work also changed its pace.
 
-**Cost.** Where a run both adds a call and really makes other work quicker, the finding has only their sum.
+A tester (a model) broke the first form of this twice. Any giver of 1% was joined with any taker, so 6 ms of new output beside work that was 1 ms quicker became "24% longer" in that work. And a region with fewer iterations was a giver. Now a taker is joined only if the givers can have given half of it, on the same ranks and in the steps that have it, and a giver with another count of pieces must have shorter ones.
+
+**Cost.** If a call is added and the work around it also gets over twice as long, the part before the call is still called new. Where a run both adds a call and really makes other work quicker, the finding has only their sum.
 
 **Test.** `divided::` in `crates/diff`.
 

@@ -4,8 +4,9 @@
 //! has under later calls' names, and no trace says from which. All that it may have taken from is compared as one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::zip;
 
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 
 use crate::renames::{LIKE_RATIO, NAMED};
 use crate::summary::{Departure, Kind, RankTime, Series, StepTime, TraceSummary};
@@ -20,27 +21,68 @@ fn amount(run: &TraceSummary, path: &str) -> [f64; 2] {
     sums.map(|sum| sum / run.rank_steps())
 }
 
+/// Each rank's time in a step. Runs of unlike sizes have only the mean rank's.
+fn by_rank(runs: &[TraceSummary; 2], side: usize, path: &str) -> Vec<f64> {
+    let run = &runs[side];
+    if run.ranks.len() != runs[1 - side].ranks.len() {
+        return vec![amount(run, path)[0]];
+    }
+    let mut times_ns = vec![0.; run.ranks.len()];
+    for own in run.series(&(path.to_owned(), Kind::Compute)).into_iter().flat_map(|it| &it.ranks) {
+        times_ns[own.rank as usize] = own.steady_ns as f64 / run.step_count();
+    }
+    times_ns
+}
+
+/// The share of its ranks' steps that can have a piece of it.
+fn share_of_steps(run: &TraceSummary, path: &str) -> f64 {
+    let times = run.series(&(path.to_owned(), Kind::Compute)).into_iter().flat_map(|it| &it.ranks);
+    let share = |own: &RankTime| own.pieces as f64 / run.step_numbers_of(own.rank).len() as f64;
+    times.map(share).fold(0., f64::max).min(1.)
+}
+
 /// The regions that calls which only one run makes have given work to, and those that have less there.
 fn moved(runs: &[TraceSummary; 2], side: usize) -> BTreeSet<String> {
     let all = runs.iter().flat_map(|run| &run.series).map(|series| &*series.region);
     let step_ns = runs[side].mean_step_ns().min(runs[1 - side].mean_step_ns());
-    let (mut takers, mut givers) = (BTreeMap::new(), BTreeMap::new());
+    let (mut takers, mut givers) = (Vec::new(), Vec::new());
     for path in all.filter(|path| path.starts_with("before ")).unique() {
         let [[ns, pieces], [other_ns, other_pieces]] =
             [side, 1 - side].map(|at| amount(&runs[at], path));
-        // More pieces of the same length are more iterations.
-        let has_other_calls = other_pieces == 0.
-            || pieces > (1. + LEAST_COUNT_SHARE) * other_pieces
-                && ns / pieces > LIKE_RATIO * other_ns / other_pieces;
-        if has_other_calls && ns > other_ns {
-            takers.insert(path, ns - other_ns);
-        } else if other_ns - ns > LISTED_PART_SHARE * step_ns {
-            givers.insert(path, other_ns - ns);
+        // More or fewer pieces of the same length are iterations.
+        let has_more = pieces > (1. + LEAST_COUNT_SHARE) * other_pieces;
+        let has_like_count = !has_more && other_pieces <= (1. + LEAST_COUNT_SHARE) * pieces;
+        let ratio = (ns / pieces) / (other_ns / other_pieces);
+        if ns > other_ns && (other_pieces == 0. || has_more && ratio > LIKE_RATIO) {
+            takers.push(path);
+        } else if other_ns - ns > LISTED_PART_SHARE * step_ns
+            && (has_like_count || pieces == 0. || ratio * LIKE_RATIO < 1.)
+        {
+            givers.push(path);
         }
     }
-    let matter =
-        [&takers, &givers].iter().all(|own| own.values().sum::<f64>() >= LISTED_SHARE * step_ns);
-    takers.into_keys().chain(givers.into_keys()).filter(|_| matter).map(str::to_owned).collect()
+    let total = |side: usize, paths: &[&str]| {
+        let each = paths.iter().map(|path| by_rank(runs, side, path));
+        each.reduce(|sum, more| zip(sum, more).map(|(a, b)| a + b).collect()).unwrap_or_default()
+    };
+    let growth = |side: usize, paths: &[&str]| {
+        let pairs = zip(total(side, paths), total(1 - side, paths));
+        Vec::from_iter(pairs.map(|(ns, other_ns)| (ns - other_ns).max(0.)))
+    };
+    let mean = |times_ns: &[f64]| times_ns.iter().sum::<f64>() / times_ns.len().max(1) as f64;
+    let (given_ns, had_ns) = (growth(1 - side, &givers), total(1 - side, &givers));
+    // Work moves only within a rank and a step. What is mostly not such work is new.
+    let is_mostly_old = |paths: &[&str], share_of_steps: f64| {
+        let taken_ns = growth(side, paths);
+        let moved_ns = izip!(&taken_ns, &given_ns, &had_ns).map(|(taken_ns, given_ns, had_ns)| {
+            taken_ns.min(*given_ns).min(share_of_steps * had_ns)
+        });
+        2. * mean(&Vec::from_iter(moved_ns)) >= mean(&taken_ns)
+    };
+    takers.retain(|path| is_mostly_old(&[path], share_of_steps(&runs[side], path)));
+    let matter = [&growth(side, &takers), &given_ns].map(|it| mean(it) >= LISTED_SHARE * step_ns);
+    let is_joined = matter == [true; 2] && is_mostly_old(&takers, 1.);
+    takers.into_iter().chain(givers).filter(|_| is_joined).map(str::to_owned).collect()
 }
 
 /// It has one piece in a step, since the calls that divide it differ.

@@ -2,7 +2,7 @@
 
 use ripplecast_wire::DiffCause;
 
-use crate::jobs::{Op, all, job};
+use crate::jobs::{Op, all, first, job};
 use crate::{Recorded, diff, step_ns};
 
 /// 20 ms of forces times `pace` and 5 of other work, with a barrier after a share of the forces.
@@ -58,4 +58,42 @@ fn more_iterations_beside_quicker_work_stay_two_causes() {
     let diff = diff([&old, &new], [true; 2]);
     assert!((step_ns(&diff, DiffCause::Compute) + 8_000_000).abs() < 400_000, "{diff:#?}");
     assert!((step_ns(&diff, DiffCause::Iterations) - 12_000_000).abs() < 400_000, "{diff:#?}");
+}
+
+fn exchange_and_output(forces_ms: [f64; 8], output_ms: Option<f64>) -> Vec<Op> {
+    let output = output_ms.map(|ms| {
+        [Op::Compute("before output", all(ms)), Op::Collective("allgather", "output", 0.01)]
+    });
+    [Op::Compute("before exchange", forces_ms), Op::Collective("alltoall", "exchange", 0.1)]
+        .into_iter()
+        .chain(output.into_iter().flatten())
+        .collect()
+}
+
+#[test]
+fn work_that_no_region_of_its_rank_can_have_given_is_new() {
+    let one_slow = first(1, 48.).map(|ms| ms + 20.);
+    for (old_ms, new_ms) in [(all(20.), all(19.)), (one_slow, all(20.))] {
+        let old = job(40, 1, |_| exchange_and_output(old_ms, None));
+        let new = job(40, 2, |_| exchange_and_output(new_ms, Some(6.)));
+        let diff = diff([&old, &new], [true; 2]);
+        let mut slower = diff.findings.iter().filter(|it| it.step_ns.0 > 4_000_000).peekable();
+        assert!(slower.peek().is_some(), "{diff:#?}");
+        assert!(slower.all(|it| it.text.contains("output")), "{diff:#?}");
+    }
+}
+
+#[test]
+fn more_iterations_stay_so_beside_a_call_that_only_one_run_makes() {
+    let [old, new] = [(100, 5, 10.), (40, 8, 9.6)].map(|(steps, iterations, forces_ms)| {
+        job(steps, steps.into(), |step| {
+            let iteration =
+                [Op::Compute("before dot", all(1.)), Op::Collective("allreduce", "dot", 0.01)];
+            let rest = exchange_and_output(all(forces_ms), (step % 50 == 0).then_some(40.));
+            [iteration.repeat(iterations), rest].concat()
+        })
+    });
+    let diff = diff([&old, &new], [true; 2]);
+    assert!((step_ns(&diff, DiffCause::Iterations) - 3_000_000).abs() < 300_000, "{diff:#?}");
+    assert!(!diff.notes.iter().any(|note| note.contains("one region")), "{diff:#?}");
 }
