@@ -5,7 +5,7 @@
 **Cause.** A thread's table of sites was built on the stack, which gave every new site a frame of 6 KiB. Painting the stack showed more: the unwinder, `pthread_getattr_np`, the linker's lazy binding within them, and a callback's buffers.
 
 **Fix.** Tables and buffers are made on the heap. The unwinder, the linker's list and the C library's deeper functions run on a stack of the library's own (`recorder/src/aside.rs`).
-Signals are blocked meanwhile. Otherwise the kernel would take an alternate stack for free, and put a second handler on top of the first.
+Signals are blocked meanwhile. Otherwise the kernel would take an alternate stack for free, and put a second handler on top of the first. Blocking them always [was a bug](recorder-sends-signals-to-helper-threads.md).
 
 The most bytes beyond the unrecorded job's, over both MPIs and fourteen cases:
 

@@ -9,35 +9,38 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use crate::sys;
 
-const BYTES: usize = 256 << 10;
+/// As much as a main thread usually has, since its handlers may run here.
+const BYTES: usize = 8 << 20;
 const GUARD_BYTES: usize = 4096;
 
 /// The starts of stacks that are not in use, or 0.
 static SPARE: [AtomicUsize; 8] = [const { AtomicUsize::new(0) }; 8];
 
-/// A stack that is in use, and the signals that were blocked before.
+/// A stack that is in use. If signals wait meanwhile, also those that were blocked before.
 struct Borrowed {
     start: usize,
-    blocked: u64,
+    blocked: Option<u64>,
 }
 
 impl Borrowed {
     fn new() -> Option<Self> {
         const NONE: i32 = 0;
         const READ_WRITE: i32 = 1 | 2;
-        const PRIVATE_ANONYMOUS: i32 = 0x2 | 0x20;
+        const PRIVATE_UNRESERVED_STACK: i32 = 0x2 | 0x20 | 0x4000 | 0x2_0000;
         /// A bit for each of SIGILL, SIGTRAP, SIGBUS, SIGFPE, SIGSEGV and SIGSYS, which cannot wait.
         const FAULTS: u64 = (1 << 4 | 1 << 5 | 1 << 7 | 1 << 8 | 1 << 11 | 1 << 31) >> 1;
         // SAFETY: the mapping is new.
         let map = || unsafe {
-            let start = sys::mmap(0, BYTES, READ_WRITE, PRIVATE_ANONYMOUS, -1, 0);
+            let start = sys::mmap(0, BYTES, READ_WRITE, PRIVATE_UNRESERVED_STACK, -1, 0);
             (start != -1)
                 .then(|| (sys::mprotect(start as usize, GUARD_BYTES, NONE), start as usize).1)
         };
         let start = SPARE.iter().map(|it| it.swap(0, Acquire)).find(|&it| it != 0).or_else(map)?;
-        // A handler might need more room. And if one is running on the alternate stack, the kernel would
-        // take that for free now, and put the next handler on top of it.
-        Some(Self { start, blocked: sys::block_signals(!FAULTS) })
+        // The process's signals go to its main thread, but to any of MPI's while that blocks them.
+        // Another thread's stack may lie below this one, and a fortified `longjmp` refuses to go down.
+        // The kernel would take an alternate stack for free now, and put a second handler on top of the first.
+        let must_wait = !sys::is_main_thread() || sys::is_on_alternate_stack();
+        Some(Self { start, blocked: must_wait.then(|| sys::block_signals(!FAULTS)) })
     }
 }
 
@@ -47,7 +50,7 @@ impl Drop for Borrowed {
             // SAFETY: no frame is left on it.
             unsafe { sys::munmap(self.start, BYTES) };
         }
-        sys::set_blocked_signals(self.blocked);
+        self.blocked.into_iter().for_each(sys::set_blocked_signals);
     }
 }
 
@@ -74,7 +77,7 @@ unsafe extern "C-unwind" fn switch(
     )
 }
 
-/// Signals wait meanwhile, so `work` must not. None if there is no memory for a stack.
+/// Signals may wait meanwhile, so `work` must not. None if there is no memory for a stack.
 #[inline(never)]
 pub fn aside<F: FnOnce() -> T, T>(work: F) -> Option<T> {
     unsafe extern "C-unwind" fn run<F: FnOnce() -> T, T>(state: *mut c_void) {

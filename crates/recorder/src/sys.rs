@@ -58,6 +58,31 @@ pub fn thread_id() -> u32 {
     unsafe { syscall(GETTID) as u32 }
 }
 
+pub fn is_main_thread() -> bool {
+    const GETPID: i64 = 39;
+    // SAFETY: it takes no arguments and cannot fail.
+    thread_id() == unsafe { syscall(GETPID) as u32 }
+}
+
+/// Whether this runs on the thread's stack for signals' handlers.
+pub fn is_on_alternate_stack() -> bool {
+    const SIGALTSTACK: i64 = 131;
+    const ON_STACK: u64 = 1;
+    let mut stack = [0u64; 3];
+    // SAFETY: the array has the layout of a `stack_t`.
+    unsafe { syscall(SIGALTSTACK, 0i64, &raw mut stack) };
+    stack[1] & ON_STACK != 0
+}
+
+/// Whether there is no hole between these addresses.
+pub fn is_mapped(from: usize, to: usize) -> bool {
+    const MSYNC: i64 = 26;
+    const ASYNC: i64 = 1;
+    let page = from & !4095;
+    // SAFETY: with that flag it only checks the addresses.
+    unsafe { syscall(MSYNC, page, to - page, ASYNC) == 0 }
+}
+
 /// Takes and returns a bit for each signal, from signal 1.
 fn change_blocked_signals(how: i64, signals: u64) -> u64 {
     const SIGNAL_MASK: i64 = 14;

@@ -259,6 +259,16 @@ fn looking_at_a_call_before_it_is_made_ends_no_job() {
 }
 
 #[test]
+fn the_main_thread_handles_a_signal_that_comes_during_the_recorders_work() {
+    for mpi in MPIS {
+        let (site, source) = (Site::embedded(), format!("{PROGRAMS}/signalled.c"));
+        if compile(&site, &format!("/usr/bin/mpicc.{mpi}"), &[&source, "-rdynamic", "-o", "job"]) {
+            record(&site, "t", &format!("{} ./job", launcher(mpi, 1)));
+        }
+    }
+}
+
+#[test]
 fn a_call_takes_little_more_of_its_stack_than_without_the_recorder() {
     for mpi in MPIS {
         let site = Site::embedded();
