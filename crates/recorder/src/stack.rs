@@ -12,7 +12,7 @@ use crate::aside::aside;
 use crate::python::Python;
 use crate::session::MOST_STACKS;
 use crate::wire::READ_EVERY_NS;
-use crate::{linker, session};
+use crate::{linker, session, sys};
 
 const MOST_FRAMES: usize = 64;
 /// A thread whose stacks keep changing, as in a recursion, starts afresh after so many.
@@ -29,6 +29,8 @@ unsafe extern "C" {
     fn _Unwind_GetIP(frame: *mut c_void) -> usize;
     fn _Unwind_GetIPInfo(frame: *mut c_void, is_interrupted: &mut c_int) -> usize;
     fn _Unwind_GetCFA(frame: *mut c_void) -> usize;
+    fn getauxval(kind: u64) -> usize;
+    fn makecontext(context: &mut [usize; 128], function: extern "C" fn(), arguments: c_int, ...);
     fn pthread_self() -> usize;
     fn pthread_getattr_np(thread: usize, attributes: &mut [u64; 8]) -> c_int;
     fn pthread_attr_getstack(attributes: &[u64; 8], start: &mut usize, size: &mut usize) -> c_int;
@@ -163,44 +165,99 @@ pub enum Nesting {
     Unknown,
 }
 
-/// Takes the frames that [`enter`](crate::entry::enter) has made for both calls, and the thread's own
-/// stack. It allocates nothing, since a signal may have interrupted `malloc`.
-pub fn nesting([inner, outer]: [usize; 2], own: Range<usize>) -> Nesting {
-    struct Walk {
-        inner: usize,
-        outer: usize,
-        /// Where `enter` is returned to, once the walk has come to the inner call.
-        way_back: Option<usize>,
-        nesting: Nesting,
+/// The return address that `makecontext` puts at the top of a coroutine's stack.
+fn coroutines_start() -> usize {
+    extern "C" fn nothing() {}
+    /// Words of a `ucontext_t`.
+    const STACK: usize = 2;
+    const STACK_BYTES: usize = 4;
+    const STACK_POINTER: usize = 20;
+    let (mut context, mut stack) = ([0; 128], [0usize; 32]);
+    (context[STACK], context[STACK_BYTES]) = (stack.as_mut_ptr() as usize, size_of_val(&stack));
+    // SAFETY: the array is larger than a context, which is never run and points into `stack`.
+    unsafe {
+        makecontext(&mut context, nothing, 0);
+        word_at(context[STACK_POINTER])
     }
-    unsafe extern "C" fn visit(frame: *mut c_void, walk: *mut c_void) -> c_int {
+}
+
+/// From an inner call's frame outwards, in search of an outer call's.
+#[derive(Default)]
+struct Search {
+    inner: usize,
+    outer: usize,
+    coroutines_start: usize,
+    /// Where `enter` is returned to, once the search has come to the inner call.
+    way_back: Option<usize>,
+    /// The end of the first frame that reaches beyond the outer call's.
+    beyond: Option<usize>,
+    /// The last two return addresses.
+    last: [usize; 2],
+    found: Option<Nesting>,
+}
+
+impl Search {
+    unsafe extern "C" fn visit(frame: *mut c_void, search: *mut c_void) -> c_int {
         let mut is_interrupted = 0;
         // SAFETY: these are the unwinder's frame and our own state.
-        let (walk, address, place) = unsafe {
+        let (search, address, place) = unsafe {
             (
-                &mut *walk.cast::<Walk>(),
+                &mut *search.cast::<Self>(),
                 _Unwind_GetIPInfo(frame, &mut is_interrupted),
                 _Unwind_GetCFA(frame),
             )
         };
-        match walk.way_back {
-            None => walk.way_back = (place == walk.inner).then_some(address),
-            Some(_) if is_interrupted != 0 => return (walk.nesting = Nesting::Unknown, STOP).1,
-            Some(own) if (place, address) == (walk.outer, own) => {
-                return (walk.nesting = Nesting::Within, STOP).1;
+        search.last = [search.last[1], address];
+        match search.way_back {
+            None => search.way_back = (place == search.inner).then_some(address),
+            Some(_) if is_interrupted != 0 => search.found = Some(Nesting::Unknown),
+            Some(own) if (place, address) == (search.outer, own) => {
+                search.found = Some(Nesting::Within)
             }
-            // A handler's stack may lie in an older frame, so the walk goes on.
-            Some(_) if place > walk.outer => walk.nesting = Nesting::After,
+            // A handler's stack may lie in an older frame, so the search goes on.
+            Some(_) if place > search.outer => search.beyond = search.beyond.or(Some(place)),
             Some(_) => {}
         }
-        GO_ON
+        if search.found.is_some() || address == search.coroutines_start { STOP } else { GO_ON }
     }
-    let mut walk = Walk { inner, outer, way_back: None, nesting: Nesting::Unknown };
-    if own.contains(&inner) && own.contains(&outer) {
+
+    fn has_reached_threads_start(&self) -> bool {
+        const ENTRY: u64 = 9;
+        const ENTRY_BYTES: usize = 64;
+        // SAFETY: it only reads what the kernel has told the process.
+        let is_entry = self.last[0].wrapping_sub(unsafe { getauxval(ENTRY) }) < ENTRY_BYTES;
+        self.last[1] == 0 && (is_entry || !sys::is_main_thread())
+    }
+
+    /// Whether the outer call's frame, which it has not met, is gone. Either call may be a coroutine's, whose
+    /// stack is an array in a frame, or lies in the heap, which an unlimited stack's extent takes in.
+    fn is_outer_gone(&self) -> bool {
+        let (Some(way_back), Some(beyond)) = (self.way_back, self.beyond) else { return false };
+        // SAFETY: these words are read only if they are mapped.
+        let word = |place| unsafe { word_at(place) };
+        let is_in_coroutine =
+            || (self.outer..beyond).step_by(8).any(|place| word(place) == self.coroutines_start);
+        sys::is_mapped(self.outer - 8, beyond)
+            && match word(self.outer - 8) == way_back {
+                false => true,
+                true if self.inner > self.outer => self.has_reached_threads_start(),
+                true => self.inner == self.outer || !is_in_coroutine(),
+            }
+    }
+}
+
+/// Takes the frames that [`enter`](crate::entry::enter) has made for both calls, and the thread's own
+/// stack. It allocates nothing, since a signal may have interrupted `malloc`.
+pub fn nesting([inner, outer]: [usize; 2], own: Range<usize>) -> Nesting {
+    let search = || {
+        let coroutines_start = coroutines_start();
+        let mut search = Search { inner, outer, coroutines_start, ..Search::default() };
         // SAFETY: the state outlasts the walk.
-        aside(|| unsafe { _Unwind_Backtrace(visit, (&raw mut walk).cast()) });
-    }
-    walk.nesting
+        unsafe { _Unwind_Backtrace(Search::visit, (&raw mut search).cast()) };
+        search.found.or_else(|| search.is_outer_gone().then_some(Nesting::After))
+    };
+    let found = (own.contains(&inner) && own.contains(&outer)).then(|| aside(search)?);
+    found.flatten().unwrap_or(Nesting::Unknown)
 }
 
 /// The frames from `caller` outwards, as far as each is a plain call within `live`.

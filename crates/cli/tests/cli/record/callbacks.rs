@@ -2,7 +2,7 @@
 
 use ripplecast_trace::{Collective, Op, PartKind};
 
-use super::{MPIS, PROGRAMS, Recorded, build, compile, launcher, record};
+use super::{MPIS, PROGRAMS, Recorded, build, compile, launcher, record, script};
 use crate::support::{Site, int};
 
 const SUM: Op = Op::Collective(Collective::Allreduce);
@@ -192,6 +192,23 @@ fn a_job_is_recorded_on_after_a_jump_out_of_a_call() {
                 let failures =
                     rank.counters.get(&format!("not modelled: {call} calls that failed"));
                 assert_eq!((rank.count(SUM), failures), (10, Some(&10)), "{mpi} {case}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_coroutine_is_not_taken_for_a_jump_wherever_its_stack_lies() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if build(&site, mpi, "yielding") {
+            script(&site, "job", "ulimit -s $(ulimit -Hs); exec ./yielding $1");
+            for case in ["main-array", "main-heap", "coroutine-array", "coroutine-heap"] {
+                for rank in ranks(&site, mpi, "job", case) {
+                    let counted = rank.unmodelled();
+                    let has = |word| counted.iter().any(|name| name.contains(word));
+                    assert!(has("coroutine") && !has("failed"), "{mpi} {case}: {counted:?}");
+                }
             }
         }
     }
