@@ -5,8 +5,6 @@
 **Cause.** The reference wrote its time of day at once. A host that could not reach it wrote its own only at the agent's end, and was on its uptime until then.
 
 **Fix.** A rank without a comparison gets its host's time of day at its first save, and the health report says so after 2 s. A comparison may still come, as on a slow file system.
-So the fallback is dated 30 days back, where it has next to no weight against any later one. Readers need no change, and the chunks keep their format.
-
-**Cost.** A host that is compared only after its first save has almost no drift extrapolated beyond its last comparison, which is at most 30 s.
+So the fallback is dated 30 days back, where it has next to no weight against any later one. The chunks keep their format. That weight [proved too much](late-comparison-bends-the-clock.md), so readers now drop it.
 
 **Test.** `a_host_that_reaches_no_reference_is_on_the_time_of_day_from_its_first_save` in `agent/src/clock.rs`.

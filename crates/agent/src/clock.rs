@@ -19,8 +19,6 @@ use crate::variable;
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// A host's first line has its time of day, which counts only if a rank is saved before any comparison.
 const FALLBACK: char = '~';
-/// That is dated so far back that comparisons which come later all but override it.
-const FALLBACK_AGE: Nanos = Nanos(30 * 86_400 * 1_000_000_000);
 /// How long a host may take to reach the reference before the health report says so.
 const PATIENCE: Nanos = Nanos(2_000_000_000);
 const PINGS: u64 = 32;
@@ -110,8 +108,7 @@ fn time_of_day() -> ClockSample {
 }
 
 fn fallback() -> ClockSample {
-    let own = time_of_day();
-    ClockSample { local: own.local - FALLBACK_AGE, ..own }
+    ClockSample { local: ClockSample::FALLBACK, ..time_of_day() }
 }
 
 fn line_of(sample: ClockSample) -> String {
@@ -246,6 +243,7 @@ fn a_host_that_reaches_no_reference_is_on_the_time_of_day_from_its_first_save() 
     writer.finish(&trace).unwrap();
     let notes = ChunkBody::decode(&trace.chunks(RankId(0))[0].bytes).unwrap().notes;
     let [sample] = notes.clock[..] else { panic!("{:?}", notes.clock) };
+    assert_eq!(sample.local, ClockSample::FALLBACK);
     assert!((sample.offset - time_of_day().offset).0.abs() < 60_000_000_000);
     assert!(matches!(&notes.counters[..], [(name, 1)] if name.contains("time of day")));
 }

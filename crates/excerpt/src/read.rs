@@ -200,7 +200,7 @@ impl Reader<'_, '_> {
         if !self.clock.is_empty() {
             self.read_comparisons(stretch)?;
         }
-        self.sort_comparisons();
+        ClockSample::sort(&mut self.clock);
         let is_kept = |(at, _): &(usize, _)| *at == 0 || at + KNOWN_COMPARISONS >= self.clock.len();
         let kept = self.clock.iter().copied().enumerate().filter(is_kept);
         // A rank that has none may be amid its first save.
@@ -224,11 +224,6 @@ impl Reader<'_, '_> {
         Ok(Vec::new())
     }
 
-    fn sort_comparisons(&mut self) {
-        self.clock.sort_by_key(|sample| sample.local);
-        self.clock.dedup_by_key(|sample| sample.local);
-    }
-
     /// Finds a comparison of clocks before a stretch, so that its steps lie between two.
     fn read_comparisons(&mut self, stretch: &Stretch) -> Result<()> {
         let time = stretch.kept[0].0.start[0];
@@ -247,7 +242,7 @@ impl Reader<'_, '_> {
 
     /// Puts the kept events, and the one before each stretch, on the job's clock. Says whether there was anything to go by.
     pub fn set_clock(mut self, stretches: &mut [Stretch]) -> bool {
-        self.sort_comparisons();
+        ClockSample::sort(&mut self.clock);
         for stretch in stretches.iter_mut().filter(|_| !self.clock.is_empty()) {
             let mut earliest = None;
             for (body, events) in &mut stretch.kept {
@@ -290,6 +285,7 @@ impl Reader<'_, '_> {
         if !is_complete && !selection.omitted.is_empty() {
             return Err(unsuited(self.rank, format!("has not marked step {}", until(0))));
         }
+        ClockSample::sort(&mut self.clock);
         let (is_compared, mut stretches) = (self.clock.len() > 1, vec![first]);
         if selection.has_clocks && self.clock.is_empty() {
             self.clock = self.first_comparisons()?;

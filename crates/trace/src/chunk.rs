@@ -92,6 +92,21 @@ pub struct ClockSample {
     pub offset: Nanos,
 }
 
+impl ClockSample {
+    /// The `local` of one that is only its host's time of day. It lies 30 days before the host's start,
+    /// so that it has little weight with releases that take it for a comparison.
+    pub const FALLBACK: Nanos = Nanos(-30 * 86_400 * 1_000_000_000);
+
+    /// Leaves a rank's samples in order and each once. A fallback stays only if there is no other.
+    pub fn sort(samples: &mut Vec<Self>) {
+        samples.sort_by_key(|sample| sample.local);
+        samples.dedup_by_key(|sample| sample.local);
+        if samples.len() > 1 {
+            samples.retain(|sample| sample.local != Self::FALLBACK);
+        }
+    }
+}
+
 /// What a rank has learnt about itself since its previous chunk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notes {

@@ -238,8 +238,7 @@ pub fn to_job_clock(
 
 /// Sorts a rank's samples and keeps a bounded number, the first and last among them.
 pub(crate) fn thin(samples: &mut Vec<ClockSample>, is_as_released: bool) {
-    samples.sort_by_key(|sample| sample.local);
-    samples.dedup_by_key(|sample| sample.local);
+    ClockSample::sort(samples);
     if samples.len() > MAX_SAMPLES {
         let last = samples.len() - 1;
         if is_as_released {
@@ -272,6 +271,21 @@ mod tests {
         for local_ns in (0..900_000_000).step_by(7_000_001) {
             let in_turn_ns = estimate.converted(recorded.converted(local_ns));
             assert!((both.converted(local_ns) - in_turn_ns).abs() <= 2, "{local_ns}");
+        }
+    }
+
+    #[test]
+    fn a_hosts_time_of_day_counts_only_until_its_clock_is_compared() {
+        let sample = |local, offset| ClockSample { local, offset: Nanos(offset) };
+        let mut samples = vec![sample(ClockSample::FALLBACK, 3_600_000_000_000)];
+        for (comparison, expected_ns) in [
+            (None, 3_600_000_000_000),
+            (Some(sample(Nanos(1 << 31), 700)), 700),
+            (Some(sample(Nanos(1 << 32), 900)), 500),
+        ] {
+            samples.extend(comparison);
+            thin(&mut samples, false);
+            assert_eq!(Clock::through(samples.clone()).converted(0), expected_ns);
         }
     }
 

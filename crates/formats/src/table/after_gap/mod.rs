@@ -67,8 +67,7 @@ impl Outline {
             outline.host = outline.host.or(body.notes.host);
             outline.clock.extend(body.notes.clock);
         }
-        outline.clock.sort_by_key(|sample| sample.local);
-        outline.clock.dedup_by_key(|sample| sample.local);
+        ClockSample::sort(&mut outline.clock);
         for (chunks, time) in found {
             let is_last = source.is_whole() && chunks.end == source.chunks();
             let (first, last) = time.map(|it| (outline.job_ns(it.0), outline.job_ns(it.1))).unzip();
