@@ -13,7 +13,7 @@ By reading, the thread that saves events also read those files, to name call sit
 | A file is rewritten in place | Its size and time are checked around each reading of names, with the same result |
 | A panic | That reading is dropped, or that thread ends |
 | Any other fault, a stack overflow or an abort | The handler stops that thread for good |
-| It hangs while it names a site | After 2 s blocked, or 10 s on a core, sites are named by their addresses, and the health report counts them. Waiting for a core uses no patience |
+| It hangs while it names a site | After [2 to 30 s](slow-open-unnames-a-rank.md) blocked, or 10 s on a core, sites are named by their addresses, and the health report counts them. Waiting for a core uses no patience |
 
 **An unloaded library kept its addresses,** so the next one's time went to it: 99% for 20%. The timer now also records the thread's mappings, in order with its samples. Another thread's are noticed in `/proc`, and the samples in doubt are unknown code.
 The library had the same mistake in its tables of sites and stacks, which now go by the linker's count of unloads.

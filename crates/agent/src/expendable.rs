@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 
 use crate::watch;
 
-/// How long an answer is waited for while its thread is blocked, and for how long on a core that may be.
-const BLOCKED_PATIENCE: Duration = Duration::from_secs(2);
+/// How long an answer is waited for while its thread is blocked, at least and at most, and for how long on a core that may be.
+const BLOCKED_PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(30)];
 const MOST_TICKS: usize = 1000;
 const FAULTS: [c_int; 3] = [libc::SIGBUS, libc::SIGSEGV, libc::SIGABRT];
 const LOOK_EVERY: Duration = Duration::from_millis(10);
@@ -99,15 +99,22 @@ impl<Q: Send + 'static, A: Send + 'static> Oracle<Q, A> {
         (stat.starts_with('R'), [14, 15].iter().filter_map(|&it| watch::field(stat, it)).sum())
     }
 
-    /// None if the thread has failed or is stuck. A busy host only makes it take longer.
-    pub fn ask(&mut self, question: Q) -> Option<A> {
-        if self.is_behind {
-            self.answers.try_recv().ok()?;
+    /// Whether it has yet to come back from a question that was given up.
+    pub fn is_stuck(&mut self) -> bool {
+        self.is_behind = self.is_behind && self.answers.try_recv().is_err();
+        self.is_behind
+    }
+
+    /// None if the thread has failed or is stuck. A busy host only makes it take longer, and so does a
+    /// slow file system, for as long as the asker `can_wait`.
+    pub fn ask(&mut self, question: Q, can_wait: impl Fn() -> bool) -> Option<A> {
+        if self.is_stuck() {
+            return None;
         }
         self.ask.send(question).ok()?;
         self.is_behind = true;
         let (mut pause, mut blocked, mut first_ticks) = (LOOK_EVERY, Duration::ZERO, None);
-        while blocked < BLOCKED_PATIENCE {
+        while blocked < BLOCKED_PATIENCE[usize::from(!blocked.is_zero() && can_wait())] {
             let began = Instant::now();
             match self.answers.recv_timeout(pause) {
                 Ok(answer) => {
@@ -145,7 +152,7 @@ fn a_thread_that_panics_faults_aborts_or_hangs_costs_only_its_answers() {
             scope.spawn(move || {
                 let start = || Oracle::start(|(): &mut (), work: fn()| Some((work(), 7).1));
                 let mut oracle = crate::signals::while_blocked(start);
-                let answers = [|| (), accident, || ()].map(|work| oracle.ask(work));
+                let answers = [|| (), accident, || ()].map(|work| oracle.ask(work, || false));
                 assert_eq!(answers, [Some(7), None, None]);
             });
         }

@@ -203,7 +203,7 @@ fn a_file_that_shrinks_while_it_is_read_gives_nothing() {
             })
         },
     );
-    let mut ask = |shrinks| oracle.ask((path.display().to_string(), shrinks));
+    let mut ask = |shrinks| oracle.ask((path.display().to_string(), shrinks), || false);
     assert_eq!(ask(false), Some(fs::read(&path).ok()));
     assert_eq!([ask(true), ask(false)], [None, Some(None)]);
 }

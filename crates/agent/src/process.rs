@@ -211,6 +211,7 @@ fn serve(
     };
     let upload = name.and_then(|name| Upload::start(&seat.file, hello.rank, name, provenance));
     let mut rank = Rank::new(&hello, &host, &seat.file);
+    rank.sites.can_wait = Some(Box::new(source.leeway()));
     if let Some(name) =
         crate::setup::counter(&hello.mpi, hello.process, |name| std::env::var(name).ok())
     {
@@ -242,6 +243,10 @@ fn serve(
         events.sampler.iter_mut().for_each(|sampler| sampler.look(woken, is_in_block));
         if let Some(work) = work.as_mut().and_then(|meter| meter.read(woken)) {
             events.measure(woken, Measure::Work(work));
+        }
+        if rank.sites.catch_up(events) {
+            // Its templates have the old names.
+            repeats.forget(&mut rank);
         }
         let is_dense = source.unread() >= DENSE_WORDS;
         loop {

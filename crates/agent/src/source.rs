@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use crate::process::now;
 use crate::watch;
-use crate::wire::{PIECE_WORDS, PIECES, Ring};
+use crate::wire::{PIECE_WORDS, PIECES, Ring, USUAL_PIECES};
 
 /// A stop that is shorter than this may be taken for a sleep.
 pub const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -128,6 +128,21 @@ impl Source {
         const MARGIN: Duration = Duration::from_millis(300);
         let left_ns = self.ring.stays_until_ns.load(Relaxed).checked_sub(now().0 as u64)?;
         Some(Duration::from_nanos(left_ns).saturating_sub(MARGIN))
+    }
+
+    /// Tells whether the agent can leave the ring alone for another moment, at no cost to the rank or its
+    /// events. Asking shows the rank that the agent has not hung.
+    pub fn leeway(&self) -> impl Fn() -> bool + use<> {
+        const MOST_WORDS: u64 = (USUAL_PIECES * PIECE_WORDS * 3 / 4) as u64;
+        const TIME_TO_SAVE_NS: u64 = 2_000_000_000;
+        let (ring, stat) = (self.ring, self.stat.as_ref().and_then(|it| it.try_clone().ok()));
+        move || {
+            let (now_ns, until_ns) = (now().0 as u64, ring.stays_until_ns.load(Relaxed));
+            ring.beat_ns.store(now_ns, Relaxed);
+            ring.written.load(Acquire).wrapping_sub(ring.read.load(Relaxed)) < MOST_WORDS
+                && (until_ns == 0 || now_ns + TIME_TO_SAVE_NS < until_ns)
+                && !stat.as_ref().is_some_and(has_died)
+        }
     }
 
     /// Whether everything that the rank had written at the last wait has been taken.

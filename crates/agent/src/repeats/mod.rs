@@ -265,7 +265,7 @@ impl Repeats {
         self.untallied.drain(..).for_each(|index| self.templates[index].tally(rank));
     }
 
-    fn forget(&mut self, rank: &mut Rank) {
+    pub fn forget(&mut self, rank: &mut Rank) {
         self.tally(rank);
         (self.known, self.varying, self.templates, self.handles, self.key_words) =
             Default::default();
