@@ -2,7 +2,7 @@
 
 Each page is one design decision: the problem, the options with their numbers, and what failed. A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md) has today's design.
 
-[bugs/](bugs) has a page for each bug, with its cause and its test; the [README](../README.md#known-issues) lists those that are open. [paths/](paths) keeps the code of designs that lost.
+[bugs/](bugs) has a page for each bug, with its cause and its test; the [README](../README.md#known-issues) lists those that are open, with [more](more-open-bugs.md) that have no test yet. [paths/](paths) keeps the code of designs that lost.
 
 ## Start here
 

@@ -112,6 +112,11 @@ With `progress=async`, an overlap's range is about 40% of the change, and holds 
 
     ./ripplecast-judge changes ./ripplecast 146000000..146000499
 
+The manual's last table is from these:
+
+    ./ripplecast-judge changes ./ripplecast 200000155..200000354
+    ./ripplecast-judge merges ./ripplecast 2000..2199  # and 1000..1039 --real
+
 ## How answers are checked
 
 A checker that shares no code with the answers reads a run's exported rows. It sums the time that a finding states,

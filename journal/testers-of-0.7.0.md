@@ -26,3 +26,7 @@ All were models that had not written the code. They used the real binary as sepa
 | Fixes | Regressions | Other finds | What held |
 |---|---|---|---|
 | Topologies, backups and the recorder | 4, all in the recorder | 2 | A rolling upgrade and one server's way back, 0.7.0's backups, and C, C++, Fortran and mpi4py under both MPIs |
+| Admission of changed graphs, and exchanges | 7: five wrong predictions, one run over `--memory`, and a survey that blocked itself | 4 | 8,166 replies under kills and pauses, mostly repeats, and 15 diagnoses on six servers were those of a home. All 23 runs of 0.7.0 opened |
+| `diagnose`, `diff`, found steps, GPUs, Parquet and switches | 3: two in `diff`, one in `diagnose` | 1 | 12 real traces' diagnoses, 45 gates, 135 what-ifs' `why`, 96 ranges with GPUs, and 47 forms of Parquet |
+
+No tester has yet tried the fixes of `watch`, `advise`, `layout` and long jobs' memory, or those of these regressions.

@@ -13,4 +13,6 @@
 | Count ages anew from the start | The pin is still gone, so it only deletes later |
 | Let the pinning client be the witness | Any client could then stop expiry, and the one that pinned may never call again |
 
-**What an operator can do.** Start the servers on copies of the rolled-back folders, which ends expiry, and check the pins before setting it again.
+**What an operator can do.** Before any server starts, replace each rolled-back folder by a copy (`cp -a`). The servers then wait for `cluster recover`, which ends expiry. Check the pins, and set `retention` again. That kept an overdue trace in one try.
+
+**Test.** The expected failure under this name.

@@ -1,0 +1,52 @@
+# More open bugs
+
+These are known from the journal's pages, from reviews and from testers (models). None has an expected failure or a line of its own in the README yet, and no fix has been tried since 0.7.0. Figures are those of 0.7.0, unless the bug is newer.
+
+## Recordings
+
+| When | What happens |
+|---|---|
+| An agent is held up for about a million of its rank's calls | The rest of that rank's recording is lost |
+| The spool blocks for 3.5 s at the start, or a job hides all of the recorder's paths | The job is not recorded |
+| An open trace loses chunks through several faults | `cluster status` says healthy until the seal |
+| Ranks and agents share two cores | `profile` is over 8% off, shared cores may not be the first finding, and `watch` may not name a slow rank. Their tests skip these checks there |
+
+## Explanations
+
+| When | What happens |
+|---|---|
+| The load drifts | In 3 of 1,241 jobs `diagnose` calls sound ranks slow, for 1 to 2% of the run. 0.7.0 called it uneven load |
+| Most ranks lose time in one long piece outside the steps | It is [not judged](bugs/loss-in-second-loop-is-denied.md) |
+| Writes are slow, or most ranks lose time | `lost_ns` is too low |
+| A clock jumps within calls, or a run has random jitter | The time is told as time in calls |
+| Sleeps overrun beside a slow network | The network's finding has too many steps |
+| Two switches are slow, or a job has only collectives | No switch is named |
+| Ranks share a core | The gain can be a quarter too low, and `watch` does not find it in a large job |
+| A rank has been slow since the first steps | `watch` can miss it |
+| Several causes meet | In about one pair of runs in ten, `diff` has under 90% on the right ones |
+| A slowdown has no finding, or one baseline is disturbed | `--max-slowdown` can pass it as `inconclusive` |
+| An unmarked trace has unrelated jobs, or added barriers | Its found steps can be far too few or too many |
+
+## Predictions
+
+| When | What happens |
+|---|---|
+| `--overlap`, `--drop` or `--place` | About 4% miss both a tenth and their range. LAMMPS without barriers was slower than the range in all three real runs |
+| More bandwidth on all links | The range holds in 94% |
+| One node's latency is mended, a task farm is delayed, or a listening thread is slow | Only the range can be trusted |
+| A GPU's waits were all hidden in the recording | The figure can be at the wrong end of its range. 0.7.0 had two such cases right |
+| Kernels are launched by other threads or APIs | They are left out, with a note |
+| Quicker work would uncover a write, in OTF2 or Paraver | The range does not allow for it |
+
+## Clusters
+
+| When | What happens |
+|---|---|
+| A server dies just after another came back | Uploads wait, though a majority is up |
+| Two stand-in disks have both taken data, on three machines | Uploads get 503 until an operator acts |
+| 400 jobs run on 300 machines, or many servers fail at once | `watch` may never name some slow ranks |
+| Faults or a large build have just happened | Questions and runs can take 10 to 150 s |
+| A question outgrows its estimate, one rank has nearly all of a long job's chunks, or a holder of a running job has restarted | Memory is used [outside the ledger](bugs/long-jobs-pass-memory.md) |
+| An export goes through a small server | It is refused, though another has room |
+| Two clusters were founded from one folder by 0.5.0 | They take each other's admin token |
+| A holder dies while an upload's token is revoked | One frame of that upload can survive |
