@@ -1,12 +1,14 @@
 # More open bugs
 
-These are known from the journal's pages, from reviews and from testers (models). None has an expected failure or a line of its own in the README yet, and no fix has been tried since 0.7.0. Figures are those of 0.7.0, unless the bug is newer.
+These are known from the journal's pages, from reviews and from testers (models). None has an expected failure or a line of its own in the README yet. Figures are those of 0.7.0, unless the bug is newer.
 
 ## Recordings
 
 | When | What happens |
 |---|---|
 | An agent is held up for about a million of its rank's calls | The rest of that rank's recording is lost |
+| The program's file system stalls an agent for 30 s, or for 50,000 calls | Those calls have [addresses for regions](bugs/slow-open-unnames-a-rank.md), and a scenario misses them |
+| A coroutine that `makecontext` did not make yields within a call | It can be [taken for a jump](bugs/coroutine-taken-for-a-jump.md) |
 | The spool blocks for 3.5 s at the start, or a job hides all of the recorder's paths | The job is not recorded |
 | An open trace loses chunks through several faults | `cluster status` says healthy until the seal |
 | Ranks and agents share two cores | `profile` is over 8% off, shared cores may not be the first finding, and `watch` may not name a slow rank. Their tests skip these checks there |
