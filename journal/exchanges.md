@@ -5,7 +5,7 @@
 
 **The choice.** [One machine](../crates/sim/src/exchange.rs) counts the requests that are open, and looks at no length. A window's sum keeps its first cues, up to a call that begins an exchange after any history, so windows are still edited side by side.
 
-The recorder calls both a step's work and the instant between two calls `before halo`. Only the second option was built.
+The recorder calls both a step's work and the instant between two calls `before halo`. The second option was built first. A length [now serves overlaps](bugs/exchanges-are-misread.md), whose ranks need not agree.
 
 | How to tell them apart | |
 |---|---|

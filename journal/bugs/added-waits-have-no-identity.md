@@ -18,7 +18,7 @@ The plan notes, for each region that has a step's last call, what share of the t
 | In the second, with the first block's rest as a cost of its edges | Exact totals, but that cost follows neither `--slow-compute` nor noise, and a stall becomes a slow transfer |
 | **By the usual share** | A program too has its wait at one place. Kept |
 
-**Cost.** Where ranks divide that time unlike each other, the share is right only in the mean. A rest that is divided again may lose a nanosecond.
+**Cost.** Where steps divide that time unlike each other, [no share is usual](exchange-fixes-broke-answers.md), and the rests follow the wait into its step. A rest that is divided again may lose a nanosecond.
 Beside `--merge` or `--drop`, and across a second step's end, the recording has no such mean, and the rests still follow the wait into its step.
 
 **Tests.** `exchanges::a_stall_in_an_overlapped_call_is_removed`, `a_divided_block_keeps_its_step_and_its_event` and `an_overlap_of_no_work_changes_no_step` in `crates/cli`.

@@ -12,7 +12,14 @@ did nothing after `MPI_Request_free`, and claimed a deadlock where a wait also e
 
 **Cost.** See that page. Runs of 0.7.0 whose timelines change keep only their summaries.
 
-**Open.** In a recording without marked regions, blocking calls of one function with different peers are one exchange even if work lies between them. Only lengths tell that from a halo.
-0.7.0 read that job rightly, and the far commoner halo wrongly. `tests/known_issues/explanations/exchanges-are-misread.py` shows 764 ms for 787.
+**Work between two peers.** That fix took blocking calls of one function with different peers for one exchange even with work between them, and promised 764 ms for 787, which 0.7.0 had right.
+Only lengths tell that from a halo. The build now also marks a block as work if the shortest so far before that call and peer took 100 µs, and a 32nd of the block before the row.
+Only `--overlap` goes by that mark: one rank's interruption would put a merge's groups out of step for good. The cost is a hash lookup for each recorded post.
+The test is `exchanges::recorded_work_between_swaps_with_two_peers_parts_them_for_an_overlap`.
+
+**Open.** In a recording without marked regions, two swaps with one peer are two exchanges, as in 0.7.0, though in a periodic dimension of two ranks they are one halo.
+Pairing them by their tags [broke commoner jobs](exchange-fixes-broke-answers.md). `tests/known_issues/explanations/exchanges-are-misread.py` shows it.
+An overlap still promises too much where a rank posts many receives and works between their waits.
+`--merge` and `advise` still count swaps with different peers and work between them as one exchange.
 
 **Tests.** `exchanges::any_halo_in_a_table_is_one_exchange`, `any_recorded_halo_is_one_exchange` and `a_wait_that_ends_a_file_request_too_belongs_to_its_exchange` in `crates/cli`.

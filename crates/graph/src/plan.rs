@@ -95,7 +95,7 @@ pub(crate) fn recipe(
         rivals: Vec::new(),
         transfers: Default::default(),
         attendance: habits.attendance(),
-        step_ends: in_order.iter().map(|it| survey.step_ends.mean_millionths(it.1)).collect(),
+        step_ends: in_order.iter().map(|it| survey.step_ends.usual_millionths(it.1)).collect(),
         keeps_node_stalls: false,
         has_idle_polls: survey.has_idle_polls,
         knows_mixed_waits: survey.has_mixed_waits,

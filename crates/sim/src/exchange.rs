@@ -2,7 +2,7 @@
 //!
 //! It begins with a rank's selected point-to-point call, and lasts while any of its requests is open. Without
 //! requests, blocking calls are one exchange until work outside its regions, another call or a step's end parts them.
-//! No rule looks at a length, so ranks that make the same calls have the same exchanges.
+//! No rule here looks at a length, so ranks that make the same calls have the same exchanges.
 
 use ripplecast_tile::{Action, Completion};
 use ripplecast_trace::Op;
@@ -126,6 +126,8 @@ enum Stage {
     /// It has begun with a send that blocks.
     Sent,
     Received,
+    /// It has posted only sends since it received.
+    Replied,
     #[default]
     Waited,
 }
@@ -139,7 +141,7 @@ pub struct Exchange {
     open: u32,
     /// How many of the rank's latest transfers are its own, while any is open.
     own: u32,
-    /// Likewise, how many more messages it has sent than it has posted receives for.
+    /// How many more messages it has sent than it has posted receives for, until it has waited for all.
     unanswered: i64,
 }
 
@@ -178,8 +180,11 @@ impl Exchange {
             }
             Cue::Post { opens, awaited, sends } => {
                 self.unanswered += 2 * i64::from(sends) - i64::from(opens);
-                self.stage =
-                    if awaited == 0 && self.has_had_any() { self.stage } else { Stage::Posted };
+                self.stage = match self.stage {
+                    same if awaited == 0 && self.has_had_any() => same,
+                    Stage::Received | Stage::Replied if sends == opens => Stage::Replied,
+                    _ => Stage::Posted,
+                };
                 (self.open, transfers) = (self.open.saturating_add(awaited), opens);
             }
             Cue::OtherCall => {}
@@ -200,7 +205,7 @@ impl Exchange {
             self.since = Since::Nothing;
         }
         self.own = if self.open > 0 { self.own.saturating_add(transfers) } else { 0 };
-        self.unanswered *= i64::from(self.open > 0);
+        self.unanswered *= i64::from(self.open > 0 || self.stage != Stage::Waited);
         if self.open == 0 && self.since != Since::Nothing && self.stage != Stage::Posted {
             *self = Self::default();
         }
@@ -223,7 +228,9 @@ impl Exchange {
             // Sends whose requests were freed still have their receives to come.
             Cue::Receive(_) if self.stage == Stage::Posted => false,
             Cue::Receive(_) if self.open > 0 => {
-                is_parted && self.stage == Stage::Waited && self.unanswered <= 0
+                is_parted
+                    && matches!(self.stage, Stage::Waited | Stage::Replied)
+                    && self.unanswered <= 0
             }
             _ if self.open == 0 => is_parted || self.stage == Stage::Waited,
             // A request may stay open for many exchanges.
@@ -254,6 +261,6 @@ impl Exchange {
 
     /// Whether it has requests open, and has waited for none. Work that comes then needs none of their data.
     pub fn is_in_flight(&self) -> bool {
-        self.open > 0 && !self.has_had_any()
+        self.open > 0 && matches!(self.stage, Stage::Posted | Stage::Sent)
     }
 }

@@ -67,6 +67,8 @@ pub struct Action {
     /// Whether it is compute or a local call between two calls of one exchange, though the recorder's
     /// region for it does not say so.
     pub is_within_exchange: bool,
+    /// Whether such a block has been long each time so far. Ranks may differ in this, so only an overlap goes by it.
+    pub is_work: bool,
     pub edit: Edit,
     pub label: Label,
 }

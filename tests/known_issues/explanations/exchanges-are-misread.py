@@ -1,37 +1,36 @@
-"""`--overlap` takes one function's swaps with two peers for one exchange, with work between them.
+"""`--overlap` takes a recorded halo of two swaps with one peer for two exchanges.
 
-The rows are as the recorder writes them: all work is `before halo`. The same job with that work in
-a region of its own has two exchanges, each of which is hidden behind one block.
+That is a periodic dimension of two ranks. The rows are as the recorder writes them, with an instant
+of `before halo` between the swaps. The same job with that instant in `halo` has one exchange.
 """
 
 import random
 from collections.abc import Iterator
 
-from kit import HEADER, ask, conclude
-
-RANKS, MS = 4, 1_000_000
+from kit import HEADER, MS, ask, conclude
 
 
-def rows(work: str) -> Iterator[str]:
+def rows(between: str) -> Iterator[str]:
     yield HEADER
-    draw, now = random.Random(1), [0] * RANKS
-    lines: list[list[str]] = [[] for _ in range(RANKS)]
+    draw, now = random.Random(1), 0
+    lines: list[list[str]] = [[], []]
     for step in range(40):
-        for across in (1, 2):
-            posted = [own + draw.choice([1, 1, 1, 20]) * MS for own in now]
-            for rank, start in enumerate(posted):
-                peer, place = rank ^ across, f"{rank},{rank},{step}"
-                end = max(start, posted[peer]) + 3_000
-                message = f"{peer},0,0,8,recv:peer={peer}:tag=0:comm=0:bytes=8"
-                lines[rank].append(f"{place},compute,{work},{now[rank]},{start},,,,,\n")
-                lines[rank].append(f"{place},sendrecv,halo,{start},{end},{message}\n")
-                now[rank] = end
+        posted = [now + draw.choice([1, 1, 1, 20]) * MS for _ in lines]
+        met = max(posted) + 3_000
+        for rank, own in enumerate(lines):
+            peer, place = 1 - rank, f"{rank},{rank},{step}"
+            up, down = (f"{peer},{tag},0,8,recv:peer={peer}:tag={tag}:bytes=8" for tag in (1, 2))
+            own.append(f"{place},compute,before halo,{now},{posted[rank]},,,,,\n")
+            own.append(f"{place},sendrecv,halo,{posted[rank]},{met},{up}\n")
+            own.append(f"{place},compute,{between},{met},{met + 300},,,,,\n")
+            own.append(f"{place},sendrecv,halo,{met + 300},{met + 3_300},{down}\n")
+        now = met + 3_300
     for own in lines:
         yield from own
 
 
 right, got = (
-    ask(rows(work), "run", "--overlap", "region=halo")["total_ns"]
-    for work in ("work", "before halo")
+    ask(rows(between), "run", "--overlap", "region=halo")["total_ns"]
+    for between in ("halo", "before halo")
 )
 conclude(abs(got - right) < MS, f"{right / MS:.0f} ms", f"{got / MS:.0f} ms")

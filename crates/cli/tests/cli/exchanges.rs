@@ -384,3 +384,127 @@ fn a_wait_that_ends_a_file_request_too_belongs_to_its_exchange() {
         assert_eq!(check_export(&site, &site.json(&format!("run t {flags}"))), Ok(()), "{flags}");
     }
 }
+
+/// The table of four ranks with a random load, in 10 steps of four turns of work and calls. `calls` gives a rank's in a turn,
+/// as an op, a peer and a request or tag. `tail_us` is a step's last block. All compute is in the region `work`.
+fn pairs(
+    work: &str,
+    calls: impl Fn(usize, usize) -> Vec<(&'static str, usize, String)>,
+    tail_us: impl Fn(usize) -> i64,
+) -> String {
+    let (mut rng, mut rows, mut now_ns) = (Rng::with_seed(1), vec![String::new(); 4], [0; 4]);
+    for (turn, step) in (0..40).map(|turn| (turn, turn / 4)) {
+        let posted_ns = now_ns.map(|ns| ns + rng.choice([5, 8, 12, 20]).unwrap() * 1_000_000);
+        for rank in 0..4 {
+            let mut add = |op: &str, region: &str, (ns, ready_ns): (i64, i64), rest: &str| {
+                let end_ns = ready_ns.max(now_ns[rank] + ns);
+                rows[rank] += &format!(
+                    "{rank},{rank},{step},{op},{region},{},{end_ns},{rest}\n",
+                    now_ns[rank]
+                );
+                now_ns[rank] = end_ns;
+            };
+            add("compute", work, (0, posted_ns[rank]), ",,,");
+            for (op, peer, id) in calls(rank, turn) {
+                let (rest, waits) = match op {
+                    "sendrecv" => {
+                        (format!("{peer},{id},8,recv:peer={peer}:tag={id}:bytes=8"), true)
+                    }
+                    "wait" => (format!(",,,{id}"), true),
+                    _ => (format!("{peer},0,8,{id}"), op == "recv"),
+                };
+                // Odd ranks may send only once they have received.
+                let late_ns = if rank % 2 == 0 && op == "recv" { 9_000 } else { 4_000 };
+                let ready_ns = posted_ns[peer].max(posted_ns[rank]) + late_ns;
+                add(op, "halo", (500, ready_ns * i64::from(waits)), &rest);
+            }
+            if turn % 4 == 3 && tail_us(step) > 0 {
+                add("compute", work, (1_000 * tail_us(step), 0), ",,,");
+            }
+        }
+    }
+    "rank,node,step,op,region,start_ns,end_ns,peer,tag,bytes,request\n".to_owned() + &rows.concat()
+}
+
+fn waitall(peer: usize) -> Vec<(&'static str, usize, String)> {
+    Vec::from(
+        [("irecv", "0"), ("isend", "1"), ("wait", "0 1")].map(|(op, id)| (op, peer, id.to_owned())),
+    )
+}
+
+/// Two tables of one job must gain alike, to a twentieth.
+fn gain_alike(tables: [String; 2], flags: &str) {
+    let site = Site::embedded();
+    let [one, other] = [0, 1].map(|at| {
+        import(&site, &format!("t{at}"), &tables[at]);
+        let [before, after] =
+            ["", flags].map(|it| int(&site.json(&format!("run t{at} {it}"))["total_ns"]));
+        before - after
+    });
+    assert!(20 * (one - other).abs() < other, "{flags}: gains of {one} and {other}");
+}
+
+#[test]
+fn a_merged_exchange_that_ends_its_step_is_overlapped() {
+    let table = |tail_us| pairs("work", |rank, _| waitall(rank ^ 1), |_| tail_us);
+    gain_alike([0, 1].map(table), "--merge region=halo,every=4 --overlap region=halo");
+}
+
+#[test]
+fn recorded_work_after_a_last_wait_is_divided() {
+    let table = |work| pairs(work, |rank, turn| waitall(rank ^ (1 + turn % 2)), |_| 0);
+    gain_alike(["before halo", "work"].map(table), "--overlap region=halo,share=10%");
+}
+
+#[test]
+fn recorded_work_between_swaps_with_two_peers_parts_them_for_an_overlap() {
+    let swap = |rank, turn| vec![("sendrecv", rank ^ (1 + turn % 2), "0".to_owned())];
+    gain_alike(
+        ["before halo", "work"].map(|work| pairs(work, swap, |_| 0)),
+        "--overlap region=halo",
+    );
+}
+
+#[test]
+fn recorded_swaps_with_one_peer_are_apart_whatever_their_tags() {
+    let swap = |rank, turn: usize| vec![("sendrecv", rank ^ 1, turn.to_string())];
+    gain_alike(
+        ["before halo", "work"].map(|work| pairs(work, swap, |_| 0)),
+        "--merge region=halo,every=2",
+    );
+}
+
+/// Each step ends with its halo. Long output after one can only hide more.
+#[test]
+fn steps_with_output_do_not_move_the_waits_of_the_others() {
+    let table = |output_us: i64| {
+        let tail_us = |step| 1 + output_us * i64::from(step % 5 == 2);
+        pairs("work", |rank, _| waitall(rank ^ 1), tail_us)
+    };
+    let site = Site::embedded();
+    let [plain, with_output] = [0, 900_000].map(|us| {
+        import(&site, &format!("t{us}"), &table(us));
+        let total = |flags: &str| int(&site.json(&format!("run t{us} {flags}"))["total_ns"]);
+        total("") - total("--overlap region=halo,share=10%")
+    });
+    assert!(plain > 1_000_000 && with_output >= plain, "gains of {plain} and {with_output}");
+}
+
+/// Even ranks send first, and odd ones receive first.
+#[test]
+fn sends_may_be_waited_for_at_the_steps_end() {
+    let table = |is_late: bool| {
+        let calls = |rank: usize, turn: usize| {
+            let mut calls = vec![
+                ("isend", rank ^ 1, (turn % 4).to_string()),
+                ("recv", rank ^ 1, String::new()),
+            ];
+            calls.rotate_left(rank % 2);
+            let ended = if is_late { "0 1 2 3".to_owned() } else { (turn % 4).to_string() };
+            calls.extend((!is_late || turn % 4 == 3).then_some(("wait", rank, ended)));
+            calls
+        };
+        pairs("work", calls, |_| 0)
+    };
+    gain_alike([true, false].map(table), "--merge region=halo,every=2");
+}

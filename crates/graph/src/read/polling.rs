@@ -86,6 +86,8 @@ pub(crate) struct Doubt {
     pub last_pause_us: u32,
     /// As in an [`Action`](ripplecast_tile::Action).
     pub is_within_exchange: bool,
+    /// As in an [`Action`](ripplecast_tile::Action).
+    pub is_work: bool,
     /// It ends a file request.
     pub file: Option<super::FileWait>,
 }

@@ -3,6 +3,7 @@
 //! It gives that name to all the time before a call in X, whether that is a step's work or the instant between two
 //! calls of one halo. Lengths do not tell them apart on every rank alike, and the calls do: a halo sends to each
 //! neighbour once, and receives from each once. So a *row* of calls in one region goes on until one repeats a *way*.
+//! A block within a row that has never been short is also marked as work.
 
 use ripplecast_trace::{Op, RegionKey, Step};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -16,6 +17,10 @@ type Way = (u32, u8);
 /// In place of a row's number, marks a way with which a row has begun. It will begin the next, too.
 const OPENS_ROWS: u64 = u64::MAX;
 
+/// Work within a row takes at least this long, and at least this part of the work before the row. Less is packing.
+const LEAST_WORK_NS: i64 = 100_000;
+const LEAST_PART_OF_WORK: i64 = 32;
+
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Rows {
     /// The regions `before X`.
@@ -27,21 +32,23 @@ pub(super) struct Rows {
     row: u64,
     /// How many requests the row has open.
     open: u32,
-    /// The peer and the tag of the last call, if that was a first swap with one peer.
-    swap: Option<(u32, i32)>,
+    /// By a call's region and first way: the shortest block that has led up to it. An interruption does not move that.
+    shortest_ns: FxHashMap<(RegionKey, Way), i64>,
+    /// That of the call with which the row began.
+    lead_up_ns: i64,
     /// A block that ended a batch, and so has yet to meet its call.
     held: Option<Call>,
     /// Its start, if it was held at the rank's end.
     pub undecided_since_ns: Option<i64>,
 }
 
-fn way_of(route: &Route) -> Option<Way> {
-    match route.role {
+fn ways_of(halves: &[Half], routes: &[Route]) -> impl Iterator<Item = Way> + Clone {
+    halves.iter().map(|half| &routes[half.route as usize]).filter_map(|route| match route.role {
         role if role.sends() => Some((route.peer, 0)),
         Role::Recv => Some((route.peer, 1)),
         Role::Probe => Some((route.peer, 2)),
         _ => None,
-    }
+    })
 }
 
 impl Rows {
@@ -59,9 +66,9 @@ impl Rows {
             batch.push_front(&call);
         }
         let leads_up = |it: &Kind| it.op == Op::Compute && self.lead_ups.contains(&it.region);
-        // By kind: none unless it is such a block, and then its marked twin once that has a number.
+        // By kind: none unless it is such a block, and then its two marked twins once those have numbers.
         let mut twins =
-            Vec::from_iter(batch.kinds.items.iter().map(|it| leads_up(it).then_some(None)));
+            Vec::from_iter(batch.kinds.items.iter().map(|it| leads_up(it).then_some([None; 2])));
         let (mut block, mut first_half) = (None::<usize>, 0);
         for index in 0..batch.kind.len() {
             let number = batch.kind[index] as usize;
@@ -73,18 +80,33 @@ impl Rows {
                 continue;
             }
             let is_within = self.take((kind, batch.step[index]), halves, &batch.routes);
+            let site = ways_of(halves, &batch.routes).next().map(|way| (kind.region, way));
+            let is_work = block.zip(site).is_some_and(|(at, site)| {
+                self.is_work(site, batch.end[at].0 - batch.start[at].0, is_within)
+            });
             if is_within && kind.op == Op::Other {
-                batch.kind[index] = within(batch, number);
+                batch.kind[index] = within(batch, number, false);
             }
             if let Some(block) = block.take().filter(|_| is_within) {
                 let number = batch.kind[block] as usize;
-                let twin = twins[number].as_mut().expect("it leads up to a call");
-                batch.kind[block] = *twin.get_or_insert_with(|| within(batch, number));
+                let twins = twins[number].as_mut().expect("it leads up to a call");
+                batch.kind[block] = *twins[usize::from(is_work)]
+                    .get_or_insert_with(|| within(batch, number, is_work));
             }
         }
         let is_undecided = block.is_some() && self.place.is_some();
         self.undecided_since_ns = block.filter(|_| is_undecided).map(|at| batch.start[at].0);
         self.held = (is_undecided && goes_on).then(|| batch.pop());
+    }
+
+    /// Takes the length of the block before a call.
+    fn is_work(&mut self, site: (RegionKey, Way), ns: i64, is_within: bool) -> bool {
+        let shortest_ns = self.shortest_ns.entry(site).or_insert(ns);
+        *shortest_ns = ns.min(*shortest_ns);
+        if !is_within {
+            self.lead_up_ns = *shortest_ns;
+        }
+        *shortest_ns >= LEAST_WORK_NS.max(self.lead_up_ns / LEAST_PART_OF_WORK)
     }
 
     /// Takes any event but such a block, and says whether it goes on with a row.
@@ -103,26 +125,13 @@ impl Rows {
         let goes_on = is_there || self.open > 0 && self.place.is_some_and(|it| it.1 == step);
         if !goes_on {
             self.ways.clear();
-            (self.open, self.swap) = (0, None);
+            self.open = 0;
         }
         self.place = Some((kind.region, step));
         let awaited = halves.iter().filter(|half| !half.detached).count() as u32;
         self.open = (self.open + awaited).saturating_sub(kind.closes);
 
-        let routes = halves.iter().map(|half| &routes[half.route as usize]);
-        let ways = routes.clone().filter_map(way_of);
-        // With two ranks in a periodic dimension, both neighbours are one peer.
-        let swap = match (kind.op, routes.clone().next(), routes.clone().nth(1)) {
-            (Op::Sendrecv, Some(one), Some(other)) if one.peer == other.peer => {
-                Some((one.peer, one.tag))
-            }
-            _ => None,
-        };
-        let earlier = std::mem::replace(&mut self.swap, swap);
-        if swap.zip(earlier).is_some_and(|(own, other)| own.0 == other.0 && own.1 != other.1) {
-            self.swap = None;
-            return true;
-        }
+        let ways = ways_of(halves, routes);
         let is_known =
             |way| self.ways.get(&way).is_some_and(|&it| it == self.row || it == OPENS_ROWS);
         let repeats = ways.clone().any(is_known);
@@ -133,8 +142,8 @@ impl Rows {
     }
 }
 
-fn within(batch: &mut Batch, number: usize) -> u32 {
+fn within(batch: &mut Batch, number: usize, is_work: bool) -> u32 {
     let mut kind = batch.kinds.items[number];
-    kind.doubt.is_within_exchange = true;
+    (kind.doubt.is_within_exchange, kind.doubt.is_work) = (true, is_work);
     batch.kinds.number(kind)
 }

@@ -9,23 +9,37 @@ use serde::{Deserialize, Serialize};
 
 use crate::read::{Batch, is_mpi};
 
-/// By the region of a step's last call: the sum of the millionths of the time until the next call that lay
-/// in that step, and how many those are. A stall counts for no more than any other step.
+const BUCKETS: usize = 20;
+
+/// By the region of a step's last call, a histogram of the share of the time until the next call that lay in that step.
+/// Each bucket has the sum of its millionths, and their count. A stall counts for no more than any other step.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct StepEnds(BTreeMap<RegionKey, [u64; 2]>);
+pub(crate) struct StepEnds(BTreeMap<RegionKey, [[u64; 2]; BUCKETS]>);
+
+fn sum(one: [u64; 2], other: &[u64; 2]) -> [u64; 2] {
+    [one[0] + other[0], one[1] + other[1]]
+}
 
 impl StepEnds {
-    fn add(&mut self, region: RegionKey, [millionths, count]: [u64; 2]) {
-        let own = self.0.entry(region).or_default();
-        *own = [own[0] + millionths, own[1] + count];
+    fn add(&mut self, region: RegionKey, millionths: u64) {
+        let at = (millionths as usize * BUCKETS / Share::MILLION as usize).min(BUCKETS - 1);
+        let bucket = &mut self.0.entry(region).or_default()[at];
+        *bucket = sum(*bucket, &[millionths, 1]);
     }
 
     pub fn merge(&mut self, other: Self) {
-        other.0.into_iter().for_each(|(region, own)| self.add(region, own));
+        for (region, others) in other.0 {
+            let buckets = self.0.entry(region).or_default().iter_mut();
+            buckets.zip(&others).for_each(|(own, other)| *own = sum(*own, other));
+        }
     }
 
-    pub fn mean_millionths(&self, region: RegionKey) -> Option<u32> {
-        self.0.get(&region).map(|[sum, count]| (sum / count) as u32)
+    /// The mean of the three neighbouring buckets that hold nine in ten, if any do. Otherwise no share is usual.
+    pub fn usual_millionths(&self, region: RegionKey) -> Option<u32> {
+        let (buckets, total) =
+            (self.0.get(&region)?, |all: &[[u64; 2]]| all.iter().fold([0; 2], sum));
+        let [millionths, count] = buckets.windows(3).map(total).max_by_key(|it| it[1])?;
+        (10 * count >= 9 * total(buckets)[1]).then(|| (millionths / count) as u32)
     }
 }
 
@@ -52,7 +66,7 @@ impl StepEndFinder {
         if let Some((region, left_ns, Some(step_end_ns))) = self.last {
             let part = i128::from(step_end_ns - left_ns) * i128::from(Share::MILLION);
             if let Some(millionths) = part.checked_div((batch.start[first].0 - left_ns).into()) {
-                self.found.add(region, [millionths.clamp(0, Share::MILLION.into()) as u64, 1]);
+                self.found.add(region, millionths.clamp(0, Share::MILLION.into()) as u64);
             }
         }
         let last = calls.next_back().unwrap_or(first);

@@ -62,7 +62,8 @@ impl Words {
         let flags = u32::from(action.resumes) << 8
             | u32::from(action.unlinked) << 9
             | u32::from(action.is_within_exchange) << 10
-            | action.ties << 11;
+            | u32::from(action.is_work) << 11
+            | action.ties << 12;
         Self([
             pair(action.region.0, action.events),
             pair(u32::from(op_code) | flags, action.edges),
@@ -151,6 +152,7 @@ pub(super) fn whole(kind: &Kind, linked: Linked, sent: Sends) -> Action {
         detached,
         completes,
         is_within_exchange: kind.is_within_exchange,
+        is_work: kind.is_work,
         edit: Edit::None,
         label: Label::default(),
     }

@@ -37,6 +37,7 @@ pub(super) struct Kind {
     pub is_heard: bool,
     pub precedes_callback: bool,
     pub is_within_exchange: bool,
+    pub is_work: bool,
     pub file: Option<FileWait>,
     pub device: Option<ripplecast_trace::DeviceWork>,
 }
@@ -78,6 +79,7 @@ impl Kind {
             is_heard: doubt.is_heard && closes > 0,
             precedes_callback: doubt.precedes_callback,
             is_within_exchange: doubt.is_within_exchange,
+            is_work: doubt.is_work,
             file: doubt.file,
             device: doubt.device,
         }

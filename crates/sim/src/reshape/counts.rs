@@ -29,6 +29,11 @@ impl Progress {
         standing
     }
 
+    /// Takes the wait that closes a merged exchange. It may stand just after the end of that exchange's step.
+    pub fn take_closing(&mut self, cue: Cue, phase: i32) -> Standing {
+        self.take(cue, if self.is_over() { phase } else { self.phase })
+    }
+
     #[inline]
     pub fn is_over(&self) -> bool {
         self.exchange == Exchange::default()

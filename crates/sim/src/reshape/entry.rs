@@ -276,6 +276,7 @@ impl Actions {
             detached: 0,
             completes: 0,
             is_within_exchange: false,
+            is_work: false,
             edit: Edit::Added,
             label: Label::default(),
         });

@@ -12,7 +12,7 @@ use super::counts::Progress;
 use super::editor::{Editor, Findings, Nodes, Place};
 use super::entry::{Actions, Edge, Entry, Node, Origin, Post, Posts, Vertex, is_call};
 use super::polls::FailedPoll;
-use crate::exchange::Standing;
+use crate::exchange::{Cue, Standing};
 use crate::scenario::reshaping::CallChange;
 
 /// What a rank has started, and not yet waited for.
@@ -68,16 +68,22 @@ impl Started {
             let selecting = overlaps()
                 .filter(|_| !is_compute)
                 .find(|it| it.1.selects(place.rank, &action, place.phase(phase)));
+            let cue = if action.is_work {
+                Cue::Work
+            } else {
+                calls.cue((&action, tile), selecting.is_some())
+            };
             let standing = match entry.edit {
                 Edit::Dropped | Edit::Postponed => Standing::NoCall,
-                _ => self.progress.take(calls.cue((&action, tile), selecting.is_some()), phase),
+                Edit::Added => self.progress.take_closing(cue, phase),
+                _ => self.progress.take(cue, phase),
             };
             let exchange = self.progress.exchange;
             self.poll.take((&mut entry, &action), exchange.is_pending(), findings);
             let is_within = standing == Standing::Continues
                 || standing == Standing::NoCall
-                    && (action.is_within_exchange
-                        || exchange.is_in_flight() && exchange.is_pending());
+                    && exchange.is_pending()
+                    && (action.is_within_exchange && !action.is_work || exchange.is_in_flight());
             if !self.later.is_empty() && phase != self.phase && !is_within {
                 self.end_step((editor, share), (entries, actions));
             }
