@@ -117,6 +117,8 @@ The manual's last table is from these:
     ./ripplecast-judge changes ./ripplecast 200000155..200000354
     ./ripplecast-judge merges ./ripplecast 2000..2199  # and 1000..1039 --real
 
+On those seeds `progress=async` holds for 93%. Of 200 simulated and 40 real programs with marked regions, `--merge` refused just the 35 that deadlock, and warned of 15 others.
+
 ## How answers are checked
 
 A checker that shares no code with the answers reads a run's exported rows. It sums the time that a finding states,

@@ -34,6 +34,7 @@ These are known from the journal's pages, from reviews and from testers (models)
 | When | What happens |
 |---|---|
 | `--overlap`, `--drop` or `--place` | About 4% miss both a tenth and their range. LAMMPS without barriers was slower than the range in all three real runs |
+| A consumer works between its waits, or a pipeline has no sum | An overlap or merge is 5% off, and [worse than in 0.7.0](bugs/exchange-fixes-broke-answers.md) |
 | More bandwidth on all links | The range holds in 94% |
 | One node's latency is mended, a task farm is delayed, or a listening thread is slow | Only the range can be trusted |
 | A GPU's waits were all hidden in the recording | The figure can be at the wrong end of its range. 0.7.0 had two such cases right |
