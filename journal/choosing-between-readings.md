@@ -41,9 +41,25 @@ Nothing was adjusted to seeds 9000000..9001599.
 
 Of the 29 misses, 21 have two spells. A second spell counts as misdated even if it costs under 1% and so is not listed.
 **Three of all 2,400 programs were right in 0.7.0 and are wrong now,** and none that was right in 0.6.0. Seed 9000460 is slow "throughout" for steps 10..95 of 100, at 9% of scatter. Seed 118 loses a second spell that costs about 1%. In 206 one rank of a node gets a false level.
-The four misses among the test's seeds 0..199 are listed in it.
+The four misses among the test's seeds 0..199 are its expected failures: it fails if one of them comes right, or goes wrong in another way.
 
 Under moving loads (`RIPPLECAST_TURNED=300000..300239`, which guided one change), 0.7.0 missed, misdated or mispriced 13 of 187 costly faults. Before the last two changes of the last row, it was 10, all among those 13.
+
+## What the judge did not plant
+
+Its faults slow all of a step's work, and leave several sound steps. Two other kinds went wrong. A tester (a model) that had not written the code showed both.
+
+**A spell in some regions was priced up to two thirds too low.** Where ranks have steady loads of their own, a turn often replaces the table's finding, and it then took one share off all regions.
+What comes off a sound region gains nothing before a halo or a sum. A test of excerpts showed it first: 162 ms, for an excess of 472 ms in one region of five.
+Now `diagnose/rises.rs` holds each region to the rank's pace in it, and the share comes off those that rose. That was done before only under an even load, and for one region.
+Regions that rose by different shares still get one. The turn's ranks are read over all of the cells' steps, and not only over the turn's.
+Its test is `courses::a_spell_under_an_uneven_load_is_mended_in_the_regions_that_have_it`, where 9 of 18 jobs failed before.
+
+**A fault that spared one or two steps had two or three prices,** as in 0.7.0: 939 + 238 + 24 ms for 943. A change point must leave eight other steps, so most of those were slow too.
+The sound ones pulled their mean down, which looked like a small turn on top of the rank's level. Now, if all of a turn's ranks are heavy, their median step must rise by half as much as the turn says.
+Asking that of any heavy rank lost a turn under a moving load (seed 1), whose medians say little.
+The finding that remains has the right price, but may say "throughout".
+Its test is `courses::a_fault_that_spares_a_few_steps_has_one_price`, where 4 of 28 jobs failed before.
 
 ## Cost
 

@@ -416,8 +416,15 @@ impl Loads {
         ranks.retain(|&rank| steps.clone().any(|step| self.0[rank][step] > medians[step]));
         let levels = self.0.iter().map(|own| mean(beside(own, &steps))).collect();
         let levels = Changes::new(levels, forecast.rises(&steps).1);
-        let heavy = ranks.iter().copied().filter(|&it| levels.each[it] >= levels.bar()).collect();
-        Some(Turn { ranks, parts: vec![(steps, rise)], error, heavy })
+        let is_heavy = |&rank: &usize| levels.each[rank] >= levels.bar();
+        let heavy = ranks.iter().copied().filter(is_heavy).collect_vec();
+        // If all are heavy, and as slow in most other steps, they only have a few sound steps among those.
+        let of_middles = |&rank: &usize| {
+            let own = self.0[rank].iter().zip(&medians).map(|it| it.0 - it.1).collect_vec();
+            quantile(own[steps.clone()].iter().copied(), 0.5) - quantile(beside(&own, &steps), 0.5)
+        };
+        let has_turned = heavy != ranks || mean(heavy.iter().map(of_middles)) >= rise / 2.;
+        has_turned.then(|| Turn { ranks, parts: vec![(steps, rise)], error, heavy })
     }
 
     /// The clearest turns. What a later one adds to an earlier one's ranks is only the error of that.

@@ -28,6 +28,7 @@ mod paces;
 mod polls;
 mod price;
 mod range;
+mod rises;
 mod rivals;
 mod roles;
 mod segments;

@@ -12,20 +12,21 @@ use std::ops::{Range, RangeInclusive};
 use itertools::Itertools;
 use ripplecast_sim::loss::thresholds::USUAL_PARTS;
 use ripplecast_sim::loss::{Amount, Column, Load, PeerGroup, Stage, TimeKind};
-use ripplecast_tile::{Phase, RegionId, StepGroup};
+use ripplecast_tile::{Phase, StepGroup};
 use ripplecast_trace::RankId;
 
 use super::MOST_PRICED;
 use super::beneath::Beneath;
-use super::candidate::{Candidate, most};
+use super::candidate::Candidate;
 use super::case::Case;
 use super::cells::Cells;
 use super::change_points::{Loads, Turn, highest_in_the_mean, mean};
 use super::lines::{Line, Span};
+use super::rises::Rises;
 use super::rivals::{self, Rival};
 use super::segments::Ratios;
 use super::suspects::{Entries, Suspect, Suspects};
-use super::thresholds::{ALIKE, FEWEST, ONE_REGION, OTHER_KIND, SPELL_STEPS, WIDE_SCATTER};
+use super::thresholds::{ALIKE, FEWEST, OTHER_KIND, SPELL_STEPS, WIDE_SCATTER};
 use super::words;
 use crate::answer::{Evidence, FindingKind};
 use crate::ranges::runs;
@@ -97,14 +98,13 @@ struct Chosen {
     error: f64,
     /// The ranks whose levels were only this.
     unlevelled: Vec<RankId>,
-    /// Whether it is measured from the ranks' levels, and not from their peers.
-    is_heavy: bool,
+    /// The phases that show the ranks' own pace, if it is measured from that and not from their peers.
+    own_pace_in: Option<RangeInclusive<u32>>,
 }
 
 impl Chosen {
-    fn share(&self, rank: RankId, phase: Phase) -> Option<f64> {
-        let part = self.parts.iter().find(|part| part.0.contains(&phase.0))?;
-        (!self.spared[&rank].contains(&phase.0)).then_some(part.1)
+    fn share(&self, phase: Phase) -> Option<f64> {
+        self.parts.iter().find(|part| part.0.contains(&phase.0)).map(|part| part.1)
     }
 }
 
@@ -166,7 +166,8 @@ impl Case<'_> {
                 .filter(|_| !stays[stays.len() - 1])
                 .map(|&at| cells.ranks[at])
                 .collect(),
-            is_heavy: !turn.heavy.is_empty(),
+            own_pace_in: (!is_even || !turn.heavy.is_empty())
+                .then(|| cells.phase(0)..=cells.phase(cells.steps.len() - 1)),
         };
         let all = chosen.parts.iter().flat_map(|part| part.0.clone()).collect_vec();
         // Where it differs from other findings in only a few steps, those are the error of its dates.
@@ -189,16 +190,7 @@ impl Case<'_> {
         Some(chosen)
     }
 
-    /// The region that has nearly all that a turn's cells lie above their peers', with the share of their time in it.
-    fn region_of(all: &[(RankId, f64, Load)]) -> Option<(RegionId, f64)> {
-        let loads = all.iter().map(|it| &it.2);
-        let above = loads.clone().map(|it| (it.column.region, it.spent.ns - it.median.ns));
-        let region = most(above, ONE_REGION)?;
-        let own_ns = loads.clone().filter(|it| it.column.region == region).map(|it| it.spent.ns);
-        Some((region, own_ns.sum::<i64>() as f64 / loads.map(|it| it.spent.ns).sum::<i64>() as f64))
-    }
-
-    /// Under an `even` load, the peers say where the time was lost and how much of it.
+    /// Under an `even` load, the peers say how much time was lost.
     fn turned(
         &self,
         mut chosen: Chosen,
@@ -207,15 +199,23 @@ impl Case<'_> {
     ) -> Result<Candidate> {
         let (plan, ranks) = (self.plan, chosen.spared.keys().copied().collect_vec());
         let extent = *chosen.parts[0].0.start()..=*chosen.parts[chosen.parts.len() - 1].0.end();
-        let read = self.read_loads(&ranks, phases(extent.clone()), <[Load]>::to_vec)?;
-        let all =
-            read.into_iter().flat_map(|(rank, loads)| loads.into_iter().map(move |it| (rank, it)));
-        let all = all.filter_map(|(rank, it)| Some((rank, chosen.share(rank, it.phase)?, it)));
-        let mut all = all.collect_vec();
-        let region = Self::region_of(&all).filter(|_| is_even && !chosen.is_heavy);
-        let in_region =
-            |share: f64| region.map_or(share, |it| (1e3 * share / it.1).round().min(1e3) / 1e3);
-        all.retain(|it| region.is_none_or(|region| region.0 == it.2.column.region));
+        let held_to = chosen.own_pace_in.clone().unwrap_or(extent.clone());
+        let both = *extent.start().min(held_to.start())..=*extent.end().max(held_to.end());
+        let (mut all, mut rises) = (Vec::new(), Rises::default());
+        for (rank, loads) in self.read_loads(&ranks, phases(both), <[Load]>::to_vec)? {
+            let own = loads.into_iter().filter(|it| !chosen.spared[&rank].contains(&it.phase.0));
+            let (within, beside): (Vec<_>, Vec<_>) =
+                own.partition(|it| extent.contains(&it.phase.0));
+            rises.add(&within, &beside);
+            all.extend(
+                within.into_iter().filter_map(|it| Some((rank, chosen.share(it.phase)?, it))),
+            );
+        }
+        let regions = rises.regions();
+        let in_region = |share: f64| {
+            regions.as_ref().map_or(share, |it| (1e3 * share / it.1).round().min(1e3) / 1e3)
+        };
+        all.retain(|it| regions.as_ref().is_none_or(|own| own.0.contains(&it.2.column.region)));
         chosen.parts.iter_mut().for_each(|part| part.1 = in_region(part.1));
 
         let mut sums = BTreeMap::<RankId, BTreeMap<Column, Sums>>::new();
@@ -248,8 +248,7 @@ impl Case<'_> {
             });
             each.collect_vec()
         };
-        let by =
-            |share| region.iter().fold(Mend::by(share), |mend, it| mend.regions(plan, &[it.0]));
+        let by = |share| regions.iter().fold(Mend::by(share), |mend, it| mend.regions(plan, &it.0));
         let mends = chosen.parts.iter().flat_map(|(steps, share)| clauses(by(*share), steps));
         let levels = (!chosen.unlevelled.is_empty()).then(Mend::levels);
         let entries =
