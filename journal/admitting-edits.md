@@ -13,5 +13,5 @@ and all but surveys had [forgotten to reserve that](bugs/changed-graphs-pass-mem
 Only the last was built. `sim` can edit only through a `Workshop`. The server's asks the ledger for the shared part before each edit. That is free if any reader holds it,
 and otherwise waits until a deadline. So a new kind of reader that reserves nothing is slow or refused, and cannot pass `--memory`.
 
-A survey notes the size of its largest edit, about 22 bytes an event for `ocean`. Each reader reserves three, and a shortage shrinks the cache only to the sum of those.
+A survey notes the size of its largest edit, about 22 bytes an event for `ocean`. A question reserves three, and a run its last if that fits. A shortage shrinks the cache only to the sum of those.
 A pass over many kinds of window may still edit each again, once a pass and no longer once a shard.

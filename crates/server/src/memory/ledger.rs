@@ -89,6 +89,15 @@ impl Need {
     pub fn all_bytes(self) -> u64 {
         self.own_bytes() + self.edits.map_or(0, |edits| edits.shared_bytes)
     }
+
+    /// With no more edits kept than fit into the room beside the rest. A shortage may drop the others.
+    pub fn keeping_within(mut self, room_bytes: u64) -> Self {
+        let excess_bytes = self.all_bytes().saturating_sub(room_bytes);
+        if let Some(edits) = &mut self.edits {
+            edits.kept_bytes = edits.kept_bytes.saturating_sub(excess_bytes);
+        }
+        self
+    }
 }
 
 #[derive(Default)]

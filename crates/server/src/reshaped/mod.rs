@@ -37,11 +37,28 @@ struct Kept(Bounded<u64, Arc<Graph>, GRAPHS_KEPT>);
 impl Graph {
     /// What work that reads it reserves, if that needs `least_bytes` for itself and could use `wanted_bytes`.
     pub(crate) fn need(&self, server: &Server, least_bytes: u64, wanted_bytes: u64) -> Need {
-        let edits = Need { bytes: 0, edits: self.derived.as_ref().map(|own| own.edits) };
-        let left_bytes =
-            memory::room_bytes(server.config.memory_bytes).saturating_sub(edits.all_bytes());
-        Need { bytes: wanted_bytes.min(left_bytes).max(least_bytes), ..edits }
+        beside(server, self.derived.as_ref().map(|own| own.edits), least_bytes, wanted_bytes)
     }
+
+    /// The same for work that goes through the windows in order. It keeps only its last edit, and can do without.
+    pub(crate) fn need_in_order(
+        &self,
+        server: &Server,
+        least_bytes: u64,
+        wanted_bytes: u64,
+    ) -> Need {
+        let last =
+            |own: &Arc<Derived>| Edits { kept_bytes: own.reshaped.edit_bytes(), ..own.edits };
+        beside(server, self.derived.as_ref().map(last), least_bytes, wanted_bytes)
+            .keeping_within(memory::room_bytes(server.config.memory_bytes))
+    }
+}
+
+fn beside(server: &Server, edits: Option<Edits>, least_bytes: u64, wanted_bytes: u64) -> Need {
+    let edits = Need { bytes: 0, edits };
+    let left_bytes =
+        memory::room_bytes(server.config.memory_bytes).saturating_sub(edits.all_bytes());
+    Need { bytes: wanted_bytes.min(left_bytes).max(least_bytes), ..edits }
 }
 
 /// What makes a changed graph's tiles.
@@ -60,7 +77,8 @@ impl Derived {
 
     /// For a reader that needs no memory of its own.
     pub async fn reserve(&self, server: &Arc<Server>) -> Result<Reservation, ApiError> {
-        let need = Need { bytes: 0, edits: Some(self.edits) };
+        let room_bytes = memory::room_bytes(server.config.memory_bytes);
+        let need = Need { bytes: 0, edits: Some(self.edits) }.keeping_within(room_bytes);
         memory::reserve_within(server, User::Other, need, QUESTION_WAIT).await
     }
 

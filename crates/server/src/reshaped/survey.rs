@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -24,6 +25,7 @@ use ripplecast_trace::ServerId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use super::workshop::{Bench, check_fits};
@@ -32,7 +34,7 @@ use crate::Server;
 use crate::build::{self, Graph};
 use crate::calls::Until;
 use crate::lull::Preparing;
-use crate::memory::{self, Need, QUESTION_WAIT, User};
+use crate::memory::{self, Need, QUESTION_WAIT, Reservation, User};
 use crate::query::{Queue, name_in_this_build};
 use crate::run::{self, Keepers, failure, source_failure, stopping};
 
@@ -48,6 +50,8 @@ pub(super) struct Surveys {
     made: Bounded<u64, Bytes, GRAPHS_KEPT>,
     /// Its places stand for no memory. That is reserved where the windows are.
     pub queue: Queue,
+    /// How many [`Look`]s have got their memory here. Each has a receiver while it holds that.
+    looks: watch::Sender<u64>,
 }
 
 impl Default for Surveys {
@@ -55,6 +59,7 @@ impl Default for Surveys {
         Self {
             made: Bounded::default(),
             queue: Queue::of_places("places for changed graphs", AT_ONCE),
+            looks: watch::Sender::default(),
         }
     }
 }
@@ -291,6 +296,33 @@ async fn lead(
     stopping::apart("survey", lead).await
 }
 
+/// A [`Look`]'s memory. It waits for other looks for as long as they take, since they may be of the same run and end
+/// by themselves. Any other work may be waiting for this survey, so it waits for that only so long.
+pub(super) async fn reserve(
+    server: &Arc<Server>,
+    need: Need,
+    wait: Duration,
+) -> Result<(Reservation, watch::Receiver<u64>), ApiError> {
+    let looks = &server.state::<Surveys>().looks;
+    let none_goes_on = async {
+        loop {
+            looks.closed().await;
+            let begun = *looks.borrow();
+            tokio::time::sleep(wait).await;
+            if begun == *looks.borrow() && looks.is_closed() {
+                return;
+            }
+        }
+    };
+    let held = tokio::select! {
+        biased;
+        held = memory::reserve(server, User::Other, need) => held,
+        () = none_goes_on => memory::reserve_within(server, User::Other, need, Duration::ZERO).await?,
+    };
+    looks.send_modify(|begun| *begun += 1);
+    Ok((held, looks.subscribe()))
+}
+
 impl Look {
     async fn answer(&self, server: &Arc<Server>) -> Result<Payload, ApiError> {
         let _preparing = Preparing::begin(server);
@@ -308,9 +340,8 @@ impl Look {
     async fn here(&self, server: &Arc<Server>, ask: &Ask) -> Result<Bytes, ApiError> {
         let (recorded, reshape) = self.wanted.open(server).await?;
         check_fits(server, ask.handling().most_bytes(&recorded.plan))?;
-        // Whoever holds the memory may be waiting for this survey.
-        let need = Need { bytes: 0, edits: Some(Bench::of(server, &recorded)?.for_survey(server)) };
-        let held = memory::reserve_within(server, User::Other, need, QUESTION_WAIT).await?;
+        let held =
+            reserve(server, Bench::of(server, &recorded)?.for_survey(), QUESTION_WAIT).await?;
         let reshaper = reshaper(server, &recorded, (&reshape, None))?;
         let (known, ask) = (decode::<Survey>(&self.known.0)?, ask.clone());
         let answer = move |tiles: ReadTiles<'_>| {

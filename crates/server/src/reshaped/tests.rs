@@ -12,8 +12,8 @@ use super::survey::Surveys;
 use super::*;
 use crate::auth::Caller;
 use crate::query::{Opened, Work};
-use crate::run;
 use crate::testing::server_with;
+use crate::{Config, run};
 
 async fn overlap(server: &Arc<Server>, trace: &Trace, percent: u32) -> RunId {
     let mut request = RunRequest::default();
@@ -94,5 +94,81 @@ async fn a_question_reserves_the_memory_for_edits_and_keeps_those_that_it_has_in
     }
     run::drop_kept(&server);
     assert_eq!(edits_for_a_shard(), 1);
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_run_that_barely_fits_reserves_no_more_than_the_room() {
+    let (folder, spec) = (tempfile::tempdir().unwrap(), Spec::new(Pattern::Ocean, 2048, 6, 1));
+    let merge = async |server: &Arc<Server>, trace: &Trace, clause: &str| {
+        let mut request = RunRequest::default();
+        request.scenario.add_flags([("merge", clause)]).unwrap();
+        let id = run::submit_for(server, Caller::admin(), trace, request, run::Gives::Figures);
+        id.await.unwrap()
+    };
+    let (roomy, trace) = server_with(folder.path(), &spec).await;
+    let id = merge(&roomy, &trace, "region=halo,every=2").await;
+    crate::http::ended(&roomy, id).await.unwrap();
+    let least_bytes = roomy.control.catalogue().run(id).unwrap().submission.needs.memory_bytes;
+    roomy.stop().await;
+    drop(roomy);
+
+    let room_bytes = least_bytes + least_bytes / 64;
+    let config =
+        Config { memory_bytes: 2 * room_bytes, ..Config::new(folder.path(), "127.0.0.1:0") };
+    assert_eq!(memory::room_bytes(config.memory_bytes), room_bytes);
+    let config = Config { embedded: true, alone: true, threads: 1, ..config };
+    let server = &Server::start(config).await.unwrap();
+    server.ready().await;
+    let id = merge(server, &trace, "region=halo,every=3").await;
+    let mut most_bytes = 0;
+    let look = async {
+        loop {
+            most_bytes = memory::held_bytes(server).max(most_bytes);
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        ended = crate::http::ended(server, id) => assert!(ended.is_ok()),
+        () = look => {}
+    }
+    assert!(run::summary(&server.control.catalogue().run(id).unwrap()).is_some());
+    // Its leader and its tallies come on top.
+    assert!(most_bytes <= room_bytes + room_bytes / 8, "{most_bytes} of {room_bytes}");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_run_for_its_figures_takes_no_range_from_a_later_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let (server, trace) = server_with(folder.path(), &Spec::new(Pattern::Ocean, 16, 12, 1)).await;
+    for (flag, clause) in [("drop", "call=allreduce"), ("overlap", "share=50%")] {
+        let mut request = RunRequest::default();
+        request.scenario.add_flags([(flag, clause)]).unwrap();
+        let mut range = None;
+        for gives in [run::Gives::Figures, run::Gives::Range] {
+            let id = run::submit_for(&server, Caller::admin(), &trace, request.clone(), gives);
+            let id = id.await.unwrap();
+            crate::http::ended(&server, id).await.unwrap();
+            range = run::summary(&server.control.catalogue().run(id).unwrap()).unwrap().range;
+        }
+        assert!(range.is_some(), "{flag}");
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_survey_waits_out_other_surveys_but_not_work_that_may_wait_for_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let (server, _) = server_with(folder.path(), &Spec::new(Pattern::Ocean, 8, 4, 1)).await;
+    let (all, wait) =
+        (Need::from(memory::room_bytes(server.config.memory_bytes)), Duration::from_millis(10));
+    let first = survey::reserve(&server, all, Duration::from_secs(120)).await.unwrap();
+    let mut second = Box::pin(survey::reserve(&server, all, wait));
+    assert!(tokio::time::timeout(30 * wait, &mut second).await.is_err());
+    let other = memory::reserve_now(&server, User::Task, all);
+    drop(first);
+    assert!(second.await.is_err_and(|refusal| refusal.is_transient()));
+    drop(other);
     server.stop().await;
 }

@@ -27,7 +27,7 @@ const CACHE_PART: u64 = 4;
 /// Small windows have few shards, so several are edited side by side, in up to this part of it.
 const SIDE_BY_SIDE_PART: u64 = 16;
 /// A survey keeps an edit while it makes the next. That takes about this part of what making it does.
-const KEPT_PART: u64 = 8;
+const KEPT_PART: u64 = 4;
 
 #[derive(Default)]
 struct Shared {
@@ -113,9 +113,9 @@ impl Bench {
         Edits { graph: self.graph, shared_bytes: self.bytes, kept_bytes }
     }
 
-    pub fn for_survey(&self, server: &Server) -> Edits {
-        let left_bytes = memory::room_bytes(server.config.memory_bytes).saturating_sub(self.bytes);
-        self.edits((self.bytes / KEPT_PART).min(left_bytes))
+    /// It cannot do with less, so where this exceeds the room, it goes alone.
+    pub fn for_survey(&self) -> Need {
+        Need { bytes: 0, edits: Some(self.edits(self.bytes / KEPT_PART)) }
     }
 
     /// What work of so many bytes holds while it goes on.

@@ -323,7 +323,7 @@ async fn simulate(
         let bytes = share_bytes(&shared.model, &shared.task, own.map(|(index, _)| index));
         // Lost tiles are made again while it holds its memory, and cannot wait for that.
         let with_rebuild = bytes + graph.rebuild_bytes(server, &shared.task.windows).await;
-        let need = graph.need(server, bytes, with_rebuild);
+        let need = graph.need_in_order(server, bytes, with_rebuild);
         let mut held = reserve(server, &shared.assignment, need).await?;
         held.lend_beyond(bytes);
         if shared.assignment.sweeping.is_some() {

@@ -128,6 +128,8 @@ pub(super) struct Shape {
     window_bytes: u64,
     /// What it needs of a server that simulates it alone, as one may have to after faults.
     pub least_bytes: u64,
+    /// The part of that which is not for windows.
+    other_bytes: u64,
     by_timestamp: bool,
     variants: u64,
     /// Whether it reads only the shards that wake.
@@ -170,6 +172,7 @@ impl Shape {
             parallel_segments: (in_scope / largest) as usize,
             window_bytes,
             least_bytes: spec.worker_bytes(plan, model.variants()),
+            other_bytes: spec.worker_bytes(plan, 0),
             by_timestamp,
             variants: model.variants() as u64,
             is_difference,
@@ -589,7 +592,8 @@ impl Planner<'_> {
     fn open_windows(&self, members: &[&Member]) -> u64 {
         let budget = |member: &&Member| {
             let wanted = SERVER_BYTES.max(CORE_BYTES * u64::from(member.cores));
-            wanted.min(member.memory_bytes / 2 / self.runs.max(2)) / self.passes
+            let left = room_bytes(member.memory_bytes).saturating_sub(self.shape.other_bytes);
+            wanted.min(left).min(member.memory_bytes / 2 / self.runs.max(2)) / self.passes
         };
         let least = members.iter().map(budget).min().unwrap_or(0);
         (least * members.len() as u64 / self.shape.window_bytes.max(1)).max(1)

@@ -28,7 +28,7 @@ pub struct Spec {
     /// Under model costs, with the version of the model that it was made for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) calibration: Option<(u32, Calibration)>,
-    /// Whether it was asked for its [figures](Gives::Figures) alone.
+    /// Whether it was asked for its [figures](Gives::Figures) alone, and its range would take more replays.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) omits_range: bool,
     /// The ends of each variant's range that are simulated too.
@@ -166,10 +166,10 @@ impl Spec {
     /// Applies it to a graph, one pass at a time, and says what it needs.
     fn measured(mut self, plans: &Plans, identity: &str) -> Result<Submission, ApiError> {
         let plan = &plans.recorded;
-        self.ends = match self.omits_range {
-            true => Vec::new(),
-            false => Model::ends(plans.clone(), &self.scenario).map_err(failure)?,
-        };
+        let ends = Model::ends(plans.clone(), &self.scenario).map_err(failure)?;
+        // Only its ends tell it from the run that has a range, for which it would otherwise stand in.
+        self.omits_range &= !ends.is_empty();
+        self.ends = if self.omits_range { Vec::new() } else { ends };
         // One that may follow a difference must not queue behind those that simulate every rank.
         let mut is_difference = self.partitions.is_none() && self.protocol.is_none();
         let (mut variants, mut bytes, mut selected) = (Vec::new(), 0, 1);

@@ -56,7 +56,18 @@ struct Turns {
     taken: usize,
 }
 
+/// About what a map holds. Its nodes have room for eleven, and are two thirds full.
+fn map_bytes<K, V>(map: &BTreeMap<K, V>) -> usize {
+    if map.is_empty() { 0 } else { (map.len() * 3 / 2).max(11) * size_of::<(K, V)>() }
+}
+
 impl Postponed {
+    /// About the memory that it holds.
+    pub fn bytes(&self) -> usize {
+        let turns: usize = self.turns.values().map(|it| size_of_val(&it.bytes[..])).sum();
+        size_of::<Self>() + map_bytes(&self.edges) + map_bytes(&self.turns) + turns
+    }
+
     /// Counts an edge of the current exchange, and gives the bytes of all messages so far in its turn.
     fn take_turn(&mut self, &Edge { peer, link, .. }: &Edge) -> u64 {
         if link.kind != LinkKind::Message {

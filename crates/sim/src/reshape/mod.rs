@@ -363,7 +363,12 @@ impl Reshaped {
 
     /// The edits that one reader has in use. If they were dropped, it would make them again for each shard.
     pub fn bytes_in_use(&self) -> u64 {
-        self.survey.most_edit_bytes * EDITS_IN_USE.min(self.plan.windows.len() as u64)
+        self.edit_bytes() * EDITS_IN_USE.min(self.plan.windows.len() as u64)
+    }
+
+    /// What its largest edit takes while it is kept.
+    pub fn edit_bytes(&self) -> u64 {
+        self.survey.most_edit_bytes
     }
 
     /// One encoded tile for each shard. `read` gives the recorded graph's.

@@ -129,12 +129,10 @@ impl State {
     pub fn bytes(&self) -> usize {
         let entry = |it: &Entry| size_of::<Entry>() + size_of_val(&it.edges[..]);
         let track = |it: &TrackState| {
-            let edges: usize =
-                it.postponed.iter().map(|own| own.edges.len() * size_of::<Edge>()).sum();
-            let lists = size_of_val(&it.counters[..]) + size_of_val(&it.postponed[..]);
             size_of::<TrackState>()
-                + lists
-                + edges
+                + size_of_val(&it.counters[..])
+                + size_of_val(&it.seen[..])
+                + it.postponed.iter().map(Postponed::bytes).sum::<usize>()
                 + it.held
                     .iter()
                     .chain(it.started.later.iter().map(|it| &it.entry))

@@ -396,7 +396,8 @@ impl Setting<'_> {
             all
         };
         let after = |shards: Vec<Shard>| {
-            Arc::new(State::new(shards.into_iter().map(|it| it.state).collect()))
+            // A copy's lists have no spare room, which the state's size would not count.
+            Arc::new(State::new(shards.into_iter().map(|it| it.state.clone()).collect()))
         };
 
         if editor.only_relinks() {
