@@ -13,6 +13,8 @@
 
 **Not tried.** Admitting a run with its three edits would refuse runs that 0.7.0 made.
 
-**Cost.** A server with little room edits some windows again, as 0.7.0 did. Each edit copies its state once more. A question about a merge is refused a little sooner.
+The two cases now peak at 161 MiB, and at 1,291 MiB with the build.
+
+**Cost.** A server with little room edits some windows again, as 0.7.0 did. The first case took 63 s of CPU for 31, once each and on a very busy machine. Each edit copies its state once more. A question about a merge is refused a little sooner.
 
 **Test.** `reshaped::tests::a_run_that_barely_fits_reserves_no_more_than_the_room`.
