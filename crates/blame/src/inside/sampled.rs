@@ -14,8 +14,9 @@ use rustc_hash::FxHashMap;
 use super::Recording;
 use crate::{BlameError, Result};
 
-/// A block is long from so many periods of sampling.
-const LONG_PERIODS: i64 = 2;
+/// A block is long from so many periods of sampling. A blocked rank's samples come in clumps, so the shares
+/// of shorter blocks would be too low for it.
+const LONG_PERIODS: i64 = 32;
 /// By chance, samples may fall short of their time by so many standard deviations.
 const CHANCE: i64 = 3;
 
@@ -224,4 +225,17 @@ fn samples_are_not_stretched_beyond_chance() {
     };
     assert_eq!([sampled_ms(1, 30, 2), sampled_ms(10, 105, 10)], [30, 1050]);
     assert_eq!([sampled_ms(1, 2000, 60), sampled_ms(100, 30, 1)], [600, 1000]);
+}
+
+#[test]
+fn samples_that_come_in_clumps_keep_their_share() {
+    const MS: i64 = 1_000_000;
+    let (mut own, mut all) = (Blocks::<u32>::default(), Blocks::default());
+    // Each block works for 20 ms and sleeps for 20, and a look meets every other sleep.
+    for places in [&[0, 0][..], &[0, 0, 1, 1, 1, 1]].repeat(50) {
+        let sample = |&place| Sample { at: Nanos(0), period_ns: 10 * MS, place };
+        own.add(40 * MS, &Vec::from_iter(places.iter().map(sample)));
+    }
+    all.merge(own, |line| Place { code: Arc::default(), activity: Activity::Compute, line });
+    assert_eq!(Vec::from_iter(all.times_ns().map(|(_, ns)| ns / MS)), [2000, 2000]);
 }
