@@ -85,3 +85,14 @@ The traces are `mitgcm-12`, `lammps-melt-4-flush` and `hpcc-4`. The last two hav
 - **One slab of a difference that gives up still ends it for all.** A cluster with ten cores for each pass so simulates all of FD4. That slab alone should go on with the engine.
 - **A difference now gives up later** where bursts and narrow sections alternate. It is still never dearer, so far, than simulating all ranks, so at worst a run takes 1.75 passes.
 - **An end's tiles lie in one piece with the other end's and their detail,** so a server without them in memory reads about twice what it uses. `serve --alone` keeps no programs.
+
+## The medians of 0.7.0
+
+Real traces are mostly slower than with 0.6.0, whose medians are in brackets. They had one server with four threads. FD4 ran on a busy machine, so its row is CPU time.
+
+| Milliseconds | Calls 20% slower | Jitter everywhere | On one rank |
+|---|---|---|---|
+| MITgcm, 12 ranks | 59 (46) | 49 (35) | 52 (35) |
+| LAMMPS, 4 ranks | 69 (100) | 49 (35) | 47 (34) |
+| HPCC, 4 ranks | 102 (87) | 65 (66) | 60 (63) |
+| FD4, 1,024 ranks | 3,450 (3,110) | 1,310 (930) | 600 (420) |

@@ -25,6 +25,7 @@ These are known from the journal's pages, from reviews and from testers (models)
 | Two switches are slow, or a job has only collectives | No switch is named |
 | Ranks share a core | The gain can be a quarter too low, and `watch` does not find it in a large job |
 | A rank has been slow since the first steps | `watch` can miss it |
+| A call is added only in a job's long steps | `diff` calls the work before it new |
 | Several causes meet | In about one pair of runs in ten, `diff` has under 90% on the right ones |
 | A slowdown has no finding, or one baseline is disturbed | `--max-slowdown` can pass it as `inconclusive` |
 | An unmarked trace has unrelated jobs, or added barriers | Its found steps can be far too few or too many |
