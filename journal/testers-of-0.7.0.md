@@ -29,7 +29,7 @@ All were models that had not written the code. They used the real binary as sepa
 | Admission of changed graphs, and exchanges | 7: five wrong predictions, one run over `--memory`, and a survey that blocked itself | 4 | 8,166 replies under kills and pauses, mostly repeats, and 15 diagnoses on six servers were those of a home. All 23 runs of 0.7.0 opened |
 | `diagnose`, `diff`, found steps, GPUs, Parquet and switches | 3: two in `diff`, one in `diagnose` | 1 | 12 real traces' diagnoses, 45 gates, 135 what-ifs' `why`, 96 ranges with GPUs, and 47 forms of Parquet |
 | `advise` and `layout` | 6, all open | 3 | The barrier's condition is true of real jobs with and without wildcards |
-| `watch`, and long jobs | 3, all open and in `watch` | 0 | |
+| `watch`, and long jobs | 3, all open and in `watch` | 0 | Uneven jobs of up to 148,000 chunks lost none through kills, drains, seals, backups and restores, also beside 0.7.0 |
 
 The regressions of the first three rows are mended, but for [two figures of exchanges](bugs/exchange-fixes-broke-answers.md) and [the memory that questions about changed graphs ask for](bugs/changed-question-is-slow-near-its-memory.md). Of those second fixes, only `diff`'s and two of the recorder's have had a tester.
 

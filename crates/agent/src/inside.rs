@@ -59,7 +59,8 @@ impl Observer {
     }
 
     /// To be called often.
-    pub fn look(&self, writer: &RankWriter) {
+    pub fn look(&mut self, writer: &RankWriter) {
+        self.threads.look(now());
         self.profiler.iter().for_each(|profiler| profiler.note_events(writer.open_events().end));
     }
 

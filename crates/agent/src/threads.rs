@@ -16,6 +16,10 @@ const MOST_THREADS: usize = 512;
 /// A rank has been short of cores if its threads waited for one for this part of their time on one.
 const QUEUED_PARTS: u64 = 20;
 const IDLE_TICK_MS: f64 = 10.;
+/// A killed rank's threads leave no counts. So in its first seconds they are read between saves too,
+/// each time that its age has grown by this part.
+const AGE_PARTS: i64 = 4;
+const YOUNG: std::ops::Range<Nanos> = Nanos(50_000_000)..Nanos(2_000_000_000);
 
 /// A thread's time on a core, and its time waiting for one.
 pub fn schedstat(file: &File) -> Option<[u64; 2]> {
@@ -45,6 +49,7 @@ pub struct Threads {
     folder: PathBuf,
     main_thread: u32,
     began: Nanos,
+    next_read_at_age: Nanos,
     allocation: u16,
     quotas: Quotas,
     all: BTreeMap<u32, Thread>,
@@ -60,6 +65,7 @@ impl Threads {
             folder: format!("/proc/{process}/task").into(),
             main_thread,
             began: now,
+            next_read_at_age: YOUNG.start,
             allocation: allocation() as u16,
             quotas: Quotas::of(process),
             all: BTreeMap::new(),
@@ -85,6 +91,14 @@ impl Threads {
                     thread.cores = cores.unwrap_or(std::mem::take(&mut thread.cores));
                 }
             }
+        }
+    }
+
+    pub fn look(&mut self, now: Nanos) {
+        let age = now - self.began;
+        if (self.next_read_at_age..YOUNG.end).contains(&age) {
+            self.next_read_at_age = age + Nanos(age.0 / AGE_PARTS);
+            self.read();
         }
     }
 
@@ -114,4 +128,16 @@ impl Threads {
         let is_short = QUEUED_PARTS * sum(|it| it.queued_ms) > sum(|it| it.cpu_ms);
         is_short && !std::mem::replace(&mut self.was_short_of_cores, true)
     }
+}
+
+#[test]
+fn a_thread_that_ends_before_the_first_save_is_counted() {
+    let mut threads = Threads::new(std::process::id(), std::process::id(), Nanos(0));
+    let look_from_a_new_thread = || {
+        threads.look(YOUNG.start);
+        let own = fs::read_link("/proc/thread-self").unwrap();
+        own.file_name().unwrap().to_str().unwrap().parse::<u32>().unwrap()
+    };
+    let id = std::thread::scope(|scope| scope.spawn(look_from_a_new_thread).join().unwrap());
+    assert!(threads.all.contains_key(&id));
 }
