@@ -41,7 +41,12 @@ fn a_collective_in_an_attributes_callback_is_recorded_wherever_that_runs() {
                     assert_eq!((rank.count(SUM), rank.unmodelled()), (10, vec![]), "{mpi} {case}");
                 }
             }
-            assert_eq!(ranks(&site, mpi, "nested", "threads").map(|rank| rank.count(SUM)), [10; 2]);
+            // A sum during which the other thread makes a call is split into its post and its wait.
+            for rank in ranks(&site, mpi, "nested", "threads") {
+                rank.assert_every_request_ends_once();
+                let sums = rank.count(SUM) + rank.count(Op::Icollective(Collective::Allreduce));
+                assert_eq!(sums, 10, "{mpi}");
+            }
         }
     }
 }

@@ -1,0 +1,8 @@
+# A test of callbacks failed now and then
+
+**Found by** CI, which refused a whole batch of fixes for it: `a_collective_in_an_attributes_callback_is_recorded_wherever_that_runs` counted 4 sums of 10 on one rank.
+
+**Cause.** The test was wrong. In its last case a second thread exchanges messages meanwhile. A call that overlaps another thread's is split into its post and its wait, so that sum is an `iallreduce`.
+On two busy cores, one of six recordings had nine `allreduce` and one `iallreduce`, and none lacked a sum.
+
+**Fix.** The test counts both forms, still demands exactly ten, and now also checks that every request ends once.
