@@ -53,7 +53,7 @@ pub struct Pace {
     /// Those of the last half minute, and at least eight.
     pub latest: StepSpan,
     pub before: Option<StepSpan>,
-    /// The quickest stretch of the latest steps, over the quickest of as many steps in the whole job.
+    /// The quickest stretch of the latest steps, over the quickest pace that the job has ever kept up.
     /// It is 1 for a job that keeps its pace, even with a stall or with output at a fixed period.
     pub slowdown: f64,
 }

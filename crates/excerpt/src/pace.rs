@@ -18,7 +18,7 @@ pub struct Pace {
     /// The steps of the last half minute, and at least eight.
     pub latest: Span,
     pub before: Option<Span>,
-    /// The quickest stretch of the latest steps, over the quickest of as many steps in the whole job.
+    /// The quickest stretch of the latest steps, over the quickest pace that the job has ever kept up.
     /// Neither a stall nor output that the job has always had raises it above 1.
     pub slowdown: f64,
 }
@@ -46,6 +46,26 @@ fn quickest(marks: &[Mark], steps: u32) -> Option<Nanos> {
     marks.iter().filter_map(up_to).min()
 }
 
+/// The same marks, had no step been quicker than the job has gone for a whole stretch in all.
+/// A moment of quick steps, as in a spin-up, is no pace that it could keep.
+fn kept_up(marks: &[Mark]) -> Vec<Mark> {
+    let mut paces = Vec::from_iter(
+        marks.array_windows().map(|[from, to]| (mean(from, to), to.took - from.took)),
+    );
+    paces.sort_unstable();
+    let mut lasted = Nanos::ZERO;
+    let kept = paces.iter().find(|&&(_, time)| {
+        lasted += time;
+        lasted >= STRETCHES[0]
+    });
+    let (least, mut took) = (kept.or(paces.last()).map_or(0, |it| it.0.0), Nanos::ZERO);
+    let later = marks.array_windows().map(|[from, to]| {
+        took += (to.took - from.took).max(Nanos(least * i64::from(to.steps - from.steps)));
+        Mark { took, ..*to }
+    });
+    marks[..1].iter().copied().chain(later).collect()
+}
+
 impl Pace {
     pub(crate) fn of_steps(steps: &[StepTime]) -> Option<Self> {
         let first = steps.first()?;
@@ -70,13 +90,13 @@ impl Pace {
         let from = earlier.get(recent.min(steps_back(FEWEST_JUDGED_STEPS)))?;
         let span =
             |from: &Mark, to: &Mark| Span { first: from.next, last: to.step, mean: mean(from, to) };
-        let latest = span(from, last);
+        let (latest, kept) = (span(from, last), kept_up(&marks));
         let slowdown = |stretch: Nanos| {
             let steps = u32::try_from(stretch.0 / latest.mean.0.max(1)).ok()?;
             let steps = steps.max(FEWEST_IN_STRETCH);
             // The first step may be only a part of one.
             let from = steps_back(steps.saturating_mul(LATEST_STRETCHES)).max(1);
-            let (now, ever) = (quickest(&marks[from..], steps)?, quickest(&marks[1..], steps)?);
+            let (now, ever) = (quickest(&kept[from..], steps)?, quickest(&kept[1..], steps)?);
             Some(now.0 as f64 / ever.0.max(1) as f64)
         };
         Some(Self {
@@ -124,6 +144,17 @@ mod tests {
             let slow = |step| sound(step) * if step >= begun { 13 } else { 10 } / 10;
             assert!(pace(steps, slow).slowdown > 1.25, "seed {seed}");
         }
+    }
+
+    #[test]
+    fn a_moment_of_quick_steps_is_no_pace_to_be_held_to() {
+        for quick in [0..40, 0..3, 500..540] {
+            let length_ms = |step| if quick.contains(&step) { 20 } else { 200 };
+            assert!(pace(2000, length_ms).slowdown < 1.001, "{quick:?}");
+            let slow = |step| length_ms(step) * if step >= 1000 { 15 } else { 10 } / 10;
+            assert!((1.45..1.55).contains(&pace(2000, slow).slowdown), "{quick:?}");
+        }
+        assert!(pace(2000, |step| if step < 100 { 100 } else { 130 }).slowdown > 1.25);
     }
 
     #[test]

@@ -39,6 +39,7 @@ impl Fault {
             step_ns: ns / steps.max(1),
             reach: match finding.kind {
                 FindingKind::Stall => 1,
+                FindingKind::Recurring => gaps.max().unwrap_or(0).saturating_mul(2).max(LEAST_GAP),
                 _ => gaps.min().unwrap_or(0).saturating_mul(2).max(LEAST_GAP),
             },
             look,
@@ -110,7 +111,8 @@ impl Shown {
             let end = known.runs.entry(start).or_insert(last);
             (*end, known.look) = (last.max(*end), look);
             if own.lasts() && (known.lasts() || own.kind != FindingKind::Recurring) {
-                (known.kind, known.reach) = (own.kind, known.reach.max(LEAST_GAP));
+                let reach = if own.kind == FindingKind::Recurring { own.reach } else { LEAST_GAP };
+                (known.kind, known.reach) = (own.kind, known.reach.max(reach));
                 known.ns = known.ns.max(own.ns);
             }
         }
@@ -148,6 +150,10 @@ fn each_fault_is_new_once() {
         (1000, Recurring, 2, &[[1000, 1000], [1020, 1020]], 24, true),
         (1010, Recurring, 2, &[[1020, 1020], [1040, 1040], [1060, 1060]], 36, false),
         (1050, Recurring, 2, &[[1060, 1060], [1070, 1070]], 7012, true),
+        // So do hiccups at uneven intervals.
+        (1100, Recurring, 3, &[[1100, 1100], [1103, 1103], [1137, 1137]], 1500, true),
+        (1110, Recurring, 3, &[[1137, 1137], [1140, 1140], [1174, 1174]], 1500, false),
+        (1150, Recurring, 3, &[[1174, 1174], [1211, 1211], [1213, 1213]], 1500, false),
         // The whole run has nothing more.
         (0, Recurring, 5, &[[10, 10], [45, 45], [230, 230]], 8000, false),
         (0, Slow, 1, &[[300, 940], [960, 965]], 38_820, false),

@@ -71,6 +71,14 @@ pub(super) async fn to_working_release(
     Ok(forward_to_any(&server, head, body).await?)
 }
 
+/// The body of a good reply to a call without one, from a server of the working release.
+pub(super) async fn read_from_working_release(server: &Server, head: Parts) -> Option<Bytes> {
+    let reply = forward_to_any(server, head, Bytes::new()).await.ok();
+    axum::body::to_bytes(reply.filter(|it| it.status().is_success())?.into_body(), usize::MAX)
+        .await
+        .ok()
+}
+
 async fn forward_to_any(server: &Server, head: Parts, body: Bytes) -> Result<Response, ApiError> {
     let (mut backoff, mut first_failure) = (Backoff::from_millis(10, 200), None);
     loop {

@@ -6,23 +6,29 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use axum::extract::{Query, State};
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{ACCEPT_ENCODING, CONTENT_TYPE};
+use axum::http::request::Parts;
 use axum::response::IntoResponse;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use ripplecast_api::{ApiError, RunState};
 use ripplecast_control::Catalogue;
+use tokio::time::timeout;
 use utoipa_axum::routes;
 
+use super::forward::read_from_working_release;
 use super::{Failure, Routes};
 use crate::Server;
 use crate::auth::{Auth, Caller};
 use crate::watch::gauges::{self, Jobs};
 
 const FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// Longer than the other server waits for the owners, and shorter than Prometheus waits.
+const OTHERS_WITHIN: Duration = Duration::from_secs(4);
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(metrics))
@@ -46,12 +52,28 @@ async fn metrics(
     State(server): State<Arc<Server>>,
     Auth(caller): Auth,
     Query(Scope { jobs }): Query<Scope>,
+    head: Parts,
 ) -> Result<impl IntoResponse, Failure> {
     caller.may_read()?;
     let (mut text, mut registry) = (String::new(), gather(&server, &caller).await);
-    gauges::add(&server, &caller, jobs.unwrap_or_default(), &mut registry).await;
+    let jobs = jobs.unwrap_or_default();
+    gauges::add(&server, &caller, jobs, &mut registry).await;
+    if jobs == Jobs::All && server.stands_by() {
+        text = gauges_of_working_release(&server, head).await.unwrap_or_default();
+    }
     prometheus_client::encoding::text::encode(&mut text, &registry).map_err(ApiError::internal)?;
     Ok(([(CONTENT_TYPE, FORMAT)], text))
+}
+
+/// The jobs' lines in the metrics of another server, for one that stands by and so follows none.
+async fn gauges_of_working_release(server: &Server, mut head: Parts) -> Option<String> {
+    head.headers.remove(ACCEPT_ENCODING);
+    let body = timeout(OTHERS_WITHIN, read_from_working_release(server, head)).await.ok()??;
+    let is_of_job = |line: &&str| {
+        let name = line.strip_prefix("# ").map_or(Some(*line), |rest| rest.split(' ').nth(1));
+        name.is_some_and(|name| name.starts_with("ripplecast_job_"))
+    };
+    Some(str::from_utf8(&body).ok()?.split_inclusive('\n').filter(is_of_job).collect())
 }
 
 /// An earlier release's take-over raised the bits above these, and Prometheus has no room for both in one number.

@@ -1,8 +1,10 @@
 //! What a client hears from a server that stands by for another release.
 
-use ripplecast_api::{CLUSTER_HEADER, VERSION_HEADER};
+use ripplecast_api::upload::Uploader;
+use ripplecast_api::{CLUSTER_HEADER, Client, ClientConfig, VERSION_HEADER};
 use ripplecast_net::Release;
 use ripplecast_server::{Config, Server, access};
+use ripplecast_trace::{ChunkSink, Nanos, RankId, RankReport, RankWriter, TraceHeader};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::common::{member, start};
@@ -46,4 +48,34 @@ async fn a_reply_names_its_version_and_cluster_whether_or_not_its_call_could_be_
         assert_eq!(named, Some(cluster.to_string()), "{expected}");
     }
     new.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_server_that_stands_by_has_the_gauges_of_running_jobs() {
+    let folder = tempfile::tempdir().unwrap();
+    let old = start(member(folder.path(), 0, None)).await;
+    let release = Release::this().later(1);
+    let new = start(Config { release, ..member(folder.path(), 1, Some(&old)) }).await;
+    assert!(new.stands_by());
+    tokio::task::block_in_place(|| {
+        let [to_old, to_new] =
+            [&old, &new].map(|it| Client::new(&ClientConfig::new(it.url(), None)).unwrap());
+        let (uploader, mut writer) = (Uploader::new(to_old, "t"), RankWriter::new(RankId(0), "n"));
+        uploader.begin(&TraceHeader { ranks: 1, ..TraceHeader::default() }).unwrap();
+        writer.report(RankReport::new(Nanos(1)));
+        writer.flush(&uploader).unwrap();
+        uploader.flush().unwrap();
+        let metrics = |query: &str| {
+            String::from_utf8(to_new.get_bytes(&format!("/metrics{query}"), &()).unwrap()).unwrap()
+        };
+        let has_job = |text: &String| text.contains("\nripplecast_job_state{trace=\"t\"");
+        let text = (0..100).map(|_| metrics("")).find(has_job).expect("the job's gauges");
+        let count = |line| text.matches(line).count();
+        assert_eq!(
+            ["# TYPE ripplecast_job_state ", "\nripplecast_traces ", "# EOF"].map(count),
+            [1; 3]
+        );
+        assert!(!has_job(&metrics("?jobs=own")));
+    });
+    futures::future::join(old.stop(), new.stop()).await;
 }
