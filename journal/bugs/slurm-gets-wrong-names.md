@@ -1,4 +1,4 @@
-# Slurm is given names that it refuses (open)
+# Slurm is given names that it refuses
 
 **Found by** a tester (a model) that had not written the code. There are three symptoms.
 
@@ -8,6 +8,11 @@
 
 **Cause.** The agent keeps only the kernel's host name. `sim/src/reshape/placement.rs` invents the stand-ins. Under `--export=NONE` a step lacks the script's variables, so its agents remove only the step's marker (`cli/src/commands/record/unrecorded.rs`).
 
-**No fix has been tried yet.** The likeliest records `SLURMD_NODENAME`, has the export name its stand-ins, and finds the script's marker by the job's id.
+**Fix.**
+- A rank's host is the `SLURMD_NODENAME` of the task that Slurm started there, which the agent finds among the rank's ancestors. The rank's own variable would not do, since MPICH's launcher gives all ranks the first host's. If that is the host name's first label, the whole name stays. Clocks still go by host names.
+- A run that needs more nodes names its stand-ins, and says to replace them. A refusal of the export would leave no way to get the order.
+- An agent also removes the script's marker and that of its own task.
 
-**Expected failure.** `slurm-gets-wrong-names` in `tests/known_issues`, for the stand-ins only.
+**Cost.** A few reads of `/proc` as an agent starts. Where the two names differ, `nodes` takes a host's earlier jobs for another host's. A rank that `ssh` started, or that cannot see its ancestors, keeps the host name.
+
+**Tests.** `slurm_takes_the_exported_hosts_and_a_job_that_exports_nothing_counts_as_recorded` in `record::slurm`, and `changes::the_best_order_is_written_as_a_file_that_places_the_same`.

@@ -32,6 +32,21 @@ pub fn hydra_proxy(rank: u32) -> Option<Vec<String>> {
     })
 }
 
+/// A variable of the task that Slurm started on this host, if that is `rank` or one of its ancestors.
+///
+/// A launcher may give all ranks the first host's variables in place of those.
+pub fn of_slurm_task(rank: u32, name: &str) -> Option<String> {
+    let is_task = |&process: &u32| {
+        let name = parent_of(process).map(|parent| fs::read(format!("/proc/{parent}/comm")));
+        name.is_some_and(|name| name.is_ok_and(|name| name.starts_with(b"slurmstepd")))
+    };
+    let task = std::iter::successors(Some(rank), |&process| parent_of(process)).find(is_task)?;
+    let variables = fs::read(format!("/proc/{task}/environ")).ok()?;
+    let mut variables = variables.split(|&byte| byte == 0);
+    let value = variables.find_map(|it| it.strip_prefix(name.as_bytes())?.strip_prefix(b"="))?;
+    String::from_utf8(value.to_vec()).ok().filter(|value| !value.is_empty())
+}
+
 /// Where the job's `mpiexec` listens, if that is its launcher. Empty if the rank cannot see that.
 fn hydra_address(
     proxy: Option<&[String]>,

@@ -7,6 +7,7 @@
 use std::io::{self, ErrorKind, Write};
 use std::os::fd::FromRawFd;
 use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
@@ -14,7 +15,7 @@ use std::time::{Duration, Instant};
 use ripplecast_api::check_trace_name;
 use ripplecast_trace::inside::ProcessStart;
 use ripplecast_trace::setup::BORROWED_TIME;
-use ripplecast_trace::{Measure, Nanos, RankId, RankReport};
+use ripplecast_trace::{Measure, Nanos, RankId, RankReport, host};
 
 use crate::clock::Clock;
 use crate::cores::{self, Cores};
@@ -185,7 +186,11 @@ fn serve(
     };
     let launch = launch::names(&hello, proxy.as_deref(), |name| std::env::var(name).ok());
     let mut seat = arrival.seat(hello.rank, hello.ranks, &hello.mpi, &launch)?;
-    let _ = std::env::var_os(variable::UNRECORDED).map(std::fs::remove_file);
+    let tasks = launch::of_slurm_task(hello.process, variable::UNRECORDED).map(Into::into);
+    for file in std::env::var_os(variable::UNRECORDED).into_iter().chain(tasks).map(PathBuf::from) {
+        // A step that has inherited none of its script's variables has a file beside the script's.
+        let _ = [file.with_extension(""), file].map(std::fs::remove_file);
+    }
     if !clock.is_of(&seat.folder) {
         clock = Clock::start(&seat.folder, &host);
     }
@@ -210,7 +215,10 @@ fn serve(
         _ => Default::default(),
     };
     let upload = name.and_then(|name| Upload::start(&seat.file, hello.rank, name, provenance));
-    let mut rank = Rank::new(&hello, &host, &seat.file);
+    // Host files, `--exclude` and topologies need the name that Slurm has for it.
+    let node = launch::of_slurm_task(hello.process, "SLURMD_NODENAME")
+        .filter(|node| node != host::split(&host).0);
+    let mut rank = Rank::new(&hello, node.as_ref().unwrap_or(&host), &seat.file);
     rank.sites.can_wait = Some(Box::new(source.leeway()));
     if let Some(name) =
         crate::setup::counter(&hello.mpi, hello.process, |name| std::env::var(name).ok())

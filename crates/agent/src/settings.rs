@@ -29,7 +29,7 @@ pub fn steps() -> Option<StepChoice> {
 /// Where to upload to.
 pub struct Cluster {
     pub config: ClientConfig,
-    /// The job's own addresses, if its token was withheld because they may be another cluster's.
+    /// The job's own token and addresses, if the prolog has another token, or they may be another cluster's.
     pub withheld: Option<ClientConfig>,
 }
 
@@ -59,7 +59,8 @@ fn prologs_cluster(value: impl Fn(&str) -> Option<String>) -> Option<Cluster> {
         let ca_file = ca_files.into_iter().flatten().next().map(PathBuf::from);
         ClientConfig { ca_file, ..ClientConfig::new(url, token) }
     };
-    let withheld = other_url.filter(|_| token.is_none() && jobs_token.is_some());
+    let has_another = jobs_token.is_some() && token != jobs_token;
+    let withheld = has_another.then(|| other_url.unwrap_or(url.clone()));
     Some(Cluster {
         config: config(url, token, [&ca_file, &jobs_ca_file]),
         withheld: withheld.map(|url| config(url, jobs_token, [&jobs_ca_file, &ca_file])),
@@ -83,7 +84,7 @@ fn a_token_for_the_jobs_own_cluster_does_not_go_to_the_prologs() {
         };
         let Cluster { config, withheld } =
             prologs_cluster(|name| value(name).map(String::from)).unwrap();
-        assert_eq!(withheld.is_some(), expected.is_none());
+        assert_eq!(withheld.is_some(), expected != Some("hers"));
         assert_eq!((&*config.url, config.token.as_deref()), ("http://centre:1", expected));
     }
 }

@@ -11,7 +11,7 @@ use ripplecast_api::{ApiError, Client, ErrorKind};
 use ripplecast_trace::{ChunkSink, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
-use super::{Flag, if_present};
+use super::{Flag, if_present, job};
 use crate::{launch, settings};
 
 pub const PREFIX: &str = "slurm-";
@@ -31,8 +31,19 @@ impl Destination {
         let (url, ca_file) =
             settings::cluster().map(|it| (it.config.url, it.config.ca_file)).unzip();
         let ca_file = ca_file.flatten().and_then(|file| std::path::absolute(file).ok());
-        let destination = Self { url, ca_file, steps: settings::steps() };
-        fs::write(folder.join(DESTINATION_FILE), serde_json::to_vec(&destination)?)
+        Self { url, ca_file, steps: settings::steps() }.keep(folder)
+    }
+
+    pub fn keep(&self, folder: &Path) -> io::Result<()> {
+        fs::write(folder.join(DESTINATION_FILE), serde_json::to_vec(self)?)
+    }
+
+    /// The steps that were chosen for a job which recorded itself, in `folder` or in the spool around that.
+    pub fn steps_of(folder: &Path) -> io::Result<Option<StepChoice>> {
+        let is_within =
+            |spool: &&Path| job::folders(spool).is_ok_and(|all| all.iter().any(|it| it == folder));
+        let around = || folder.parent().filter(is_within).map_or(Ok(None), Self::read);
+        Ok(Self::read(folder)?.map_or_else(around, |own| Ok(Some(own)))?.and_then(|it| it.steps))
     }
 
     /// None if the spool does not say, as those of releases before 0.6 do not.

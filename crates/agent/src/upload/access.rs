@@ -1,9 +1,10 @@
-//! Gives a job's token to the prolog's cluster, once that is seen to be the one which the job names.
+//! Gives a job's token to the prolog's cluster, once that is seen to be the one which the job names,
+//! and to take no token of the prolog's. That may be one from the shell in which the job was submitted.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use ripplecast_api::{ApiError, Client, ClientConfig};
+use ripplecast_api::{ApiError, Client, ClientConfig, ErrorKind};
 
 use crate::settings::Cluster;
 
@@ -25,6 +26,9 @@ impl Access {
     pub fn client(&self) -> &Client {
         let confirm = || {
             let Cluster { config, withheld: Some(jobs) } = &*self.cluster else { return None };
+            let is_refused = |error: ApiError| error.kind == ErrorKind::Unauthenticated;
+            (config.token.is_none() || self.client.trace("any").is_err_and(is_refused))
+                .then_some(())?;
             self.client.shares_cluster_with(&Client::new(jobs).ok()?).then_some(())?;
             let config = ClientConfig { token: jobs.token.clone(), ..config.clone() };
             let client = Client::new(&config).ok()?;

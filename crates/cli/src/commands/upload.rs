@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, bail};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueEnum};
+use ripplecast_agent::spool::slurm::Destination;
 use ripplecast_agent::spool::{SendOptions, Spool};
 use ripplecast_api::upload::{Hosts, Uploader};
 use ripplecast_api::{
@@ -103,9 +104,10 @@ impl Import {
                 );
             }
             let (session, options) = (Session::open()?, SendOptions { partial, first_step, part });
+            let steps = steps.choice().or(Destination::steps_of(&path)?);
             return show_diagnosed(
                 &session,
-                &import_spool(&session.client, &path, &name, options, steps.choice(), &provenance)?,
+                &import_spool(&session.client, &path, &name, options, steps, &provenance)?,
                 output,
             );
         }

@@ -76,6 +76,8 @@ fn the_best_order_is_written_as_a_file_that_places_the_same() {
     site.text(&format!("export {} --format hostfile -o hosts", best["run"].as_str().unwrap()));
     assert_eq!(std::fs::read_to_string(site.path("hosts")).unwrap().lines().count(), 128);
     assert_eq!(site.json("run sea --place file=hosts")["total_ns"], best["total_ns"]);
+    assert!(best["notes"].to_string().contains("named from new1 on"), "{best}");
+    assert!(!site.text("run sea --place order=cyclic").contains("new1"));
     let cyclic = site.json("run sea --place per-node=8,order=cyclic");
     assert!(int(&best["total_ns"]) < int(&cyclic["total_ns"]));
 }

@@ -1,7 +1,7 @@
 //! What a prediction from a changed graph assumes.
 
 use ripplecast_tile::remap::Share;
-use ripplecast_tile::{GraphPlan, Parameter};
+use ripplecast_tile::{GraphPlan, NodeInfo, Parameter};
 use ripplecast_trace::words::counted;
 
 use super::editor::{Editor, Findings};
@@ -61,6 +61,17 @@ pub(super) fn of(
             counted(moved as u64, "rank"),
             counted(placed.nodes.len() as u64, "node")
         ));
+        let is_new =
+            |node: &&NodeInfo| recorded.nodes.binary_search_by_key(&node.id, |it| it.id).is_err();
+        let mut stand_ins = placed.nodes.iter().filter(is_new).filter(|_| place.hosts.is_none());
+        if let Some(first) = stand_ins.next() {
+            notes.push(format!(
+                "That is {} more than it had, named from {} on. Slurm does not know those names, so put \
+                 real ones in their place in an exported host file.",
+                counted(1 + stand_ins.count() as u64, "node"),
+                first.host
+            ));
+        }
         if editor.prices.moves_residuals() {
             notes.push(
                 "Times between nodes scatter widely here. A message that leaves its node takes their mean, and one that \

@@ -150,7 +150,11 @@ impl Collector<'_> {
                     sealed => sealed.is_err(),
                 };
             }
-            trace = import_spool(&client, folder, &name, options, steps, &Provenance::default())?;
+            // Only rank 0 writes the labels, and it may not have been recorded.
+            let label =
+                slurm::job_of(spool).map(|job| (Provenance::SLURM_JOB_ID.into(), job.to_string()));
+            let job = Provenance { labels: label.into_iter().collect(), ..Provenance::default() };
+            trace = import_spool(&client, folder, &name, options, steps, &job)?;
         } else if has_dropped {
             Rest { client: &client, folder, steps }.import_after(&name)?;
         }

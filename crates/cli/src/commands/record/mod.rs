@@ -105,7 +105,8 @@ impl Record {
         let live = !self.offline && ClientConfig::from_env().is_some();
         let spool = self.spool_path()?;
         launch::loading_from(&spool, None)?;
-        let task = Task::Spool { name: name.clone(), provenance, is_lasting: self.env };
+        let (is_lasting, steps) = (self.env, self.steps.choice());
+        let task = Task::Spool { name: name.clone(), provenance, is_lasting, steps };
         let mut patience = Patience::at_start();
         let (prepared, copy) = match Prepared::new(&spool, &task, &mut patience) {
             Err(Failure::Silent(cause) | Failure::Unusable(cause)) if !self.env => {

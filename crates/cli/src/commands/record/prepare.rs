@@ -14,9 +14,11 @@ use std::process::{ChildStdin, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::Context;
+use ripplecast_agent::spool::slurm::Destination;
 use ripplecast_agent::spool::{self, SpoolError};
 use ripplecast_agent::{LIBRARY, signals};
 use ripplecast_api::Provenance;
+use ripplecast_trace::StepChoice;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, to_value};
@@ -39,6 +41,8 @@ pub enum Task {
         #[serde(with = "spool::provenance")]
         provenance: Provenance,
         is_lasting: bool,
+        /// Kept in a lasting one, since no `record` will be there to import it.
+        steps: Option<StepChoice>,
     },
     /// A user's root for the spools of `slurm prolog`.
     Root,
@@ -160,8 +164,11 @@ pub fn serve() -> anyhow::Result<()> {
 fn perform(folder: &Path, task: Task) -> anyhow::Result<(Value, Box<dyn Any>)> {
     Ok(match task {
         Task::Root => (to_value(slurm::prepare_root(folder)?)?, Box::new(())),
-        Task::Spool { name, provenance, is_lasting } => {
+        Task::Spool { name, provenance, is_lasting, steps } => {
             let mut reservation = prepare_spool(folder, &name, &provenance)?;
+            if is_lasting && steps.is_some() {
+                Destination { steps, ..Destination::default() }.keep(folder)?;
+            }
             reservation.is_lasting = is_lasting;
             let copy = to_value(local::copy_for_job(folder).ok())?;
             (copy, Box::new(Some(reservation).filter(|_| !is_lasting)))

@@ -107,10 +107,19 @@ impl Slurm {
         let is_off = std::env::var(SWITCH).is_ok_and(|value| value == "off");
         if std::env::var_os(variable::SPOOL).is_some() {
             return Ok(String::new());
-        } else if is_off {
-            return Ok(unloading().unwrap_or_default());
         }
         let job = std::env::var_os("SLURM_JOB_ID").unwrap_or_default();
+        if is_off {
+            // A launcher may give this host's ranks the job script's LD_PRELOAD all the same.
+            if let Some(root) = std::env::var_os(variable::SPOOL_ROOT) {
+                let _ = Prepared::new::<Copies>(
+                    root.as_ref(),
+                    &Task::Root,
+                    &mut Patience::of_job(&job),
+                );
+            }
+            return Ok(unloading().unwrap_or_default());
+        }
         let (root, mut patience) = (self.root()?, Patience::of_job(&job));
         let shared = library_folder(&root).join(launch::LIBRARY_FILE);
         let (_, Copies { folder, spare }) = Prepared::new(&root, &Task::Root, &mut patience)?;

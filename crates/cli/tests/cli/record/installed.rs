@@ -56,6 +56,22 @@ fn a_job_that_could_not_load_the_library_is_reported_once() {
     assert_eq!(collect(&site), (None, 1));
 }
 
+/// MPICH's launcher gives the ranks of all hosts the job script's `LD_PRELOAD`, whatever their prologs say.
+#[test]
+fn a_launch_that_is_left_out_finds_the_scripts_library_on_a_fresh_host() {
+    let Some(site) = host() else { return };
+    let prolog = "bin/ripplecast slurm prolog --spools spools";
+    let said = shell(
+        &site,
+        &format!(
+            "export SLURM_JOB_ID=7; eval \"$({prolog})\"; copies=$LD_PRELOAD; unset LD_PRELOAD; \
+             rm $(echo $copies | tr : ' '); RIPPLECAST_RECORD=off {prolog} > /dev/null; \
+             LD_PRELOAD=$copies /bin/true 2>&1"
+        ),
+    );
+    assert_eq!(said, "");
+}
+
 #[test]
 fn an_installed_copy_that_is_damaged_or_open_to_others_is_not_loaded() {
     let Some(site) = host() else { return };

@@ -112,6 +112,20 @@ fn the_variables_alone_give_a_sealed_trace() {
 }
 
 #[test]
+fn a_job_that_records_itself_without_a_cluster_keeps_its_choice_of_steps() {
+    let site = Site::embedded();
+    if build(&site, "mpich", "steps") {
+        let script = site.text("record --name t --spool s --env --step-count 4")
+            + "mpirun.mpich -n 2 ./steps 12; mpirun.mpich -n 2 ./steps 12";
+        let mut shell = Command::new("sh");
+        succeeded("sh", shell.args(["-c", &script]).current_dir(site.path("")).output().unwrap());
+        super::only_copy::wait_for_agents(&site);
+        let imports = ["s --name a", "s/job-2 --name b", "s --name c --step-count 6"];
+        assert_eq!(imports.map(|it| int(&site.json(&format!("import {it}"))["steps"])), [4, 4, 6]);
+    }
+}
+
+#[test]
 fn a_job_outlasts_its_cluster_and_the_spool_completes_the_trace() {
     let mut site = Site::cluster(3);
     if !build(&site, "mpich", "steps") {

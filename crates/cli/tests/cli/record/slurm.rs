@@ -156,6 +156,58 @@ fn each_launch_of_a_script_is_a_trace_and_leaves_no_spool() {
 }
 
 #[test]
+fn slurm_takes_the_exported_hosts_and_a_job_that_exports_nothing_counts_as_recorded() {
+    let Some(centre) = Centre::start() else { return };
+    let mpich = launcher("mpich", 2);
+    script(&centre.site, "job", &format!("srun ./steps 11\n{mpich} ./steps 12\necho finished"));
+    centre.shell("sbatch -n 2 --export=NONE -o job.out job");
+    centre.finished();
+    for trace in centre.site.json("traces")["traces"].as_array().unwrap() {
+        let name = centre.trace(trace["trace"].as_str().unwrap())["trace"].clone();
+        centre.site.text(&format!("export {} --format hostfile -o hosts", name.as_str().unwrap()));
+        assert_eq!(centre.shell("cat hosts"), "node\nnode", "{name}");
+    }
+    script(&centre.site, "job", "srun ./steps 11\necho finished");
+    centre.shell("sbatch -n 2 --export=NONE -o job.out job");
+    centre.finished();
+    assert_eq!(centre.shell("ls spools/*/unrecorded"), "");
+    centre.shell("SLURM_HOSTFILE=hosts RIPPLECAST_RECORD=off srun -n 2 -m arbitrary true");
+}
+
+#[test]
+fn a_trace_without_rank_0_has_its_jobs_label() {
+    let Some(centre) = Centre::start() else { return };
+    centre.submit("srun sh -c '[ $SLURM_PROCID = 1 ] || unset LD_PRELOAD; exec ./steps 11'");
+    centre.finished();
+    eventually("it is collected", || {
+        centre.site.command("slurm collect --spools spools --idle 0s").output().unwrap();
+        centre.spools().is_empty()
+    });
+    let traces = centre.site.json("traces --label slurm_job_id=1");
+    assert_eq!(traces["traces"][0]["trace"], "slurm-1.0");
+}
+
+#[test]
+fn the_jobs_own_token_stands_in_for_one_that_the_cluster_does_not_know() {
+    let site = Site::cluster(2);
+    if !build(&site, "mpich", "steps") {
+        return;
+    }
+    let prolog =
+        site.command("slurm prolog --spools spools").env("RIPPLECAST_TOKEN", "old").output();
+    let (lines, cluster) = (succeeded("prolog", prolog.unwrap()), site.cluster.clone().unwrap());
+    let job =
+        format!("{lines}RIPPLECAST_TOKEN={} {} ./steps 11", cluster["token"], launcher("mpich", 2));
+    let mut shell = Command::new("sh");
+    shell
+        .args(["-ec", &job])
+        .current_dir(site.path(""))
+        .env("RIPPLECAST_URL", cluster["url"].as_str().unwrap());
+    succeeded(&job, shell.output().unwrap());
+    eventually("it is uploaded", || site.json("traces")["traces"][0]["steps"] == 11);
+}
+
+#[test]
 fn a_spool_stays_if_its_trace_cannot_be_built() {
     let Some(centre) = Centre::start() else { return };
     // On a busy host a build may take longer to fail than the job's end waits for.
