@@ -51,6 +51,7 @@ These are known from the journal's pages, from reviews and from testers (models)
 | 400 jobs run on 300 machines, or many servers fail at once | `watch` may never name some slow ranks |
 | Faults or a large build have just happened | Questions and runs can take 10 to 150 s |
 | A question outgrows its estimate, one rank has nearly all of a long job's chunks, or a holder of a running job has restarted | Memory is used [outside the ledger](bugs/long-jobs-pass-memory.md) |
+| A card of a web page has failed | Its notice stays until "Try again", though the server is back |
 | An export goes through a small server | It is refused, though another has room |
 | Two clusters were founded from one folder by 0.5.0 | They take each other's admin token |
 | A holder dies while an upload's token is revoked | One frame of that upload can survive |

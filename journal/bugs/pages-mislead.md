@@ -1,39 +1,34 @@
-# The web pages have false figures, dead ends and stale notices (open)
+# The web pages had false figures, dead ends and stale notices
 
-**Found by** a tester (a model) that had not written the code. The list is from a browser on 0.7.0, and has not been checked since.
+**Found by** a tester (a model) that had not written the code, in a browser on 0.7.0. The last row was found by a browser test that failed once under load.
 
-**False figures**
+| What showed | Cause | Fix |
+|---|---|---|
+| A `--place` run had the recording's count of nodes | It came from the trace | Pages and reports take the run's own |
+| "Mean step 0%" beside a gain in another step group | It is the first group's | The line names that group |
+| "45 unusual" and "2 of them unusual" | One counts steps with stalls, and the other long steps | The note says "long". The same count would cost each `why` a search of every group |
+| Why mixed two groups' step numbers | Each rank has its own group's | The page names the other group, and keeps its steps off the map. A report heads the column "Its step" |
+| A click on a wait outside the steps explained another | The column's step stood in | It says so, and leads to the whole run's waits |
+| A typo in Topology or Ranks marked sound fields | The page guessed from the words, and marked all at a loss | A refusal ends with its setting, as in `(in rank)`. A new field of the error would have changed the messages between releases |
+| An empty "Another network" ran | Nothing asked for a value | It is refused at the submit. Stored runs still open |
+| Adding a change dropped typed seeds | The suggested noise gave way | Typing seeds keeps it |
+| Order began as "cyclic" | The kind's example filled it | A new placement is empty |
+| `MPI_Allreduce` was "no collective" | Only the table's word was read | Either spelling is |
+| Any click dropped "Save a report" | The view's calls end with it | That one outlasts it |
+| "1,024" was "a bug of the page" | A plain exception | It is read, and other text is refused plainly |
+| Profile was offered for changed runs | The tab went by the trace | It goes by the scenario too |
+| A job that hung in its first step was told to take a snapshot | One note for all | It offers one only after a step |
+| A running job was missing from the first page | That has the 200 newest | It also has older open ones, by `GET /v1/traces?state=uploading` |
+| A wait whose origin was off the map had no mark | Only origins had one | The chain's first point on the map has one |
+| Nodes' headline named another host than `--exclude` | The most harm need not be the host's fault | It then names the one to avoid too |
+| Raw backticks | Only notes were set as code | Headlines, findings and notices are too |
+| A deleted job stayed "running" | The old state stayed beside the notice | It is "unknown" while refreshes fail |
+| The queue named servers by ids that no table had | | The table has them |
+| A view that had just been left took the address back | The browser tells of a new address a moment late | An address is rewritten only while it is the one shown |
 
-- Every view and report of a `--place` run has the recording's count of nodes.
-- Advice says "Mean step 0%" beside a gain of 37% in another step group. Why mixes two groups' step numbers.
-- One group has both "45 unusual" and "2 of them unusual" steps.
-- A click on a wait outside the steps explains another.
+**Left.** "Notices outlast their cause" came with no steps. A card that failed keeps its notice until "Try again", also once the server is back.
 
-**What if**
+**Cost.** One more call for a placement's views, for Why in a job of several groups, and for the first page of over 200 traces.
 
-- A typo in Topology or Ranks marks sound fields, and not the wrong one.
-- An empty "Another network" runs, as does `--network ''`.
-- Adding a change drops typed seeds. A placement's Order starts as "cyclic".
-- `MPI_Allreduce`, as the advice spells it, is "no collective".
-
-**Dead ends**
-
-- Any click drops "Save a report".
-- Layout calls "1,024" a bug of the page.
-- Profile is offered for changed runs, and refused.
-- A job that deadlocks in its first step is told to take a snapshot, which is always refused.
-- A running job can be missing from the first page of Traces.
-
-**Stale or unclear**
-
-- A wait whose origin is off the map is not marked.
-- The headline of Nodes names another host than its `--exclude`.
-- Headlines and notices show raw backticks.
-- Notices outlast their cause, and a deleted job stays "running".
-- The queue names servers by ids that no table has.
-
-**Causes.** They are many, and none has been traced.
-
-**No fix has been tried yet.** The false figures come first. The likeliest fix for them takes each figure from the run and the step group that the view shows.
-
-**No expected failure** has been written.
+**Tests.** `truths.mjs` and the last six of `form.mjs`, in Chromium, and `the_answer_names_the_host_to_avoid_if_another_did_more_harm`. The note on snapshots and the servers' ids have none.
+Two older tests relied on typed seeds being dropped. One now keeps its draft by a sweep, and the other removes the noise by its button.

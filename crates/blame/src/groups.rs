@@ -71,7 +71,7 @@ impl Summary {
         for other in self.groups().iter().filter(|other| other.group as usize != index) {
             let GroupSteps { group, members, steps, unusual, .. } = other;
             let steps = counted(*steps, "step");
-            note += &format!(" Group {group}, {members}, has {steps}, {unusual} of them unusual.");
+            note += &format!(" Group {group}, {members}, has {steps}, {unusual} of them long.");
         }
         if plan.stepping_groups().len() < plan.groups.len() {
             note += &format!(" There are none on {}.", plan.group_in_words(plan.groups.len() - 1));

@@ -223,7 +223,19 @@ fn answer(jobs: u32, named: &[HostHarm], switch: Option<&SwitchHarm>) -> String 
             time(worst.lost_ns)
         ),
     };
-    of_hosts + &of_network.unwrap_or_default()
+    let excluded = Vec::from_iter(named.iter().filter(|it| it.excluded));
+    let verdict = match (named.first(), excluded.first()) {
+        (Some(HostHarm { excluded: false, host, .. }), Some(other)) => format!(
+            " That does not show {host} to be at fault, but {} should be avoided{}.",
+            other.host,
+            match excluded.len() - 1 {
+                0 => String::new(),
+                more => format!(", and {}", counted(more as u64, "other host")),
+            }
+        ),
+        _ => String::new(),
+    };
+    of_hosts + &verdict + &of_network.unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -267,6 +279,22 @@ mod tests {
                 jobs.clone().filter(|it| it.contains(&number)).count()
             );
         }
+    }
+
+    #[test]
+    fn the_answer_names_the_host_to_avoid_if_another_did_more_harm() {
+        let harm = |host: &str, excluded| HostHarm {
+            host: host.into(),
+            jobs_seen: 9,
+            jobs_hurt: 2,
+            lost_ns: Nanos(9),
+            excluded,
+            reason: None,
+            worst_jobs: Vec::new(),
+        };
+        let said = answer(9, &[harm("a", false), harm("b", true)], None);
+        assert!(said.ends_with("not show a to be at fault, but b should be avoided."), "{said}");
+        assert!(!answer(9, &[harm("a", true), harm("b", true)], None).contains("avoided"));
     }
 
     #[test]

@@ -34,9 +34,15 @@ export function go(address) {
   if (location.href === before) showAgain();
 }
 
-/** Changes the address without showing the view again. @param {string} address */
+/** The address of the view that is shown. The browser's changes a moment before it tells of that. */
+let shown = location.hash;
+addEventListener('hashchange', () => (shown = location.hash));
+
+/** Changes the address without showing the view again, unless the reader has just left it. @param {string} address */
 export function rewrite(address) {
+  if (location.hash !== shown) return;
   history.replaceState(null, '', address);
+  shown = location.hash;
 }
 
 export function showAgain() {

@@ -9,7 +9,7 @@ import { answerCards, chainTable, chainTitle } from './cards/why.js';
 import { heatChart } from './charts/heat.js';
 import { stepChart } from './charts/steps.js';
 import { timelineChart } from './charts/timelines.js';
-import { card, command, faint, fill, h, notes } from './dom.js';
+import { card, command, faint, fill, h, notes, withCode } from './dom.js';
 import { counted, runCommand } from './words.js';
 
 /** As many as have a timeline in the file. */
@@ -45,11 +45,11 @@ function ofRun({ run, flags, size, warnings, diagnosis, advice, steps, recorded 
     flags && resultCard(run, groups, null),
     timelines > 1 && notes([`What follows is about the first of this run’s ${counted(timelines, 'timeline')}.`]),
     card('Diagnosis', null, diagnosisParts(diagnosis, toRun)),
-    advice && card('Advice', null, adviceParts(advice, toRun)),
+    advice && card('Advice', null, adviceParts(advice, steps?.groups ?? [], toRun)),
     !flags && figuresCard(run),
     steps && card('Step time', null, stepChart(visit, steps, recorded)),
     wave && waveCards(wave),
-    warnings.length > 0 && card('What bears on these answers', null, h('ul', {}, warnings.map((text) => h('li', {}, text)))),
+    warnings.length > 0 && card('What bears on these answers', null, h('ul', {}, warnings.map((text) => h('li', {}, withCode(text))))),
   ];
 }
 

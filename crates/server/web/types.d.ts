@@ -112,12 +112,12 @@ interface JobStatus {
 }
 
 interface Origin {
-  rank: number; node: number; host: string; step: number | null; region: string;
+  rank: number; node: number; host: string; step: number | null; other_group?: number; region: string;
   region_path: string; kind: 'compute' | 'transfer' | 'tracer' | 'noise'; excess_ns: number;
   gain_ns: number; start_ns: number; end_ns: number; scenario: string[];
 }
 interface ChainEntry {
-  rank: number; node: number; step: number | null; op: string; region: string; start_ns: number;
+  rank: number; node: number; step: number | null; other_group?: number; op: string; region: string; start_ns: number;
   end_ns: number; waited_ns: number; wait: string | null; released_ns: number | null; is_origin: boolean;
 }
 interface Cause { kind: string; region_path: string; rank: number; node: number; ranks: number; excess_ns: number }
@@ -162,7 +162,7 @@ interface Profile {
 }
 
 interface NamedNode { node: number; host: string; first_rank: number; last_rank: number }
-interface Names { nodes: NamedNode[]; regions: string[] }
+interface Names { nodes: NamedNode[]; regions: string[]; placed_nodes: number; step_groups: [number, number][] }
 
 // What a report's file holds.
 

@@ -71,6 +71,10 @@ export const quoted = (text) => (/^[\w%+=:,./@-]+$/.test(text) ? text : `'${text
 export const clausesOf = (scenario) =>
   Object.entries(scenario).flatMap(([kind, list]) => (Array.isArray(list) ? list.map((clause) => /** @type {[string, Clause]} */ ([kind, clause])) : []));
 
+/** The kinds of its clauses and of its sweep, with `switch` for a change of one. @param {Scenario} scenario */
+export const kindsOf = (scenario) =>
+  [...clausesOf(scenario).map(([kind, clause]) => ('switch' in clause ? 'switch' : kind)), ...(scenario.sweep?.setting.split('.') ?? [])];
+
 /** In double quotes if a flag would not read it back as it is. @param {string} value @param {RegExp} divider */
 const plain = (value, divider) => (divider.test(value) || /^["\s]|\s$|\p{Cc}/u.test(value) ? JSON.stringify(value) : value);
 

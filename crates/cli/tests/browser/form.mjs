@@ -74,12 +74,13 @@ test('the form is kept while another view is looked at', async () => {
 
 test('the suggested noise still gives way after the form was left', async () => {
   await newForm();
-  await page.getByLabel('Seeds').fill('3');
+  await page.getByLabel('Sweep a setting').fill('jitter.share=1%,3%');
   for (const name of ['Waits', 'What if']) {
     await page.getByRole('link', { name, exact: true }).click();
     await settled(page);
   }
-  assert.match(await shown(), /--jitter .* --seeds 3/);
+  assert.match(await shown(), /--jitter .* --sweep jitter.share=1%,3%/);
+  await page.getByLabel('Sweep a setting').fill('');
   await click('+ Slower communication');
   assert.doesNotMatch(await shown(), /jitter/);
 });
@@ -109,4 +110,47 @@ test('another network changes only what was typed', async () => {
 test('what a mend takes off is not called slower', async () => {
   await open(`/runs/${(await command('run ring --mend by=10%')).run}/what-if`);
   assert.equal(await page.getByLabel('Shorter by').inputValue(), '10%');
+});
+
+test('typed seeds keep the noise that they are for', async () => {
+  await newForm();
+  await page.getByLabel('Seeds').fill('3');
+  await click('+ Slower communication');
+  assert.match(await shown(), /--jitter .* --slow-comm .* --seeds 3/);
+});
+
+test('a placement has only what was typed', async () => {
+  await newForm();
+  await click('+ Another placement');
+  await page.getByLabel('Ranks to a node').fill('2');
+  assert.equal(await shown(), 'ripplecast run ring --place per-node=2');
+});
+
+for (const [adder, label, value, others] of [
+  ['Slower compute', 'Ranks', '3..,8', { Region: 'halo', Steps: '3' }],
+  ['Another network', 'Topology', 'SwitchName=s0 Nodez=n0', { Switch: 's0' }],
+]) {
+  test(`a typo in ${label} marks no sound field`, async () => {
+    await newForm();
+    await click(`+ ${adder}`);
+    await click('More settings');
+    for (const [name, typed] of Object.entries({ ...others, [label]: value })) await page.getByLabel(name, { exact: true }).fill(typed);
+    await click('Run');
+    await page.getByRole('alert').waitFor();
+    assert.deepEqual(await page.locator('[aria-invalid]').evaluateAll((all) => all.map((own) => own.value)), [value]);
+  });
+}
+
+test('a network that changes nothing is refused', async () => {
+  await newForm();
+  await click('+ Another network');
+  await page.getByLabel('Latency').fill('');
+  await click('Run');
+  assert.match(await text(page.getByRole('alert')), /needs latency or bandwidth/);
+  await assert.rejects(command('run ring --network='), /needs latency or bandwidth/);
+});
+
+test('a call goes by its name in MPI too', async () => {
+  await command('generate solver --name solver --ranks 8 --steps 10 --seed 1');
+  assert.equal((await command('run solver --drop call=MPI_Allreduce')).run, (await command('run solver --drop call=allreduce')).run);
 });

@@ -157,7 +157,7 @@ test('a step group is chosen once, and every view follows it', async () => {
   const stalls = await text(region('Stalls'));
   assert.equal(await region('Stalls').locator('tbody tr').count(), 1);
   assert.match(stalls, /Around step 29, rank 4 on node 2 computed 50.00 ms longer than [a-z ]+ in work during step 7/);
-  assert.match(stalls, /those of group 0, ranks 0..2. Group 1, ranks 3..4, has 10 steps, 1 of them unusual/);
+  assert.match(stalls, /those of group 0, ranks 0..2. Group 1, ranks 3..4, has 10 steps, 1 of them long/);
   await page.getByLabel('Step group').selectOption('1');
   await arrive(/group=1/);
   // Node 1 holds a rank of each group, and only this group's counts.
@@ -218,6 +218,8 @@ test('the form runs what it shows, marks what is wrong, and keeps what was typed
   const focused = () => page.locator(':focus:user-invalid').evaluate((input) => `${input.labels[0].firstChild.data}: ${input.validationMessage}`);
   await seeds.fill('4');
   await sweep.fill('network.latency=1,10');
+  await page.getByRole('button', { name: 'Remove' }).click();
+  await sweep.focus();
   assert.deepEqual([await seeds.inputValue(), await shown()], ['1', 'ripplecast run ring --sweep network.latency=1,10']);
   await press('Enter');
   assert.match(await focused(), /^Sweep a setting: Give 1 a unit/);

@@ -108,6 +108,11 @@ fn the_form_runs_only_what_was_asked_for() {
 }
 
 #[test]
+fn a_pages_figures_are_those_of_what_it_shows() {
+    browse("truths.mjs", || Site::cluster(2));
+}
+
+#[test]
 fn the_pages_are_true_of_every_group_and_state() {
     browse("states.mjs", Site::embedded);
 }

@@ -83,7 +83,8 @@ async fn reply<T: Serialize, F: Future<Output = Vec<T>> + Send + 'static>(
 #[utoipa::path(
     get, path = "/v1/traces", tag = "traces",
     params(Page, ("label" = Option<Vec<String>>, Query,
-        description = "KEY=VALUE. Lists only the traces that have all these labels")),
+        description = "KEY=VALUE. Lists only the traces that have all these labels"),
+        ("state" = Option<String>, Query, description = "With `uploading`, lists only the open traces")),
     responses((status = OK, description = "The traces", body = TraceList))
 )]
 async fn list_traces(
@@ -95,10 +96,18 @@ async fn list_traces(
     caller.may_read()?;
     let labels = parameters.iter().filter(|it| it.0 == "label").map(|it| it.1.parse());
     let (labels, end) = (labels.collect::<Result<Vec<Label>, _>>()?, TraceId(end_of(&page)?));
+    let only_open = match parameters.iter().find(|it| it.0 == "state") {
+        Some((_, state)) if state != "uploading" => {
+            return Err(ApiError::invalid("the only state to list by is `uploading`").into());
+        }
+        state => state.is_some(),
+    };
     let catalogue = server.control.read().await?;
     let found = search(&catalogue, move |catalogue| {
         let is_listed = |trace: &&Arc<Trace>| {
-            !trace.is_temporary() && labels.iter().all(|it| it.is_among(&trace.provenance.labels))
+            !trace.is_temporary()
+                && (trace.is_open() || !only_open)
+                && labels.iter().all(|it| it.is_among(&trace.provenance.labels))
         };
         cut(
             catalogue.traces_before(&caller, end).rev().filter(is_listed).map(|it| it.id.0),

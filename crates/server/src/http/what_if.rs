@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Query, State};
 use ripplecast_api::{ApiError, RunInfo, RunRequest, Scenario, StallAt, Wait};
+use ripplecast_sim::Variants;
 use ripplecast_trace::words::shorten;
 use utoipa_axum::routes;
 
@@ -37,6 +38,7 @@ async fn submit_run(
     let trace = catalogue.find_trace(&caller, &request.trace)?;
     trace.check_has_events()?;
     add_flags(&mut request)?;
+    request.scenario.check_not_blank().map_err(ApiError::invalid)?;
     request.scenario.read_stalls();
     request.scenario.remove_stall.extend(request.remove_stalls.drain(..).map(Into::into));
     request.scenario.origins = match stalls_of(&request.scenario)? {

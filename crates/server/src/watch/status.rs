@@ -307,10 +307,13 @@ impl Known {
     fn notes(&self, status: &JobStatus, is_open: bool, ended_whole: Option<bool>) -> Vec<String> {
         let mut notes = Vec::new();
         if ended_whole == Some(false) {
+            // A snapshot needs a step that all ranks have finished.
+            let snapshot =
+                status.step.map(|_| format!(", or run `ripplecast snapshot {}`", status.trace));
             notes.push(format!(
-                "Some ranks did not reach MPI_Finalize, so the trace stays open. To keep its steps, \
-                 import its spool with --partial, or run `ripplecast snapshot {}`.",
-                status.trace
+                "Some ranks did not reach MPI_Finalize, so the trace stays open. To keep it, import \
+                 its spool with --partial{}.",
+                snapshot.unwrap_or_default()
             ));
         }
         if status.state == JobState::Running && self.analysis.is_some() && status.age_ns > CURRENT {

@@ -175,6 +175,10 @@ struct Names {
     nodes: Vec<NamedNode>,
     /// Whole paths, such as `step/dynamics/halo`.
     regions: Vec<String>,
+    /// The nodes that the run's ranks lie on, which a placement may have changed.
+    placed_nodes: u32,
+    /// The first of each run of ranks in one step group, with that group. Empty if the job has only one.
+    step_groups: Vec<[u32; 2]>,
 }
 
 /// The nodes and regions that a scenario can select.
@@ -189,7 +193,7 @@ async fn names(
     Path(name): Path<String>,
 ) -> Result<Response, Failure> {
     let id = named_run(&server, &caller, &name).await?;
-    run::open(&server, id).await?;
+    let placed_nodes = run::open(&server, id).await?.graph.plan.nodes.len() as u32;
     let catalogue = server.control.catalogue();
     let trace = catalogue.trace(catalogue.run(id)?.trace)?;
     let plan = build::graph(&server, trace.id).await?.plan.clone();
@@ -204,7 +208,11 @@ async fn names(
         (node.first_rank, node.last_rank) = (node.first_rank.min(rank), rank);
     }
     let paths = plan.regions.iter().map(|region| region.path.clone());
-    let body = Names { nodes, regions: paths.filter(|path| !path.is_empty()).collect() };
+    let regions = paths.filter(|path| !path.is_empty()).collect();
+    let groups = (0..).zip(&plan.rank_group).filter(|_| plan.groups.len() > 1);
+    let mut step_groups = Vec::from_iter(groups.map(|(rank, &group)| [rank, group.into()]));
+    step_groups.dedup_by_key(|&mut [_, group]| group);
+    let body = Names { nodes, regions, placed_nodes, step_groups };
     let partial = build::summary(trace).and_then(|summary| summary.partial);
     let json = serde_json::to_vec(&Reply { run: id, trace: trace.name.clone(), partial, body });
     Ok(reply::json(json.map_err(ApiError::internal)?.into(), holding))

@@ -1,6 +1,6 @@
 // What made a run slow: the verdict, the findings with their gains, and a hang's chain of waits.
 
-import { command, faint, h, meter, notes, table } from '../dom.js';
+import { command, faint, h, meter, notes, table, withCode } from '../dom.js';
 import { capitalized, counted, listed, quoted, share, time, unbroken } from '../words.js';
 
 /** A longer list of shared cores is folded. */
@@ -15,7 +15,7 @@ const KINDS = { recurring: 'recurring stall', slow: 'slow ranks', io: 'file call
 export function findingItem({ price, bar, text, facts, actions }) {
   const shown = facts.filter(Boolean).map((fact, at) => [at > 0 && ' · ', fact]);
   return h('li', {}, h('div', { class: 'price' }, price, bar),
-    h('div', {}, h('p', {}, unbroken(capitalized(text))), h('p', { class: 'faint' }, shown), h('div', { class: 'row' }, actions)));
+    h('div', {}, h('p', {}, withCode(unbroken(capitalized(text)))), h('p', { class: 'faint' }, shown), h('div', { class: 'row' }, actions)));
 }
 
 /** Null for nodes that are known only by their numbers. @param {Placed} finding */
@@ -68,5 +68,5 @@ export const excludeList = (hosts) => hosts.length > 0
 
 /** @param {Diagnosis} diagnosis @param {(finding: Finding, index: number) => Child} actions */
 export function diagnosisParts({ answer, findings, judged_ns, hang, exclude, notes: sentences }, actions) {
-  return [h('p', { class: 'answer' }, unbroken(answer)), findingList(findings, judged_ns, actions), hangDetails(hang), bindingTable(findings), excludeList(exclude), notes(sentences)];
+  return [h('p', { class: 'answer' }, withCode(unbroken(answer))), findingList(findings, judged_ns, actions), hangDetails(hang), bindingTable(findings), excludeList(exclude), notes(sentences)];
 }

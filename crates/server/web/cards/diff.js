@@ -1,7 +1,7 @@
 // Why one recording's steps are slower than another's: each cause's part, and the two runs side by side.
 
 import { stepChart } from '../charts/steps.js';
-import { card, command, faint, h, meter, notes, table } from '../dom.js';
+import { card, command, faint, h, meter, notes, table, withCode } from '../dom.js';
 import { count, runCommand, signedPercent, signedTime, throughput, time, unbroken } from '../words.js';
 import { findingItem, hostsOf } from './diagnosis.js';
 
@@ -41,7 +41,7 @@ export function diffCards(diff, name = (side) => side.trace) {
   ]);
   return [
     card('What changed', null,
-      h('p', { class: 'answer' }, unbroken(diff.answer)),
+      h('p', { class: 'answer' }, withCode(unbroken(diff.answer))),
       diff.findings.length > 0 && h('ol', { class: 'findings', 'aria-label': 'Findings' }, diff.findings.map((finding) => item(diff, finding))),
       h('p', {}, `Unexplained: ${signedTime(diff.unexplained_ns / Math.max(1, diff.new.steps))}${unit(diff)}, of ${signedTime(diff.mean_step_change_ns)}.`),
       notes(diff.notes)),

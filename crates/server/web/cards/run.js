@@ -1,6 +1,6 @@
 // What names a run, and its figures in brief.
 
-import { command, faint, h, notes, terms } from '../dom.js';
+import { command, faint, h, notes, terms, withCode } from '../dom.js';
 import { count, counted, flags, throughput, time } from '../words.js';
 
 /** @param {Scenario} scenario */
@@ -10,10 +10,10 @@ export const scenarioText = (scenario) => (flags(scenario) ? command(flags(scena
 export const isNoisy = ({ jitter, sweep }) => Boolean(jitter || sweep?.setting.startsWith('jitter.'));
 
 /** @param {{ ranks: number, nodes?: number, steps?: number }} job */
-export const jobSize = ({ ranks, nodes = 0, steps = 0 }) => `${counted(ranks, 'rank')} on ${counted(nodes, 'node')}, ${counted(steps, 'step')}`;
+export const jobSize = ({ ranks, nodes, steps = 0 }) => `${counted(ranks, 'rank')}${nodes ? ` on ${counted(nodes, 'node')}` : ''}, ${counted(steps, 'step')}`;
 
 /** @param {string | null | undefined} partial */
-export const partialNotice = (partial) => partial && h('p', { class: 'notice' }, h('strong', {}, 'Partial trace: '), partial);
+export const partialNotice = (partial) => partial && h('p', { class: 'notice' }, h('strong', {}, 'Partial trace: '), withCode(partial));
 
 /** @param {Run} run */
 export const figuresCard = (run) => h('section', { class: 'card' }, terms('figures', [

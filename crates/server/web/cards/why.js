@@ -1,6 +1,6 @@
 // The answer about one step or wait, and the waits on its chain.
 
-import { card, faint, h, notes, table, terms } from '../dom.js';
+import { card, faint, h, notes, table, terms, withCode } from '../dom.js';
 import { counted, hostName, spaced, time, unbroken } from '../words.js';
 
 /** Where time is no rank's, a cause's rank is only the one that the path went through. @param {Cause} cause */
@@ -18,14 +18,17 @@ function byNode(causes) {
   });
 }
 
+/** @param {Origin | ChainEntry} item */
+const ownStep = ({ step, other_group: group }) => `${step}${group === undefined ? '' : ` of group ${group}`}`;
+
 /** @param {Why} why @param {Child} action */
 export function answerCards(why, action) {
   const { origin, causes, runners_up: others } = why;
   return [
     h('section', { class: 'card', 'aria-label': 'Answer' },
-      h('p', { class: 'answer' }, unbroken(why.answer)),
+      h('p', { class: 'answer' }, withCode(unbroken(why.answer))),
       origin && terms('facts', [
-        ['Origin', `rank ${origin.rank}, ${origin.step === null ? 'outside the steps' : `step ${origin.step}`}`],
+        ['Origin', `rank ${origin.rank}, ${origin.step === null ? 'outside the steps' : `step ${ownStep(origin)}`}`],
         ['Node', [`${origin.node} `, faint(hostName(origin))]],
         ['Region', origin.region_path],
         ['Excess', `${time(origin.excess_ns)} of ${spaced(origin.kind)}`],
@@ -48,8 +51,8 @@ export const chainTitle = ({ chain }) => (chain.at(-1)?.is_origin ? 'The chain, 
 
 /** @param {ChainEntry[]} entries From the origin's side to the victim's. @param {number} offset The first one's hop. */
 export function chainTable(entries, offset) {
-  return table(['Hop', '>Rank', '>Node', '>Step', 'Call', 'Region', '>Waited', 'Kind'], entries.map((entry, at) => [
-    entry.is_origin ? 'origin' : `${offset + at}`, `${entry.rank}`, `${entry.node}`, `${entry.step ?? '-'}`, entry.op, entry.region,
+  return table(['Hop', '>Rank', '>Node', '>Its step', 'Call', 'Region', '>Waited', 'Kind'], entries.map((entry, at) => [
+    entry.is_origin ? 'origin' : `${offset + at}`, `${entry.rank}`, `${entry.node}`, entry.step === null ? '-' : ownStep(entry), entry.op, entry.region,
     entry.wait && time(entry.waited_ns), entry.wait && spaced(entry.wait),
   ]));
 }

@@ -178,14 +178,20 @@ function drawChain(surface, { origin, chain }, x, y, shown) {
     else pieces[pieces.length - 1].push([x(entry.end_ns, entry.step), y(entry)], [x(entry.released_ns ?? entry.end_ns, entry.step), y(entry)]);
   }
   pieces.forEach((points, at) => points.length && chainLine(surface, points, at === pieces.length - 1));
+  const { box } = surface;
+  const isWithin = (/** @type {number} */ from, /** @type {number} */ to) => to >= box.left && from <= box.left + box.width;
+  if (shown(origin) && isWithin(start, end)) return mark(surface, `origin: rank ${origin.rank}`, start, y(origin));
+  const entering = pieces.flat().find(([at]) => isWithin(at, at));
+  if (entering) mark(surface, `from rank ${origin.rank}, off the map`, entering[0], entering[1]);
+}
+
+/** A dot with a label. @param {Surface} surface @param {string} text @param {number} at @param {number} level */
+function mark(surface, text, at, level) {
   const { pen, box } = surface;
-  if (!shown(origin) || end < box.left || start > box.left + box.width) return;
-  const level = y(origin);
   pen.beginPath();
-  pen.arc(start, level, 4, 0, 2 * Math.PI);
+  pen.arc(at, level, 4, 0, 2 * Math.PI);
   pen.fill();
-  const text = `origin: rank ${origin.rank}`;
   const half = pen.measureText(text).width / 2 + 16;
-  if (start - 2 * half > box.left) plate(surface, text, start - half, level);
-  else plate(surface, text, start + half, level + (level - box.top > 30 ? -16 : 16));
+  if (at - 2 * half > box.left) plate(surface, text, at - half, level);
+  else plate(surface, text, at + half, level + (level - box.top > 30 ? -16 : 16));
 }

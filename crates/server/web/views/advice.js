@@ -23,7 +23,7 @@ export function adviceCard(visit) {
       for (;;) {
         /** @type {Advice} */
         const advice = await post(visit, `advise?wait_ms=${WAIT_MS}`, { trace: visit.run.trace });
-        if (!advice.progress) return adviceParts(advice, actions);
+        if (!advice.progress) return adviceParts(advice, visit.groups, actions);
         fill(bar, meter(advice.progress.done, advice.progress.total));
       }
     } finally {

@@ -1,14 +1,14 @@
 // The cluster's health, its queue and its servers.
 
 import { get } from '../api.js';
-import { card, h, table, terms } from '../dom.js';
+import { card, h, table, terms, withCode } from '../dom.js';
 import { live } from '../loading.js';
 import { bytes, count } from '../words.js';
 import { badge, queueCard } from './runs.js';
 
 /** @param {Cluster} cluster */
 function problems({ healthy, problems }) {
-  return !healthy && h('div', { class: 'notice' }, h('strong', {}, 'The cluster needs attention'), h('ul', {}, problems.map((text) => h('li', {}, text))));
+  return !healthy && h('div', { class: 'notice' }, h('strong', {}, 'The cluster needs attention'), h('ul', {}, problems.map((text) => h('li', {}, withCode(text)))));
 }
 
 const isUp = (/** @type {ServerInfo} */ { alive, silent }) => alive && !silent;
@@ -22,11 +22,11 @@ function serverState({ alive, silent, draining }) {
 /** Those that are down come first. @param {Cluster} cluster @param {boolean} isStale */
 function serverTable({ servers, leader }, isStale) {
   const rows = servers.toSorted((one, other) => Number(isUp(one)) - Number(isUp(other))).map((server) => [
-    server.address, server.machine, count(server.cores), bytes(server.memory_bytes),
+    `${server.id}`, server.address, server.machine, count(server.cores), bytes(server.memory_bytes),
     server.id === leader ? 'leader' : server.voter && 'voter',
     isStale ? badge('unknown', 'faint') : serverState(server),
   ]);
-  return table(['Address', 'Machine', '>Cores', '>Memory', 'Role', 'State'], rows);
+  return table(['>Server', 'Address', 'Machine', '>Cores', '>Memory', 'Role', 'State'], rows);
 }
 
 /** @param {Visit} visit */

@@ -7,7 +7,7 @@ import { card, command, h, link } from '../dom.js';
 import { later } from '../loading.js';
 import { counted, flags, quoted, time, unbroken } from '../words.js';
 import { actionButton, submit } from './actions.js';
-import { isRecording } from './profile.js';
+import { hasSamples } from './profile.js';
 
 /** The value of the setting `judge` for the whole run, and for the time before the first step. */
 const WHOLE = 'all';
@@ -21,8 +21,8 @@ function actions(visit, { kind, group, first_step: first, last_step: last, scena
   const isDelay = first !== null && ['stall', 'recurring', 'slowdown'].includes(kind);
   /** @type {Record<string, Child>} */
   const inside = {
-    binding: link(viewAddress(own, 'profile'), 'See the threads'),
-    start_up: isRecording(visit.trace) && link(viewAddress(own, 'profile', { part: START_UP }), 'See the functions'),
+    binding: hasSamples(visit) && link(viewAddress(own, 'profile'), 'See the threads'),
+    start_up: hasSamples(visit) && link(viewAddress(own, 'profile', { part: START_UP }), 'See the functions'),
   };
   return scenario && [
     inside[kind] ?? (isDelay

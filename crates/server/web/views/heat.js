@@ -59,8 +59,9 @@ export function heatCard(visit, subject, stall) {
     const settings = { steps: steps.join('..'), nodes: nodes?.join('..'), ranks: ranks?.join('..'), by_rank: byRank, own_steps: byRank ? query.get('own') : null, from_ns: frame?.[0], to_ns: frame?.[1] };
     const read = (/** @type {Settings} */ more) => ask(visit, 'heat-map', { ...settings, rows: ROWS, columns: COLUMNS, ...more });
     let map = await read({});
-    /** A map of nodes has only those of its step group. @param {{ rank: number, node: number }} item */
-    const shown = ({ node, rank }) => holds(nodes, node) && holds(ranks, rank) && (byRank || map.rows.some(({ first, last }) => holds([first, last], node)));
+    /** A map of nodes has only those of its step group. @param {{ rank: number, node: number, other_group?: number }} item */
+    const shown = ({ node, rank, other_group: other }) =>
+      holds(nodes, node) && holds(ranks, rank) && (byRank || (other === undefined && map.rows.some(({ first, last }) => holds([first, last], node))));
     const { origin } = why ?? {};
     // The ranks' own steps span only their waits, and an origin does not wait.
     if (settings.own_steps && !frame && origin && shown(origin) && holds(zoomed, origin.step ?? -1)) {
@@ -109,6 +110,7 @@ function actions(visit, { by_rank, rows, column_steps, column_last_steps, edges_
     const [step, rank] = [bar?.step ?? column_steps[cell.column], rows[cell.row].first];
     const address = (/** @type {number | null} */ at) => viewAddress(visit, 'why', { ...shown, at, step, rank });
     if (bar?.kind !== 'waiting') fill(trouble, h('p', { role: 'status' }, `Rank ${rank} did not wait there. `, link(address(null), `Ask about its longest wait in step ${step}`)));
+    else if (bar.step === null) fill(trouble, h('p', { role: 'status' }, `That wait of rank ${rank} lies outside the steps. `, link(viewAddress(visit, 'waits'), 'See the waits of the whole run')));
     else if (!visit.signal.aborted) go(address(Math.floor((bar.start_ns + bar.end_ns) / 2)));
   }, (error) => fill(trouble, errorNotice(error, () => explain(cell))));
   if (!by_rank) return { zoom, hint: 'Click or drag to zoom to ranks.', open: (/** @type {Cell} */ cell) => zoom(cell, cell) };

@@ -1,8 +1,8 @@
 // How to split ranks among a coupled job's components.
 
 import { go, hereWith, runAddress, traceAddress } from '../address.js';
-import { get, post } from '../api.js';
-import { card, command, faint, form, h, link, notes, table } from '../dom.js';
+import { Failure, get, post } from '../api.js';
+import { card, command, faint, form, h, link, notes, table, withCode } from '../dom.js';
 import { later } from '../loading.js';
 import { count, quoted, time, unbroken } from '../words.js';
 
@@ -11,7 +11,7 @@ const words = (text) => text?.split(/[\s,]+/).filter(Boolean) ?? [];
 
 /** @param {string} text */
 function wholeNumber(text) {
-  if (!/^\d{1,9}$/.test(text)) throw new Error(`“${text}” is no number of ranks`);
+  if (!/^\d{1,9}$/.test(text)) throw new Failure({ kind: 'invalid', cause: `“${text}” is no number of ranks`, cure: 'give a whole number, such as 1024' });
   return Number(text);
 }
 
@@ -19,13 +19,13 @@ function wholeNumber(text) {
 async function answer(visit, traces) {
   const [ranks, split] = [visit.query.get('ranks'), words(visit.query.get('split'))];
   /** @type {Layout} */
-  const layout = await post(visit, 'layout', { traces, ranks: ranks ? wholeNumber(ranks) : null, split: split.length ? split.map(wholeNumber) : null });
+  const layout = await post(visit, 'layout', { traces, ranks: ranks ? wholeNumber(ranks.replace(/,(?=\d{3}\b)/g, '')) : null, split: split.length ? split.map(wholeNumber) : null });
   const components = layout.components.map((own) =>
     [h('code', {}, own.name), `${own.first_rank}`, count(own.ranks), [...new Set(own.recorded_ranks)].map(count).join(' to '), time(own.compute_ns), time(own.calls_ns)]);
   const recordings = layout.recordings.map((own) => [link(traceAddress(own.trace), own.trace), own.split.join(','), time(own.total_ns), time(own.replayed_ns)]);
   return [
     card('Components', link(runAddress(layout.run), 'See the prediction'),
-      h('p', { class: 'answer' }, unbroken(layout.answer)),
+      h('p', { class: 'answer' }, withCode(unbroken(layout.answer))),
       table(['Component', '>First rank', '>Ranks', '>Recorded', '>Compute a step', '>Calls a step'], components),
       notes(layout.notes),
       layout.scenario.length > 0 && h('div', { class: 'faint' }, command(layout.scenario.map(quoted).join(' ')))),

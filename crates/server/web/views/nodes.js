@@ -3,7 +3,7 @@
 import { go, hereWith, range, traceAddress } from '../address.js';
 import { get } from '../api.js';
 import { excludeList } from '../cards/diagnosis.js';
-import { card, faint, form, h, link, notes, table } from '../dom.js';
+import { card, faint, form, h, link, notes, table, withCode } from '../dom.js';
 import { later } from '../loading.js';
 import { capitalized, count, counted, time, unbroken } from '../words.js';
 import { badge } from './runs.js';
@@ -22,7 +22,7 @@ const switchesCard = ({ switches }) => switches.length > 0 && card('Switches and
 /** @param {HostHarm} harm */
 const row = ({ host, jobs_seen, jobs_hurt, lost_ns, excluded, reason, worst_jobs }) => [
   h('code', {}, host), time(lost_ns), `${count(jobs_hurt)} of ${count(jobs_seen)}`,
-  [excluded && [badge('Avoid it.', 'alarm'), ' '], reason && capitalized(reason)],
+  [excluded && [badge('Avoid it.', 'alarm'), ' '], reason && withCode(capitalized(reason))],
   jobLinks(worst_jobs),
 ];
 
@@ -35,7 +35,7 @@ function hostsCard({ query }, { answer, nodes, exclude, notes: sentences }) {
   const other = (isAll || shown.length < nodes.length)
     && link(hereWith({ all: isAll ? null : true, offset: null }), isAll ? 'Only those that hurt a job' : `All ${counted(nodes.length, 'host')}`);
   return card('Hosts, worst first', h('span', { class: 'row' }, order, other),
-    h('p', { class: 'answer' }, unbroken(answer)),
+    h('p', { class: 'answer' }, withCode(unbroken(answer))),
     excludeList(exclude),
     shown.length > 0 && table(['Host', '>Time lost', '>Jobs hurt', 'Verdict', 'Worst jobs'], shown.slice(offset, offset + HOSTS_A_PAGE).map(row)),
     pager('offset', offset, HOSTS_A_PAGE, shown.length),

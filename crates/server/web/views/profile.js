@@ -2,16 +2,19 @@
 
 import { go, hereWith } from '../address.js';
 import { ask } from '../api.js';
-import { card, faint, form, h, link, meter, notes, table, terms } from '../dom.js';
+import { card, faint, form, h, link, meter, notes, table, terms, withCode } from '../dom.js';
 import { later } from '../loading.js';
-import { count, counted, share, time, unbroken } from '../words.js';
+import { count, counted, kindsOf, share, time, unbroken } from '../words.js';
 
 const LISTED = 25;
 /** @type {Record<string, string>} */
 const ACTIVITIES = { file_io: 'file I/O', thread_wait: 'waiting for threads', sleeping: 'sleeping', kernel: 'kernel' };
 
-/** Only the recorder samples a job's code. @param {Trace} trace */
-export const isRecording = (trace) => trace.source.startsWith('recorded under ');
+/** The changes that make another graph. */
+const RESHAPING = ['overlap', 'drop', 'merge', 'place', 'switch'];
+
+/** Only the recorder samples a job's code, and only in the recorded graph. @param {RunVisit} visit */
+export const hasSamples = ({ trace, run }) => trace.source.startsWith('recorded under ') && !kindsOf(run.scenario).some((kind) => RESHAPING.includes(kind));
 
 /** @param {RunVisit} visit */
 export function profileView(visit) {
@@ -49,7 +52,7 @@ function functionsCard({ answer, functions, path_ns, total_ns, mpi_ns, file_io_n
   ]);
   const order = rows.length > 1 && link(hereWith({ by: isFlat ? null : 'total' }), isFlat ? 'Order by the critical path' : 'Order by all ranks\' time');
   return card('Functions', order, h('div', { class: 'stack' },
-    h('p', { class: 'answer' }, unbroken(answer)),
+    h('p', { class: 'answer' }, withCode(unbroken(answer))),
     terms('figures', [['Critical path', time(path_ns)], ['In MPI', share(mpi_ns, path_ns)], ['Plain file I/O', share(file_io_ns, path_ns)], ['Samples on it', count(samples)]]),
     rows.length > 0 && table(['Function', 'Where', '>On the path', '>Share of it', '>All ranks', '>Share of that', ''], rows),
     functions.length > rows.length && h('p', {}, link(hereWith({ all: 1 }), `List all ${counted(functions.length, 'function')}`))),

@@ -1,6 +1,9 @@
 // Finds the fields of the what-if form that a server's refusal is about.
 //
 // A refusal begins with the clause, as in `--jitter share=200%: ...`, or names what the trace lacks, as in `no rank 999`.
+// If the clause has several settings, one that cannot be read is named at the end, as in `(in share)`.
+
+import { FILES } from '../words.js';
 
 /** @typedef {HTMLInputElement} Field */
 
@@ -9,7 +12,9 @@ function refused(cause, clauses, sweep) {
   const [, flag, clause = '', reason = cause] = /^--([\w-]+) (.*?): (.*)/s.exec(cause) ?? [];
   const lacked = /has no (\w+)(?: path)? "?([^";]*)/.exec(reason);
   const all = /** @type {Field[]} */ ([...clauses.querySelectorAll(`${flag ? `[name=${flag.replaceAll('-', '_')}]` : 'fieldset'} [name]`)]);
-  const given = all.filter(({ value }) => value.trim() && (!flag || clause.includes(value.trim())));
+  // A clause shows only the length of a file's text.
+  const given = all.filter(({ name, value }) => value.trim() && (!flag || clause.includes(name in FILES ? `${name}=` : value.trim())));
+  const unread = /\(in ([\w-]+)\)$/.exec(reason)?.[1];
   const words = reason.split(/[\s",;]+/);
   const named = given.filter(({ name }) => (lacked ? lacked[1] === (name === 'only' ? 'region' : name) : words.includes(name)));
   const [setting, ...values] = sweep.value.split(/[=,]/).map((part) => part.trim());
@@ -18,11 +23,12 @@ function refused(cause, clauses, sweep) {
   const isSwept = setting && (flag === 'sweep' || /^a scenario has no|sweep/.test(reason) || isOfValue);
   // From the surest sign to the weakest.
   const guesses = [
+    unread && flag === kind && unread === swept ? [sweep] : given.filter(({ name }) => name === unread),
     named.filter(({ value }) => lacked && value.includes(lacked[2])),
     flag ? given.filter(({ value }) => value.trim() === words.find(Boolean)) : [],
     isSwept ? [sweep] : [],
     named,
-    flag && flag !== kind ? given : [],
+    flag && flag !== kind && given.length === 1 ? given : [],
     setting ? [sweep] : [],
   ];
   return guesses.find((fields) => fields.length) ?? [];

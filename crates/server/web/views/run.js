@@ -5,9 +5,9 @@ import { ask, get } from '../api.js';
 import { jobSize, partialNotice, scenarioText, shownVariant } from '../cards/run.js';
 import { card, faint, h, link } from '../dom.js';
 import { failureNotice, live, watch } from '../loading.js';
-import { counted, time } from '../words.js';
+import { counted, kindsOf, time } from '../words.js';
 import { reportButton } from './actions.js';
-import { isRecording, profileView } from './profile.js';
+import { hasSamples, profileView } from './profile.js';
 import { cancelButton, isPending, runState } from './runs.js';
 import { stepsView } from './steps.js';
 import { waitsView } from './waits.js';
@@ -23,10 +23,10 @@ export async function runView(visit, name, tab = '') {
   const run = await get(visit, `runs/${name}`);
   /** @type {Trace} */
   const trace = await get(visit, `traces/${encodeURIComponent(run.trace)}`);
-  const own = await inGroup({ ...visit, run, trace, groups: [], group: range(visit.query.get('group'))?.[0] || null });
+  const own = await inGroup(await asPlaced({ ...visit, run, trace, groups: [], group: range(visit.query.get('group'))?.[0] || null }));
   if (visit.signal.aborted) return null;
   rewrite(runAddress(run.permanent_id, tab, Object.fromEntries(visit.query)));
-  const tabs = Object.entries(TABS).filter(([view]) => view !== 'profile' || view === tab || isRecording(trace)).map(([view, [title]]) =>
+  const tabs = Object.entries(TABS).filter(([view]) => view !== 'profile' || view === tab || hasSamples(own)).map(([view, [title]]) =>
     h('a', { href: viewAddress(own, view, { steps: visit.query.get('steps') }), 'aria-current': view === tab && 'page' }, title));
   const warned = trace.health?.findings.some((finding) => finding.affects_answers);
   return [
@@ -51,6 +51,13 @@ function watchTrace(visit) {
     const now = await get(visit, `traces/${encodeURIComponent(visit.trace.trace)}`);
     if (now.id !== visit.trace.id && !visit.signal.aborted) showAgain();
   });
+}
+
+/** The visit with the run's own count of nodes, or none until that is known. @param {RunVisit} visit @returns {Promise<RunVisit>} */
+async function asPlaced(visit) {
+  const { scenario, state } = visit.run;
+  if (!kindsOf(scenario).includes('place')) return visit;
+  return { ...visit, trace: { ...visit.trace, nodes: state === 'published' ? (await ask(visit, 'names')).placed_nodes : undefined } };
 }
 
 /** The visit with its group's steps, and all the groups. @param {RunVisit} visit @returns {Promise<RunVisit>} */

@@ -5,7 +5,7 @@ import { ask } from '../api.js';
 import { resultCard } from '../cards/result.js';
 import { figuresCard } from '../cards/run.js';
 import { stepChart } from '../charts/steps.js';
-import { card, faint, h, link, notes, table } from '../dom.js';
+import { card, faint, h, link, notes, table, withCode } from '../dom.js';
 import { later } from '../loading.js';
 import { count, flags, signedTime, unbroken } from '../words.js';
 import { adviceCard } from './advice.js';
@@ -75,7 +75,7 @@ export function stallsCard(visit, actions) {
     const untold = (/** @type {string} */ answer) => answer.split(/(?<=\.) (?=[A-Z])/).filter((sentence) => !told.has(sentence) && told.add(sentence)).join(' ');
     const rows = stalls.map(({ step, rank, why_group: group, why_step = null, excess_ns, answer, ...stall }) => [
       link(viewAddress(visit, 'why', why_step === null ? { step, rank } : { step: why_step, rank, group }), `Step ${step}${rank === null ? '' : `, rank ${rank}`}`),
-      [signedTime(excess_ns), h('div', { class: 'faint' }, measured(rank, stall))], unbroken(untold(answer)),
+      [signedTime(excess_ns), h('div', { class: 'faint' }, measured(rank, stall))], withCode(unbroken(untold(answer))),
     ]);
     return [table(['Where', '>Over the usual', 'Why'], rows, true), pager('offset', offset, STALLS_A_PAGE, found), notes(sentences)];
   }));

@@ -54,11 +54,19 @@ function traceTable(traces, uploads) {
 /** @param {Trace[]} traces */
 const newestFirst = (traces) => traces.toSorted((one, other) => Date.parse(one.recorded_at) - Date.parse(other.recorded_at)).reverse();
 
+/** The first page also has the open traces that began before its own. @param {Visit} visit @param {string | null} label */
+async function listed(visit, label) {
+  const page = await get(visit, 'traces', { label, ...pageOf(visit) });
+  if (!page.earlier || visit.query.has('before')) return page;
+  const open = await get(visit, 'traces', { label, ...pageOf(visit), before: page.earlier, state: 'uploading' });
+  return { ...page, traces: [...open.traces, ...page.traces] };
+}
+
 /** @param {Visit} visit */
 export function tracesView(visit) {
   const label = visit.query.get('label');
   /** @returns {Promise<[{ traces: Trace[], earlier: string | null }, Cluster]>} */
-  const load = () => Promise.all([get(visit, 'traces', { label, ...pageOf(visit) }), get(visit, 'cluster')]);
+  const load = () => Promise.all([listed(visit, label), get(visit, 'cluster')]);
   return live(visit, load, ([{ traces, earlier }, cluster]) => [
     // On the title's line, since a notice that came and went would move the buttons below it.
     h('div', { class: 'row' }, h('h1', {}, label ? `Traces with ${label}` : 'Traces'), label && link('#/', 'All traces'),

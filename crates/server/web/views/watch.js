@@ -4,7 +4,7 @@ import { go, runAddress, traceAddress } from '../address.js';
 import { newKey, post } from '../api.js';
 import { excludeList, findingList, hangDetails } from '../cards/diagnosis.js';
 import { stepChart } from '../charts/steps.js';
-import { card, h, link, notes, terms } from '../dom.js';
+import { card, h, link, notes, terms, withCode } from '../dom.js';
 import { live } from '../loading.js';
 import { count, share, span, throughput, time, unbroken } from '../words.js';
 import { actionButton } from './actions.js';
@@ -36,7 +36,7 @@ export function watchView(visit, name) {
   const keep = actionButton('Keep a snapshot to look closer', async () => go(traceAddress((await post(visit, `traces/${name}/snapshots`, { key: newKey() })).trace)));
   /** The chart outlasts a refresh that brings no step, and so does its cursor. @type {{ of: string | null, drawn: AbortController, card: Child }} */
   let chart = { of: null, drawn: new AbortController(), card: null };
-  return live(visit, () => getOfJob(visit, `traces/${name}/watch`), (/** @type {JobStatus} */ status) => {
+  return live(visit, () => getOfJob(visit, `traces/${name}/watch`), (/** @type {JobStatus} */ status, isStale) => {
     const { trace, state, run, trend } = status;
     const of = `${run} ${status.step}`;
     if (of !== chart.of) {
@@ -46,8 +46,8 @@ export function watchView(visit, name) {
     }
     const further = run && status.snapshot === trace ? h('a', { class: 'button primary', href: runAddress(run) }, 'Open the recording') : trend && keep;
     return [
-      h('div', { class: 'row' }, h('h1', {}, trace), badge(state, LOOKS[state]), h('div', { class: 'row end' }, link(traceAddress(trace), 'About the trace'), further)),
-      card('Diagnosis', null, h('p', { class: 'answer' }, unbroken(status.answer)), findingList(status.findings, status.judged_ns, () => null),
+      h('div', { class: 'row' }, h('h1', {}, trace), isStale ? badge('unknown', 'faint') : badge(state, LOOKS[state]), h('div', { class: 'row end' }, link(traceAddress(trace), 'About the trace'), further)),
+      card('Diagnosis', null, h('p', { class: 'answer' }, withCode(unbroken(status.answer))), findingList(status.findings, status.judged_ns, () => null),
         hangDetails(status.stuck), excludeList(status.exclude), notes(status.notes)),
       figures(status),
       chart.card,

@@ -36,7 +36,7 @@ const SWEEPS = ['jitter.share=1%,2%,4%', 'jitter.detour=100us,1ms,10ms', 'slow-c
   'network.latency=+1us,+10us,+100us', 'network.bandwidth=50%,25%', 'merge.every=2,4,8', 'drop.keep=2,5,10'];
 /** The settings whose values have a unit. */
 const MEASURED = /\.(for|by|share|detour|period|to|over|latency|bandwidth)$/;
-/** The noise that a new form holds. Unless it is edited, any other change takes its place. */
+/** The noise that a new form holds. Unless it or its seeds are edited, any other change takes its place. */
 const SUGGESTED = 'suggested';
 
 /** What was typed in each run's form, and has not been run. @type {Map<string, { scenario: string, suggested: string | null }>} */
@@ -115,6 +115,7 @@ function markRequired(clauses, swept) {
 /** A new clause changes one thing, in one place. @param {Trace} trace @param {string} kind @param {Clause} example @returns {Clause} */
 function firstClause({ steps, first_step }, kind, example) {
   if (kind === 'network') return { latency: example.latency };
+  if (kind === 'place') return {};
   return kind === 'delay' && steps ? { ...example, step: `${first_step}` } : example;
 }
 
@@ -210,7 +211,7 @@ function scenarioForm(visit, names, kinds) {
   const suggested = typed ? draftOf(visit)?.suggested && clauses.querySelector('[name=jitter]') : !flags(own) && add('jitter');
   if (suggested) {
     suggested.classList.add(SUGGESTED);
-    suggested.addEventListener('input', () => suggested.classList.remove(SUGGESTED));
+    for (const part of [suggested, seeds]) part.addEventListener('input', () => suggested.classList.remove(SUGGESTED));
   }
   show();
   const element = form({ class: 'stack' }, send, clauses, h('div', { class: 'row' }, adders),

@@ -21,13 +21,26 @@ function bringIntoSight({ query }, answer) {
   answered = question;
 }
 
+/** Marks the ranks that count their steps in another group than the answer's. @param {RunVisit} visit @param {Why} why @returns {Promise<Why>} */
+async function withGroups(visit, why) {
+  if (visit.groups.length < 2) return why;
+  const { step_groups: firsts } = await ask(visit, 'names');
+  /** @template {{ rank: number }} Item @param {Item} item */
+  const marked = (item) => {
+    const group = firsts.findLast(([first]) => first <= item.rank)?.[1];
+    return group === why.group ? item : { ...item, other_group: group };
+  };
+  return { ...why, origin: why.origin && marked(why.origin), chain: why.chain.map(marked) };
+}
+
 /** @param {RunVisit} visit */
 export function whyView(visit) {
   const { query, trace } = visit;
   if (!trace.steps) return noSteps();
   if (!query.has('step')) return [questionCard(visit), stallsCard(visit, allSteps(visit, 'why', 'step'))];
   // A rank's wait is in a step of its own group, which the whole view then turns to.
-  const asked = ask(visit, 'why', { step: query.get('step'), rank: query.get('rank'), at_ns: query.get('at'), ...(query.get('rank') && { group: null }) });
+  const asked = ask(visit, 'why', { step: query.get('step'), rank: query.get('rank'), at_ns: query.get('at'), ...(query.get('rank') && { group: null }) })
+    .then((why) => withGroups(visit, why));
   asked.then(({ group }) => {
     if (group === (visit.group ?? 0) || visit.signal.aborted) return;
     rewrite(hereWith({ ...UNZOOMED, group: group || null }));
@@ -42,7 +55,7 @@ export function whyView(visit) {
     // A failure shows once, in place of the answer.
     const why = await asked.catch(() => null);
     if (!why) return null;
-    const first = Math.min(why.step, why.origin?.step ?? why.step);
+    const first = Math.min(why.step, (why.origin?.other_group === undefined ? why.origin?.step : null) ?? why.step);
     const last = Math.max(why.step, why.reach?.last_hit_step ?? 0);
     return [heatCard(visit, [first, last], { why }), chainCards(visit, why)];
   }, 'stack');

@@ -64,7 +64,12 @@ impl<'a> Reader<'a> {
         parse: impl FnOnce(&'a str) -> Result<T, ScenarioError>,
     ) -> Result<Option<T>, ScenarioError> {
         self.asked(key);
-        self.clause.0.get(key).map(|text| parse(text)).transpose()
+        // The what-if form finds its field by this ending.
+        let named = |ScenarioError(cause)| match self.clause.0.len() {
+            1 => ScenarioError(cause),
+            _ => ScenarioError(format!("{cause} (in {key})")),
+        };
+        self.clause.0.get(key).map(|text| parse(text).map_err(named)).transpose()
     }
 
     pub fn need<T>(

@@ -154,7 +154,9 @@ fn of_calls(
 ) -> Read<Reshape> {
     let (selector, change) = (Selector::read(reader)?, change(reader)?);
     let ops = || Op::all().filter(|&op| change.takes(op));
-    let op = |name: &str| match ops().find(|op| op.word() == name.trim()) {
+    let op = |name: &str| match ops()
+        .find(|op| op.word() == name.trim().to_lowercase().trim_start_matches("mpi_"))
+    {
         Some(op) => Ok(op),
         None => refuse(format!(
             "{name:?} is no {}; the nearest are {}",

@@ -19,6 +19,9 @@ pub trait Variants {
     /// Finds all that is wrong with it, short of selectors that match nothing in a trace.
     fn check(&self) -> Read<()>;
 
+    /// Refuses a change of the network that names no new value. Stored runs may have one, so reading takes it.
+    fn check_not_blank(&self) -> Read<()>;
+
     /// A hash that is equal for scenarios that say the same, whatever units they say it in. A sweep's
     /// setting and values count as they are written, since they name the rows of its result.
     fn identity(&self) -> Read<String>;
@@ -35,7 +38,24 @@ pub trait Variants {
 
 impl Variants for Scenario {
     fn check(&self) -> Read<()> {
-        self.identity().map(drop)
+        self.identity()?;
+        self.check_not_blank()
+    }
+
+    fn check_not_blank(&self) -> Read<()> {
+        let Ok(own) = self.first_variant() else { return Ok(()) };
+        let is_blank = |clause: &&Clause| {
+            clause.0.keys().all(|key| ["node", "switch", "topology"].contains(&&**key))
+        };
+        if let Some(clause) = own.network.iter().find(is_blank) {
+            return refuse(format!(
+                "--network {clause}: it needs latency or bandwidth, as in latency=+1us"
+            ));
+        }
+        match own.loggp.iter().any(|clause| clause.0.is_empty()) {
+            true => refuse("--loggp needs a parameter, as in L=2500ns"),
+            false => Ok(()),
+        }
     }
 
     fn identity(&self) -> Read<String> {

@@ -77,7 +77,8 @@ impl Reporter {
         let catalogue = self.server.control.catalogue();
         let mut run = describe::run(&self.server, &catalogue, id).await?;
         let trace = catalogue.trace(catalogue.run(id)?.trace)?;
-        let size = build::summary(trace).unwrap_or_default();
+        let mut size = build::summary(trace).unwrap_or_default();
+        size.nodes = crate::run::open(&self.server, id).await?.graph.plan.nodes.len() as u32;
         let warnings = size.health.findings.iter().filter(|it| it.affects_answers);
         let scenario = std::mem::take(&mut run.scenario);
         let mut data = json!({
