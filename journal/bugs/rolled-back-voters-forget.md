@@ -18,7 +18,7 @@ so this one does too, and the later changes exist nowhere.
 
 A second reader (a model) checked this. The argument holds for whole disks, but the expected failure rolled back only the logs, and left packs that knew better. That case is now fixed, and the expected failure removes them too.
 
-A third reader (a model) found that it proves only the loss of the changes, among which may be a pin, while expiry stays on. Giving names again was a choice.
+A third reader (a model) found that it proves only the loss of the changes, among which may be a pin, while expiry stayed on. [That is fixed.](lost-pin-lets-trace-expire.md) Giving names again was a choice.
 
 **Fix for the names.** A leader that began to vote while no voter was at work, and has not joined yet, first commits a note. The next run then skips 20,000 to 200,000 numbers, by the leader's random tag.
 So does an `--alone` server. If the lost time had no such start and under 20,000 runs, no name comes back. Otherwise two histories of 100 runs each share one with a chance of 1 in 900.

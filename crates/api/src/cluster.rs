@@ -48,6 +48,9 @@ pub struct ClusterStatus {
     pub healthy: bool,
     /// One sentence for each thing that is wrong.
     pub problems: Vec<String>,
+    /// One sentence for each thing that needs an admin, though the cluster works.
+    #[serde(default)]
+    pub notices: Vec<String>,
     /// The catalogue's leader.
     pub leader: Option<ServerId>,
     /// How many copies of each chunk are kept.

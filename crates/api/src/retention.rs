@@ -27,6 +27,9 @@ pub struct RetentionInfo {
     pub quota_bytes: Option<u64>,
     /// The caller, and for an admin all who have a trace or a quota.
     pub users: Vec<UserUsage>,
+    /// Why traces are kept beyond their lifetime, and the cure. Null if none is.
+    #[serde(default)]
+    pub held: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -58,6 +58,7 @@ pub struct Settings {
     /// How many entries of the log lie between snapshots.
     pub snapshot_every: u64,
     pub clock: Clock,
+    pub witness: Option<raft::WitnessFile>,
 }
 
 /// Why a server should stop.
@@ -86,12 +87,13 @@ impl Control {
             // A home may be used from any host that mounts it.
             identity.name.clone_from(&settings.profile.home);
         }
+        let (log, is_witnessed) = Log::open(&*disk)?.with_witness(settings.witness.clone());
         let node = Arc::new(Node {
             contact: settings.profile.contact(),
             dice: Dice::new(settings.profile.boot),
             readings: watch::Sender::default(),
             time_wanted: Notify::new(),
-            log: Log::open(&*disk)?,
+            log,
             replica: Arc::new(Replica::new(net.clone())),
             known: Mutex::new(Known::new(identity)),
             saving: Arc::default(),
@@ -108,6 +110,8 @@ impl Control {
             offered_copy: Default::default(),
             fetching: Arc::new(Instant::now().into()),
             floor: Mutex::default(),
+            floor_sources: Mutex::default(),
+            vouches: is_witnessed.into(),
             vacancy: Mutex::default(),
             last_courted: Mutex::new(Instant::now()),
             last_trouble: Mutex::default(),
@@ -144,6 +148,7 @@ impl Control {
         leader::register(&node);
         follow::register(&node);
         reads::register(&node);
+        crate::pins::register(&node);
         life::start(&node);
         let control = Self(node);
         control.0.net.spawn_vital(Lane::Control, control.clone().report_silences());

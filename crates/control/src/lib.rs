@@ -21,6 +21,7 @@ mod leader;
 mod life;
 mod losses;
 mod node;
+mod pins;
 mod raft;
 mod reads;
 mod records;
@@ -40,6 +41,7 @@ pub use identity::{ClusterId, FolderOrigin, Identity};
 pub use jobs::Attempt;
 pub use later_release::LaterRelease;
 pub use losses::LostChunks;
+pub use raft::WitnessFile;
 pub use reads::Haste;
 pub use startup::NO_MAJORITY_CURE;
 

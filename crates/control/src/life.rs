@@ -7,8 +7,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use ripplecast_common::{ApiError, ErrorKind};
 use ripplecast_net::Lane;
 use ripplecast_schedule::Backoff;
@@ -224,6 +224,11 @@ async fn take_part(node: &Arc<Node>) {
     let renew = timeout(RETRY, node.update_identity(|_| ()));
     let (renewed, ()) = tokio::join!(biased; renew, join(node));
     node.replica.mark_current();
+    let settled = async {
+        until_able_to_vote(node).await;
+        node.settle_pins().await;
+    };
+    let settled = settled.shared();
     let stay = async {
         // Only now, since an earlier release would not look there, and could use the folder until this join.
         node.keep_room_for_log().await;
@@ -243,7 +248,7 @@ async fn take_part(node: &Arc<Node>) {
         let watch = || node.replica.catalogue.subscribe();
         timeout(VOTER_WAIT, until(watch(), |c| (c.missing_voters() == 0).then_some(()))).await.ok();
         // Once it is ready, an operator may stop the next server, without which it could not begin to vote.
-        let recovered = futures::future::join(until_able_to_vote(node), end_suspicion(node));
+        let recovered = futures::future::join(settled.clone(), end_suspicion(node));
         timeout(VOTER_WAIT, recovered).await.ok();
         node.until_time_is_known().await;
         node.ready.send_replace(true);
@@ -263,7 +268,7 @@ async fn take_part(node: &Arc<Node>) {
     tokio::select! {
         biased;
         () = stay => {}
-        _ = futures::future::join3(follow::run(node), remember, report_disk(node)) => {}
+        _ = futures::future::join4(follow::run(node), remember, report_disk(node), settled.clone()) => {}
     }
 }
 

@@ -65,6 +65,9 @@ pub(crate) struct Node {
     pub fetching: Arc<tokio::sync::Mutex<Instant>>,
     /// The shortest log that this server may vote for.
     pub floor: Mutex<Option<LogId>>,
+    pub floor_sources: Mutex<crate::pins::Sources>,
+    /// See [`crate::pins`].
+    pub vouches: AtomicBool,
     pub vacancy: Mutex<Option<crate::startup::Vacancy>>,
     /// When a leader last called, or a candidate that this server may vote for.
     pub last_courted: Mutex<Instant>,

@@ -15,6 +15,7 @@ use ripplecast_trace::ServerId;
 
 use crate::discovery::{TWIN, View};
 use crate::identity::{ClusterId, Contact, FolderOrigin};
+use crate::pins::Sources;
 use crate::raft::{Standing, Vote, fence_above};
 
 /// For a cluster without a majority, where the cause is not known.
@@ -150,9 +151,22 @@ impl Startup {
 
     /// Whether a voter that answers is at work in the cluster.
     pub fn has_heard_working_voter(&self) -> bool {
-        let mut working =
-            self.views.iter().filter(|it| it.standing.is_some() && it.card.joined_at.is_some());
-        working.any(|view| self.voters().any(|voter| voter.id == view.card.contact.id))
+        self.heard().any(|view| view.card.joined_at.is_some())
+    }
+
+    fn heard(&self) -> impl Iterator<Item = &View> + Clone {
+        let votes = |view: &&View| self.voters().any(|voter| voter.id == view.card.contact.id);
+        self.views.iter().filter(|it| it.standing.is_some()).filter(votes)
+    }
+
+    pub fn sources(&self) -> Sources {
+        let configs = self.best.membership.membership().get_joint_config();
+        let (heard, id) = (self.heard(), |view: &View| view.card.contact.id);
+        let at_work = heard.clone().filter(|it| it.card.joined_at.is_some()).map(id).collect();
+        match configs.iter().any(|voters| voters.contains(&self.me)) {
+            true => Sources { configs: configs.clone(), heard: heard.map(id).collect(), at_work },
+            false => Sources::default(),
+        }
     }
 
     /// The voter for whom the others may [go on](crate::raft).

@@ -30,6 +30,13 @@ pub struct Machine {
     process: Option<Running>,
 }
 
+impl Machine {
+    /// Differs for each start of its server.
+    pub fn boot(&self) -> Option<u64> {
+        Some(self.process.as_ref()?.server.get()?.control.boot())
+    }
+}
+
 struct Running {
     process: Process,
     server: Arc<OnceLock<Arc<Server>>>,

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use fastrand::Rng;
 use ripplecast_api::upload::Uploader;
-use ripplecast_api::{Client, ErrorKind, RunInfo, TraceState};
+use ripplecast_api::{Client, ErrorKind, RetentionInfo, RunInfo, TraceState};
 use ripplecast_faults::{History, LIMIT};
 use ripplecast_store::Owner;
 use ripplecast_store::disk::Disk;
@@ -18,7 +18,7 @@ use ripplecast_synth::{Pattern, Spec};
 use ripplecast_trace::{ChunkSink, RankId};
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, Settings};
+use crate::cluster::{Cluster, Machine, Settings};
 use crate::fault::Fault;
 use crate::snapshots::{self, answers, delete, restart_without_caches, through_fault};
 
@@ -44,14 +44,25 @@ fn across_jobs(client: &Client) -> anyhow::Result<Value> {
     Ok(json!([diff["mean_step_change_ns"], nodes["jobs"], nodes["nodes"]]))
 }
 
-fn await_expiry(client: &Client, runs_left: usize, names: &[&str]) -> anyhow::Result<()> {
-    let deadline = Instant::now() + LIMIT;
+/// Says whether traces were held meanwhile.
+fn await_expiry(
+    client: &Client,
+    policy: &Value,
+    runs_left: usize,
+    names: &[&str],
+) -> anyhow::Result<bool> {
+    let (deadline, mut was_held) = (Instant::now() + LIMIT, false);
     loop {
         let states = Result::<Vec<_>, _>::from_iter(names.iter().map(|name| client.trace(name)))?;
         let runs = client.runs(None)?.runs.len();
         ensure!(runs >= runs_left, "a run that must stay has expired");
         if states.iter().all(|it| it.state == TraceState::Expired) && runs == runs_left {
-            return Ok(());
+            return Ok(was_held);
+        }
+        // An admin lets expiry go on after a power loss.
+        if client.get::<RetentionInfo>("/v1/retention", &())?.held.is_some() {
+            client.post::<Value>("/v1/retention", policy)?;
+            was_held = true;
         }
         ensure!(Instant::now() < deadline, "{names:?} or their runs do not expire");
         sleep(Duration::from_millis(200));
@@ -81,15 +92,20 @@ pub fn run(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyhow::
     let is_pinned = |run: &RunInfo| kept.iter().any(|(name, _)| run.trace == *name);
     let pinned_runs = client.runs(None)?.runs.into_iter().filter(is_pinned).count();
     ensure!(pinned_runs > kept.len(), "no what-if is pinned");
+    let mut policy = json!({});
     // The leader looks once a second, so a fault may come before, during or after its work.
     for (rule, runs_left, names) in
         [("what_ifs", pinned_runs + 2, &[][..]), ("events", pinned_runs, &JOBS[..2])]
     {
-        post("/v1/retention", json!({rule: "1ms"}))?;
+        policy[rule] = "1ms".into();
+        post("/v1/retention", policy.clone())?;
+        let before = cluster.machines.iter().map(Machine::boot).collect::<Vec<_>>();
         sleep(Duration::from_millis(rng.u64(..600)));
-        through_fault((&mut cluster, history, &mut rng), || {
-            await_expiry(client, runs_left, names)
+        let was_held = through_fault((&mut cluster, history, &mut rng), || {
+            await_expiry(client, &policy, runs_left, names)
         })?;
+        let has_restarted = cluster.machines.iter().zip(before).all(|(it, boot)| it.boot() != boot);
+        ensure!(!was_held || has_restarted, "one machine's fault has held traces from expiry");
     }
     let refusal = client.get::<Value>("/v1/runs/first/diagnose", &());
     ensure!(refusal.is_err_and(|it| it.kind == ErrorKind::Conflict), "an expired trace answers");

@@ -40,7 +40,7 @@ async fn keep_expiring(server: Arc<Server>) {
             // If it fails, the next turn tries again.
             server.control.propose(Command::ExpireTokens).await.ok();
         }
-        if catalogue.retention.events.or(catalogue.retention.what_ifs).is_none() {
+        if !catalogue.retention.has_lifetime() {
             continue;
         }
         let all = catalogue.clone();
@@ -51,6 +51,9 @@ async fn keep_expiring(server: Arc<Server>) {
             (Vec::from_iter(runs), Vec::from_iter(traces.cloned()))
         });
         let (runs, traces) = find.await;
+        if runs.is_empty() && traces.is_empty() || !server.control.is_sure_of_pins().await {
+            continue;
+        }
         for runs in runs.chunks(RUNS_AT_ONCE) {
             if let Err(error) =
                 server.control.propose(Command::ExpireWhatIfs { runs: runs.to_vec() }).await
@@ -84,6 +87,10 @@ async fn expire_events(server: &Arc<Server>, trace: TraceId) -> Result<(), ApiEr
     let summary = across::summary::ensure(server, trace).await?.blob;
     if !server.store.has_all_copies(&summary).await? {
         return Err(ApiError::unavailable("the trace's summary lacks a copy"));
+    }
+    // That may have taken long.
+    if !server.control.is_sure_of_pins().await {
+        return Err(ApiError::unavailable("too few voters can tell that no pin has been lost"));
     }
     server.control.propose(Command::ExpireEvents { trace, summary }).await.map(drop)
 }

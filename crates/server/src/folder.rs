@@ -160,6 +160,8 @@ impl Folder {
             None => false,
         };
         (settings.profile.id, settings.mount) = (identity.id, self.mount()?);
+        settings.witness =
+            self.claim.as_ref().and_then(|_| crate::witness::of_folder(&self.path.join(CONTROL)));
         Ok(identity)
     }
 

@@ -38,6 +38,7 @@ mod topology;
 mod upgrade;
 mod watch;
 pub mod web;
+mod witness;
 
 use std::sync::Arc;
 

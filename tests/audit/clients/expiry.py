@@ -9,13 +9,13 @@ from tools import now, unique
 from trial import Trace
 
 EVENTS_S, WHAT_IFS_S = 12, 4
+POLICY = {"events": f"{EVENTS_S}s", "what_ifs": f"{WHAT_IFS_S}s"}
 
 
 def begin(t):
     for name in INPUTS:
         assert t.call("POST", f"/v1/traces/{name}/pin").ok
-    policy = {"events": f"{EVENTS_S}s", "what_ifs": f"{WHAT_IFS_S}s"}
-    assert t.call("POST", "/v1/retention", policy).ok
+    assert t.call("POST", "/v1/retention", POLICY).ok
 
 
 def outlive_a_trace(t):
@@ -35,6 +35,10 @@ def outlive_a_trace(t):
         if not expect("E1", r.ok or r.again, "a trace is lost before it expires", trace, r):
             return
         question(t, trace, whole)
+        # An admin lets expiry go on after a power loss.
+        if (shown := t.ask("GET", "/v1/retention")).ok and shown.json.get("held"):
+            count("holds ended")
+            t.call("POST", "/v1/retention", POLICY)
         if what_if.ok and not (r := t.ask("GET", f"/v1/runs/{runs[1]}")).again:
             is_due = r.end > what_if.first_start + WHAT_IFS_S - 1
             expect("E2", r.ok or is_due, "a what-if expires early", what_if, r)

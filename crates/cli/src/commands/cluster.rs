@@ -220,7 +220,7 @@ fn describe(text: &mut Text, status: &ClusterStatus, all: bool) {
             "It is being upgraded: release {release} does the work, without {others} of another."
         ));
     }
-    status.problems.iter().for_each(|problem| text.line(sentence(problem)));
+    status.problems.iter().chain(&status.notices).for_each(|line| text.line(sentence(line)));
     let mut table =
         Table::new(&[">server", "address", "machine", "state", "role", ">cores", ">memory"]);
     let mut hidden = 0u64;

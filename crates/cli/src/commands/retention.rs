@@ -5,7 +5,7 @@ use ripplecast_api::{RetentionInfo, RetentionRequest, TraceInfo, segment};
 use ripplecast_trace::Nanos;
 
 use crate::output::units::{self, counted};
-use crate::output::{Output, Table, Text};
+use crate::output::{Output, Table, Text, sentence};
 use crate::session::Session;
 
 const DAY_NS: i64 = 24 * 3600 * 1_000_000_000;
@@ -52,6 +52,7 @@ impl Retention {
                     Some(span) => format!("{what} expire after {}.", units::time(span)),
                 });
             }
+            info.held.iter().for_each(|hold| text.line(sentence(hold)));
             let mut table = Table::new(&["user", ">stored", ">quota"]);
             for usage in &info.users {
                 let quota = usage.quota_bytes.map_or_else(|| "none".into(), units::bytes);

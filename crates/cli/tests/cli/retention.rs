@@ -226,3 +226,45 @@ fn a_server_that_is_alone_on_a_copy_may_lack_a_pin_and_so_expires_nothing() {
     crate::accidents::copy(&own, &copied);
     assert_eq!([retention("own", ""), retention("copied", "")], [limited, unlimited]);
 }
+
+#[test]
+fn a_trace_whose_pin_a_rollback_has_lost_stays_until_retention_is_set_again() {
+    let mut site = Site::embedded();
+    let log = site.path("data/control/raft");
+    let start = |site: &mut Site| {
+        let address = free_address();
+        let mut serve = site.command(&format!("serve --alone --data data --listen {address}"));
+        let server = crate::waits::Running(serve.stdout(Stdio::null()).spawn().unwrap());
+        site.cluster = Some(json!({ "url": address, "token": "" }));
+        eventually("it answers", || site.command("traces").output().unwrap().status.success());
+        server
+    };
+    let server = start(&mut site);
+    site.text(&format!("{GENERATE} --name t"));
+    site.text("run t --slow-compute by=5%");
+    site.text("retention --events 90d --what-ifs 36h");
+    drop(server);
+    let before_the_pin = std::fs::read(&log).unwrap();
+
+    let server = start(&mut site);
+    if site.json("traces t")["expires_at"].is_null() {
+        // This machine keeps no witness of that folder, so a plain restart holds traces too.
+        let kind = rustix::fs::statfs(&log).unwrap().f_type as u32;
+        assert!(![0xef53, 0x0102_1994, 0x794c_7630].contains(&kind), "a restart holds a trace");
+    }
+    site.text("pin t");
+    drop(server);
+    std::fs::write(&log, before_the_pin).unwrap();
+
+    let _server = start(&mut site);
+    let cure = "ripplecast retention --events 90d --what-ifs 36h";
+    assert!(["retention", "cluster status"].iter().all(|line| site.text(line).contains(cure)));
+    assert_eq!(site.json("cluster status")["healthy"], true);
+    site.text(&format!("{GENERATE} --name later"));
+    site.text("retention --quota 1TB");
+    let expires = |name| !site.json(&format!("traces {name}"))["expires_at"].is_null();
+    assert_eq!(["t", "later"].map(expires), [false, true]);
+    site.text("retention --events 1s");
+    await_expiry(&site, "t");
+    assert!(site.json("retention")["held"].is_null());
+}

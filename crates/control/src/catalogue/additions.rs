@@ -41,6 +41,7 @@ pub(crate) struct AdditionsV7 {
 pub(crate) struct AdditionsV8 {
     /// The jobs whose last attempt found the disks full. Some may have been removed since.
     pub jobs_without_room: std::collections::BTreeSet<super::JobId>,
+    pub held: super::retention::Held,
 }
 
 impl Catalogue {

@@ -262,6 +262,7 @@ impl Catalogue {
             Command::EndTerms => self.end_terms(),
             Command::NoteAudit(audit) => self.note_audit(audit),
             Command::NoteColdStart => self.note_cold_start(),
+            Command::HoldExpiry => self.hold_expiry(),
             Command::Strike { server } => self.note_lapse(Lapse::Struck, server),
             Command::NoteThin { server } => self.note_lapse(Lapse::Thin, server),
             Command::WithdrawThin { members_version } => self.withdraw_thin(members_version),

@@ -320,6 +320,8 @@ pub enum Command {
         text: String,
         command: Box<Command>,
     },
+    /// A pin may have been lost, so the stored traces stay until their lifetime is set again. From protocol 8 on.
+    HoldExpiry,
 }
 
 impl Command {
@@ -398,6 +400,7 @@ impl Command {
             | Self::EndTerms
             | Self::NoteAudit(_)
             | Self::NoteColdStart
+            | Self::HoldExpiry
             | Self::Rebuild { .. }
             | Self::Crashed { .. }
             | Self::Cover { .. }

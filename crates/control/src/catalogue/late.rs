@@ -226,6 +226,7 @@ impl Catalogue {
             | Command::EndTerms
             | Command::NoteAudit(_)
             | Command::NoteColdStart
+            | Command::HoldExpiry
             | Command::Rebuild { .. }
             | Command::Crashed { .. }
             | Command::SetAlive { .. }

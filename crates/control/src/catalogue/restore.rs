@@ -114,9 +114,9 @@ impl Catalogue {
             retention: _,
         } = other;
         let Additions {
-            // A restore places the data anew, and its jobs start over.
+            // A restore places the data anew, its jobs start over, and it lets nothing expire.
             v7: AdditionsV7 { topologies, blocks_after: _ },
-            v8: AdditionsV8 { jobs_without_room: _ },
+            v8: AdditionsV8 { jobs_without_room: _, held: _ },
             // Of that log, its servers and its tokens.
             skipped_versions: _,
             deletions: _,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ripplecast_common::{ApiError, RunId, Timestamp, TraceId, TraceState};
-use ripplecast_store::BlobRef;
+use ripplecast_store::{BlobRef, Owner};
 use serde::{Deserialize, Serialize};
 
 use super::apply::check_room;
@@ -36,10 +36,29 @@ pub enum RetentionRule {
     Quota { user: Option<String>, bytes: Option<u64> },
 }
 
+/// For each lifetime, the number of the last trace that it spares, since a pin may have been lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Held {
+    events: u64,
+    what_ifs: u64,
+}
+
 impl Retention {
+    pub fn has_lifetime(&self) -> bool {
+        self.events.or(self.what_ifs).is_some()
+    }
+
     pub fn quota_bytes_of(&self, user: &str) -> Option<u64> {
         self.user_quota_bytes.get(user).copied().or(self.quota_bytes)
     }
+}
+
+/// In the largest unit that gives it exactly.
+fn lifetime_text(lifetime: Duration) -> String {
+    let units = [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000)];
+    let ms = lifetime.as_millis().max(1);
+    let (unit, size) = units.into_iter().find(|it| ms.is_multiple_of(it.1)).unwrap_or(("ms", 1));
+    format!("{}{unit}", ms / size)
 }
 
 fn end_of(since_unix_ms: u64, lifetime: Duration) -> Timestamp {
@@ -49,6 +68,10 @@ fn end_of(since_unix_ms: u64, lifetime: Duration) -> Timestamp {
 }
 
 impl Trace {
+    fn is_kept(&self, last_held: u64) -> bool {
+        self.pinned || Owner::Trace(self.id.0).number() <= last_held
+    }
+
     /// The as-recorded runs of all its graphs, oldest first. Their outputs are stored with the trace.
     pub fn recordings(&self) -> impl Iterator<Item = RunId> {
         self.former.iter().filter_map(|former| former.recorded_run).chain(self.recorded_run)
@@ -73,7 +96,8 @@ impl Catalogue {
     /// Its age counts from its first build, since a job may run for longer than events are kept.
     /// A trace that has no published recording has no summary, so it is kept.
     pub fn events_expire_at(&self, trace: &Trace) -> Option<Timestamp> {
-        let may_expire = !trace.pinned && !trace.is_temporary() && self.answers(trace);
+        let is_kept = trace.is_kept(self.additions.v8.held.events);
+        let may_expire = !is_kept && !trace.is_temporary() && self.answers(trace);
         let lifetime = self.retention.events.filter(|_| may_expire)?;
         let first = trace.recordings().find_map(|id| self.runs.get(&id))?;
         Some(end_of(first.submitted_unix_ms, lifetime))
@@ -103,7 +127,8 @@ impl Catalogue {
             return false;
         }
         let trace = &self.traces[&run.trace];
-        !trace.pinned && !trace.recordings().any(|id| id == run.id)
+        !trace.is_kept(self.additions.v8.held.what_ifs)
+            && !trace.recordings().any(|id| id == run.id)
     }
 
     /// Only a new trace is refused. One that has begun may be a job's only record, so it may finish.
@@ -145,11 +170,11 @@ impl Catalogue {
         rules: Vec<RetentionRule>,
     ) -> Result<(), ApiError> {
         by.may_administer()?;
-        let mut new = Retention::clone(&self.retention);
+        let (mut new, mut held) = (Retention::clone(&self.retention), self.additions.v8.held);
         for rule in rules {
             match rule {
-                RetentionRule::Events(lifetime) => new.events = lifetime,
-                RetentionRule::WhatIfs(lifetime) => new.what_ifs = lifetime,
+                RetentionRule::Events(lifetime) => (new.events, held.events) = (lifetime, 0),
+                RetentionRule::WhatIfs(lifetime) => (new.what_ifs, held.what_ifs) = (lifetime, 0),
                 RetentionRule::Quota { user: None, bytes } => new.quota_bytes = bytes,
                 RetentionRule::Quota { user: Some(user), bytes } => {
                     new.user_quota_bytes.remove(&user);
@@ -159,7 +184,39 @@ impl Catalogue {
         }
         check_room("users' quotas", 0, MAX_QUOTAS, new.user_quota_bytes.len() as u64)?;
         self.retention = Arc::new(new);
+        Arc::make_mut(&mut self.additions).v8.held = held;
         Ok(())
+    }
+
+    pub(crate) fn hold_expiry(&mut self) {
+        if self.rules >= Rules::V8 {
+            let last = Owner::Trace(self.last_trace.0).number();
+            Arc::make_mut(&mut self.additions).v8.held = Held { events: last, what_ifs: last };
+        }
+    }
+
+    /// Says how many traces are held from expiry, and the cure. None if no trace is.
+    pub fn expiry_hold(&self) -> Option<String> {
+        let (Held { events, what_ifs }, retention) = (self.additions.v8.held, &self.retention);
+        let holds =
+            [("events", retention.events, events), ("what-ifs", retention.what_ifs, what_ifs)];
+        let (mut flags, mut count) = (String::new(), 0);
+        for (flag, lifetime, last_held) in holds {
+            let Some(lifetime) = lifetime.filter(|_| last_held > 0) else { continue };
+            let may_expire = |it: &&Arc<Trace>| !it.pinned && !it.is_temporary() && it.has_events();
+            let held = self.traces.values().filter(may_expire).filter(|it| it.is_kept(last_held));
+            if let held @ 1.. = held.count() {
+                flags += &format!(" --{flag} {}", lifetime_text(lifetime));
+                count = held.max(count);
+            }
+        }
+        (count > 0).then(|| {
+            format!(
+                "traces that are held from expiry: {count}; the voters have restarted together, as \
+                 after a power loss, and a rollback of their disks would look the same; if there was \
+                 one, pin again what was pinned; then have an admin run `ripplecast retention{flags}`"
+            )
+        })
     }
 
     /// Lets nothing expire any more, and says whether anything did.

@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use ripplecast_common::ApiError;
 use ripplecast_net::Payload;
-use ripplecast_trace::ChunkHash;
+use ripplecast_trace::{ChunkHash, ServerId};
 
 use self::orders::{Act, Charter, Done, Order};
 pub(crate) use self::orders::{Orders, Sequel, register};
@@ -25,6 +25,7 @@ use crate::catalogue::Founding;
 use crate::identity::ClusterId;
 use crate::leader::choose_voters;
 use crate::node::Node;
+use crate::pins::{HOLDING_PROTOCOL, is_in_every_majority};
 use crate::{Catalogue, Command, Control, Entrant, records};
 
 /// Long enough to send the largest catalogue.
@@ -96,9 +97,16 @@ impl Node {
             first.note_forebear(logs.max_by_key(|(_, log)| log.last));
             let founders = held.iter().map(|held| held.entrant.clone()).collect();
             // A pin, or a longer lifetime, may be among the changes that are lost.
-            let has_ended_expiry =
-                self.may_lack_changes(&first, &servers, &held, ticket).await? && first.end_expiry();
-            Ok((self.begin(&mut first, founders, &plan)?, first, source, has_ended_expiry))
+            let ask = |it| self.do_enough_say(&first.voters, (&servers, &held, ticket), it);
+            let are_latest = ask((VOUCHING_PROTOCOL, || Act::Vouch)).await?;
+            let is_sure_of_pins = ask((HOLDING_PROTOCOL, || Act::VouchForPins)).await?;
+            let has_ended_expiry = !are_latest && first.end_expiry();
+            let cluster = self.begin(&mut first, founders, &plan)?;
+            if !is_sure_of_pins && first.retention.has_lifetime() {
+                first.hold_expiry();
+                first.expiry_hold().inspect(|hold| tracing::warn!("{hold}"));
+            }
+            Ok((cluster, first, source, has_ended_expiry))
         };
         let (cluster, first, source, has_ended_expiry) = match prepare.await {
             Ok(prepared) => prepared,
@@ -141,24 +149,23 @@ impl Node {
         })
     }
 
-    /// Whether a majority of a catalogue's voters has no folder among these that is known to be its latest.
-    async fn may_lack_changes(
+    /// Whether a voter in every majority says yes to a question, which those from a `protocol` on can be asked.
+    async fn do_enough_say(
         &self,
-        catalogue: &Catalogue,
-        servers: &[Found],
-        held: &[orders::Held],
-        ticket: u64,
+        voters: &BTreeSet<ServerId>,
+        (servers, held, ticket): (&[Found], &[orders::Held], u64),
+        (protocol, question): (u8, fn() -> Act),
     ) -> Result<bool, ApiError> {
-        let mut latest = 0;
+        let mut vouchers = BTreeSet::new();
         for (server, orders::Held { entrant, .. }) in servers.iter().zip(held) {
-            if catalogue.voters.contains(&entrant.profile.id)
-                && entrant.release.protocol >= VOUCHING_PROTOCOL
-                && matches!(self.order(server, ticket, Act::Vouch).await?, Done::Vouched(true))
+            if voters.contains(&entrant.profile.id)
+                && entrant.release.protocol >= protocol
+                && matches!(self.order(server, ticket, question()).await?, Done::Vouched(true))
             {
-                latest += 1;
+                vouchers.insert(entrant.profile.id);
             }
         }
-        Ok(2 * latest < catalogue.voters.len())
+        Ok(is_in_every_majority(&vouchers, voters))
     }
 
     /// Turns `catalogue` into the first of a new cluster, and gives that one's id.

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ripplecast_common::ApiError;
@@ -59,6 +60,8 @@ pub(super) enum Act {
     },
     /// Say whether the log has all that this server has confirmed.
     Vouch,
+    /// Say whether it [is sure](crate::pins) that the log was not rolled back. From protocol 8 on.
+    VouchForPins,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -197,6 +200,10 @@ impl Orders {
                 }
                 Act::Vouch => {
                     reply.send(Ok(Done::Vouched(node.vouches_for_log().await))).ok();
+                    continue;
+                }
+                Act::VouchForPins => {
+                    reply.send(Ok(Done::Vouched(node.vouches.load(Relaxed)))).ok();
                     continue;
                 }
                 Act::Release => Ok(Sequel::Resume),

@@ -24,6 +24,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::in_place::InPlace;
 use super::lineage::{Lineage, Stretch};
+use super::witness::{Witness, WitnessFile};
 use super::{Entry, History, LogId, Membership, SnapshotMeta, Types, Vote};
 use crate::identity::Contact;
 use crate::records::{self, Contents, RecordFile};
@@ -124,6 +125,11 @@ impl Image {
         })
     }
 
+    fn history(&mut self, part: impl FnOnce(&Lineage) -> Lineage) -> Option<History> {
+        let last = self.standing().last?;
+        Some(History { last, committed: self.committed, lineage: part(self.lineage()) })
+    }
+
     fn standing(&self) -> Standing {
         let meta = self.snapshot.as_ref().map(|(meta, _)| meta.clone()).unwrap_or_default();
         let later = self.entries.values().rev().filter(|e| Some(e.log_id()) > meta.last_log_id);
@@ -198,6 +204,7 @@ pub(crate) struct Log {
     /// Held from the making of the next file until it is renamed or given up.
     next_file: Arc<tokio::sync::Mutex<()>>,
     in_place: Arc<Mutex<InPlace>>,
+    witness: Option<Arc<Mutex<Witness>>>,
     edited: Arc<Notify>,
     commit_noted: Arc<Notify>,
     durable_edits: watch::Sender<u64>,
@@ -218,6 +225,20 @@ impl Log {
         Ok(Self { in_place: Arc::new(Mutex::new(in_place)), ..log? })
     }
 
+    /// Also says whether the witness shows that this is the log which the server left.
+    pub fn with_witness(self, file: Option<WitnessFile>) -> (Self, bool) {
+        let witness = file.map(|file| Witness::open(file, self.history().as_ref(), self.damaged));
+        let is_witnessed = witness.as_ref().is_some_and(Witness::is_kept);
+        (Self { witness: witness.map(|it| Arc::new(Mutex::new(it))), ..self }, is_witnessed)
+    }
+
+    /// Lets the next start trust all that is in the log now, or will be.
+    pub async fn keep_witness(&self) {
+        if let Some(witness) = self.witness.clone() {
+            self.offload(move || witness.lock().keep()).await;
+        }
+    }
+
     /// One that was set aside, to look at.
     pub fn open_file(disk: &dyn Disk, name: &str) -> io::Result<Self> {
         Self::of(&records::read(disk, name)?.unwrap_or_default())
@@ -236,6 +257,7 @@ impl Log {
             state: Arc::new(Mutex::new(state)),
             next_file: Arc::default(),
             in_place: Arc::default(),
+            witness: None,
             edited,
             commit_noted,
             durable_edits,
@@ -469,9 +491,7 @@ impl Log {
     }
 
     fn history_with(&self, part: impl FnOnce(&Lineage) -> Lineage) -> Option<History> {
-        let image = &mut self.state.lock().image;
-        let last = image.standing().last?;
-        Some(History { last, committed: image.committed, lineage: part(image.lineage()) })
+        self.state.lock().image.history(part)
     }
 
     /// Resolves once a commit has waited long enough to be written. An only voter's entries need none.
@@ -494,7 +514,7 @@ impl Log {
         let mut callbacks = Vec::new();
         loop {
             tokio::select! { biased; () = self.edited.notified() => {}, () = self.commit_is_overdue() => {} }
-            let (edits, standing, mut record, ahead) = {
+            let (edits, standing, witnessed, mut record, ahead) = {
                 let mut state = self.state.lock();
                 let mut batch = std::mem::take(&mut state.unwritten);
                 if std::mem::take(&mut state.has_unwritten_commit) {
@@ -510,6 +530,7 @@ impl Log {
                 (
                     state.edits,
                     state.image.standing(),
+                    self.witness.clone().map(|it| (it, state.image.history(Lineage::excerpt))),
                     batch,
                     state.ahead.take_if(|_| file.is_none()),
                 )
@@ -548,7 +569,9 @@ impl Log {
             let state = self.state.clone();
             // The time is taken there, or a wait for this busy thread would pass for a slow disk.
             let write_and_note = move || {
+                witnessed.iter().for_each(|(it, history)| it.lock().before_write(history.as_ref()));
                 let (written, room) = (write()?, Room::measure(&*measured));
+                witnessed.iter().for_each(|(it, _)| it.lock().after_write());
                 let mut state = state.lock();
                 (state.room, state.written, state.has_failed) = (room, standing, false);
                 let since = state.writing_since.take();

@@ -15,6 +15,7 @@ mod network;
 mod ousting;
 mod recovery;
 mod vacancy;
+mod witness;
 
 use std::fmt;
 
@@ -30,6 +31,7 @@ pub(crate) use self::machine::logged_catalogue;
 pub(crate) use self::network::register;
 pub(crate) use self::ousting::{Echo, tell_when_crowded};
 pub(crate) use self::recovery::{found, run, stand_first};
+pub use self::witness::WitnessFile;
 use crate::Outcome;
 use crate::identity::Contact;
 

@@ -22,6 +22,7 @@ use crate::Catalogue;
 use crate::discovery::{Lead, Purpose};
 use crate::identity::{Contact, FolderOrigin};
 use crate::node::Node;
+use crate::pins::Sources;
 use crate::startup::{Obstacle, Startup, Step};
 
 const RETRY: Duration = Duration::from_millis(100);
@@ -68,6 +69,9 @@ pub(crate) async fn run(node: &Arc<Node>, is_new: bool) -> ApiError {
     let (own, me) = (node.log.standing().await, node.contact.id);
     let listed = node.known.lock().identity.voters.iter().any(|voter| voter.id == me);
     let votes = listed || node.log.damaged || own.membership.voter_ids().any(|id| id == me);
+    // Only `recover` finds any other source than its own log.
+    let configs = Vec::from_iter((node.settings.is_alone && !is_new).then(|| [me].into()));
+    *node.floor_sources.lock() = Sources { configs, ..Sources::default() };
     if !votes {
         node.raft_wanted.notified().await;
     }
@@ -123,20 +127,22 @@ impl Node {
 /// Takes over the others' vote and floor. Gives the newest voters that it has heard of.
 async fn recover(node: &Arc<Node>, own: &Standing) -> Membership {
     let (mut fence, mut join_due, mut witness) = (None, None, None);
-    let best = loop {
+    let (best, startup) = loop {
         let has_joined = node.replica.is_current();
         let startup = ask_peers(node, own, fence).await;
         node.known.lock().is_cold = !startup.has_heard_working_voter();
         match startup.step(has_joined) {
             // With a shorter log it can elect only a voter that has looked.
             Step::Start(best) if best.last > own.last || startup.has_heard_working_voter() => {
-                break best;
+                break (best, startup);
             }
             Step::Start(best) => {
                 // The voters are asked once more, since one of them may have committed that meanwhile.
                 node.known.lock().obstacle = witness.clone().map(Obstacle::RolledBack);
                 if witness.is_none() {
-                    let Some(found) = find_later_catalogue(node).await else { break best };
+                    let Some(found) = find_later_catalogue(node).await else {
+                        break (best, startup);
+                    };
                     witness = Some(found);
                 }
                 sleep(RETRY).await;
@@ -163,6 +169,7 @@ async fn recover(node: &Arc<Node>, own: &Standing) -> Membership {
     }
     node.log.flushed().await;
     *node.floor.lock() = best.last;
+    *node.floor_sources.lock() = startup.sources();
     best.membership
 }
 

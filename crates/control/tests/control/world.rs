@@ -88,6 +88,8 @@ impl Disk for Slow {
 struct Slot {
     machine: usize,
     disk: SimDisk,
+    /// What outlives its process until the machine reboots. None if it keeps no witness.
+    memory: Option<SimDisk>,
     running: Option<(Control, Net)>,
     folder: usize,
     mount: &'static str,
@@ -143,6 +145,7 @@ impl World {
         let slot = |(folder, &machine)| Slot {
             machine,
             disk: SimDisk::new(dice.roll()),
+            memory: None,
             running: None,
             folder,
             mount: VOLUME,
@@ -273,6 +276,11 @@ impl World {
             entropy: self.dice.roll().into(),
             snapshot_every: self.snapshot_every,
             clock: self.clock(index),
+            witness: slot.memory.clone().map(|memory| WitnessFile {
+                memory: Arc::new(memory),
+                name: "witness".into(),
+                place: Vec::new(),
+            }),
             ..Settings::default()
         };
         let net = self.network.attach(identity.id, &address(index));
@@ -311,6 +319,11 @@ impl World {
         if let Some((control, _)) = slot.running.take() {
             tokio::spawn(async move { control.stop().await });
         }
+    }
+
+    /// Gives a machine an empty memory, in which its server's next start keeps a witness.
+    pub fn reboot(&self, index: usize) {
+        self.slots.lock()[index].memory = Some(SimDisk::new(0));
     }
 
     /// Stops a server, and puts a copy of a backup in the place of its folder.
@@ -366,6 +379,7 @@ impl World {
             folder,
             mount: VOLUME,
             disk,
+            memory: None,
             running: None,
             packs: None,
             store: None,
@@ -382,6 +396,7 @@ impl World {
             folder,
             mount: VOLUME,
             disk,
+            memory: None,
             running: None,
             packs: None,
             store: None,
@@ -413,6 +428,7 @@ impl World {
                 folder,
                 mount: VOLUME,
                 disk,
+                memory: None,
                 running: None,
                 packs,
                 store: None,

@@ -244,6 +244,7 @@ async fn status(
         release: catalogue.working_release.to_string(),
         healthy: problems.is_empty(),
         problems,
+        notices: Vec::from_iter(server.control.expiry_hold(&catalogue)),
         leader: server.control.leader().filter(|_| confirmed).map(|(leader, _)| leader),
         copies: machines.clamp(1, COPIES) as u32,
         zones: catalogue.zones() as u32,

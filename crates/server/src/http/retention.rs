@@ -87,7 +87,12 @@ async fn measured_info(
 ) -> Result<RetentionInfo, ApiError> {
     let only = by.may_administer().is_err().then_some(by.user.as_str());
     let uncounted_bytes = crate::quota::uncounted_bytes(server, &catalogue, only).await?;
-    Ok(server.compute(move || info(&catalogue, &by, &uncounted_bytes)).await)
+    let control = server.control.clone();
+    let info = move || RetentionInfo {
+        held: control.expiry_hold(&catalogue),
+        ..info(&catalogue, &by, &uncounted_bytes)
+    };
+    Ok(server.compute(info).await)
 }
 
 fn info(
@@ -111,6 +116,7 @@ fn info(
         what_ifs_ns: retention.what_ifs.map(nanos),
         quota_bytes: retention.quota_bytes,
         users: users.into_iter().map(usage).collect(),
+        held: None,
     }
 }
 

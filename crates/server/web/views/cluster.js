@@ -7,8 +7,9 @@ import { bytes, count } from '../words.js';
 import { badge, queueCard } from './runs.js';
 
 /** @param {Cluster} cluster */
-function problems({ healthy, problems }) {
-  return !healthy && h('div', { class: 'notice' }, h('strong', {}, 'The cluster needs attention'), h('ul', {}, problems.map((text) => h('li', {}, withCode(text)))));
+function problems({ problems, notices = [] }) {
+  const lines = [...problems, ...notices];
+  return lines.length > 0 && h('div', { class: 'notice' }, h('strong', {}, 'The cluster needs attention'), h('ul', {}, lines.map((text) => h('li', {}, withCode(text)))));
 }
 
 const isUp = (/** @type {ServerInfo} */ { alive, silent }) => alive && !silent;

@@ -1,12 +1,13 @@
-//! A recovery ends expiry unless it is sure of every pin.
+//! Nothing expires that a lost pin may have kept.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use ripplecast_control::*;
 use ripplecast_store::disk::{Disk, SimDisk};
 use tokio::time::{sleep, timeout};
 
-use super::{commit, kill_all, on_each_seed};
+use super::{commit, cut_both_ways, kill_all, on_each_seed, ready};
 use crate::world::{World, ms};
 
 async fn set_lifetime(world: &World) {
@@ -107,6 +108,142 @@ fn one_of_two_voters_vouches_for_every_pin_unless_its_log_is_damaged() {
             }
             world.start(0);
             assert_eq!(recovery_keeps_expiry(world, &[0]).await, !is_damaged);
+        });
+    }
+}
+
+/// Has each server keep a witness, and stores a trace that may expire.
+async fn begin_with_witnesses(world: &Arc<World>) {
+    kill_all(world);
+    (0..world.size()).for_each(|index| world.reboot(index));
+    world.start_all();
+    world.settle().await;
+    set_lifetime(world).await;
+    commit(world, 0, "t").await;
+    world.settle().await;
+}
+
+async fn pin(world: &World, through: usize) {
+    let server = world.get(through).unwrap();
+    let trace = server.catalogue().trace_named("t").unwrap().id;
+    let pin = || Command::PinTrace { by: Caller::admin(), trace, pinned: true };
+    while server.propose(pin()).await.is_err() {}
+}
+
+/// Whether the trace is held, at the first moment at which any server would let it expire.
+async fn is_held(world: &Arc<World>) -> bool {
+    world.start_all();
+    let first = async {
+        loop {
+            for server in (0..world.size()).filter_map(|index| world.get(index)) {
+                if server.is_ready() && server.is_sure_of_pins().await {
+                    return server.read().await.unwrap().expiry_hold().is_some();
+                }
+            }
+            sleep(ms(1)).await;
+        }
+    };
+    let is_held = timeout(ms(60_000), first).await.expect("expiry goes on");
+    world.settle().await;
+    assert_eq!(world.newest().expiry_hold().is_some(), is_held);
+    is_held
+}
+
+#[test]
+fn traces_are_held_unless_a_voter_in_every_majority_has_kept_its_memory() {
+    for size in [2, 3, 5] {
+        for rebooted in 0..=size {
+            on_each_seed(&[0, 1, 2, 3, 4][..size], async |world| {
+                begin_with_witnesses(world).await;
+                // Kills come in the midst of writes.
+                let client = world.get(0).unwrap();
+                let load = tokio::spawn(async move {
+                    loop {
+                        client.propose(Command::ExpireTokens).await.ok();
+                    }
+                });
+                sleep(ms(world.dice.below(200))).await;
+                kill_all(world);
+                load.abort();
+                (0..rebooted).for_each(|index| world.reboot(index));
+                assert_eq!(is_held(world).await, 2 * rebooted > size, "{rebooted} of {size}");
+            });
+        }
+    }
+}
+
+#[test]
+fn machines_that_reboot_in_turn_hold_nothing() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        begin_with_witnesses(world).await;
+        for index in [0, 1, 2, 0] {
+            world.kill(index, SimDisk::power_loss);
+            world.reboot(index);
+            world.start(index);
+            ready(world, index).await;
+        }
+        assert!(!is_held(world).await);
+    });
+}
+
+#[test]
+fn a_rollback_holds_traces_however_often_the_start_is_cut_short_until_a_lifetime_is_set() {
+    for (machines, after_ms) in [&[0][..], &[0, 1, 2]].into_iter().flat_map(|machines| {
+        [0, 2, 5, 20, 100, 700, 1100, 1400, 5000].map(|after_ms| (machines, after_ms))
+    }) {
+        on_each_seed(machines, async |world| {
+            world.alone.store(machines.len() == 1, Relaxed);
+            begin_with_witnesses(world).await;
+            let earlier = Vec::from_iter((0..world.size()).map(|it| world.disk(it).snapshot()));
+            pin(world, 0).await;
+            earlier.into_iter().enumerate().for_each(|(at, disk)| world.kill(at, |_| disk));
+            sleep(ms(1000)).await;
+            world.forget_history();
+            world.start_all();
+            sleep(ms(after_ms)).await;
+            kill_all(world);
+            assert!(is_held(world).await, "after {after_ms} ms");
+
+            let rules = vec![RetentionRule::WhatIfs(None)];
+            let other = Command::SetRetention { by: Caller::admin(), rules };
+            world.get(0).unwrap().propose(other).await.unwrap();
+            assert!(is_held(world).await);
+            set_lifetime(world).await;
+            kill_all(world);
+            assert!(!is_held(world).await);
+        });
+    }
+}
+
+#[test]
+fn a_voter_that_ran_on_without_the_pin_does_not_vouch_for_the_others() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        begin_with_witnesses(world).await;
+        let behind = world.leader().unwrap();
+        let others = [1, 2].map(|after| (behind + after) % 3);
+        let earlier = others.map(|index| world.disk(index).snapshot());
+        others.into_iter().for_each(|other| cut_both_ways(world, behind, other));
+        pin(world, others[0]).await;
+        others.into_iter().zip(earlier).for_each(|(at, disk)| world.kill(at, |_| disk));
+        sleep(ms(100)).await;
+        world.forget_history();
+        world.network.heal();
+        assert!(is_held(world).await);
+    });
+}
+
+#[test]
+fn a_recovery_from_a_disk_that_may_be_rolled_back_holds_traces() {
+    for has_rebooted in [false, true] {
+        on_each_seed(&[0, 1], async |world| {
+            begin_with_witnesses(world).await;
+            kill_all(world);
+            if has_rebooted {
+                world.reboot(0);
+            }
+            world.start(0);
+            assert!(recovery_keeps_expiry(world, &[0]).await);
+            assert_eq!(world.get(0).unwrap().catalogue().expiry_hold().is_some(), has_rebooted);
         });
     }
 }

@@ -1,0 +1,119 @@
+//! Makes sure that no pin has been lost before anything expires.
+//!
+//! A disk that was rolled back looks like one that lost power. A voter *vouches* for its log if its
+//! [witness](crate::raft::WitnessFile) agrees with that, or once it has settled the doubt of its start:
+//! either the voters that it took its floor from vouch, one in every majority, or it has had the stored
+//! traces held from expiry. Nothing expires until one voter in every majority vouches.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ripplecast_net::{Lane, Request};
+use ripplecast_trace::ServerId;
+use serde::{Deserialize, Serialize};
+
+use crate::control::until;
+use crate::node::{LEADER_TIMEOUT, Node};
+use crate::{Catalogue, Command, Control};
+
+/// The first protocol with [`Vouches`] and [`Command::HoldExpiry`].
+pub(crate) const HOLDING_PROTOCOL: u8 = 8;
+
+/// Where a voter that has restarted took its floor from.
+#[derive(Clone, Default)]
+pub(crate) struct Sources {
+    /// The voters, in each part of a joint configuration. None if this server was not among them.
+    pub configs: Vec<BTreeSet<ServerId>>,
+    /// The voters whose logs it is made of, and those of them that had joined.
+    pub heard: BTreeSet<ServerId>,
+    pub at_work: BTreeSet<ServerId>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Vouches;
+
+impl Request for Vouches {
+    const NAME: &'static str = "control.vouches";
+    const LANE: Lane = Lane::Control;
+    type Reply = bool;
+}
+
+pub(crate) fn register(node: &Arc<Node>) {
+    node.handle(|node, Vouches| async move { node.vouches.load(Relaxed) });
+}
+
+pub(crate) fn is_in_every_majority(some: &BTreeSet<ServerId>, voters: &BTreeSet<ServerId>) -> bool {
+    2 * some.intersection(voters).count() >= voters.len()
+}
+
+impl Node {
+    /// An earlier release cannot be asked, and vouches if it is `at_work`.
+    async fn do_enough_vouch(&self, Sources { configs, heard, at_work }: &Sources) -> bool {
+        let catalogue = &self.replica.get();
+        let ask = async |id: ServerId| {
+            let release = catalogue.members.get(&id)?.release;
+            let vouches = match release.protocol >= HOLDING_PROTOCOL {
+                true => self.net.call(id, &Vouches, LEADER_TIMEOUT).await.ok()?,
+                false => at_work.contains(&id),
+            };
+            vouches.then_some(id)
+        };
+        let mut answers = FuturesUnordered::from_iter(heard.iter().copied().map(ask));
+        let mut vouchers = BTreeSet::new();
+        while !configs.iter().all(|voters| is_in_every_majority(&vouchers, voters)) {
+            let Some(answer) = answers.next().await else { return false };
+            vouchers.extend(answer);
+        }
+        true
+    }
+
+    /// Settles the doubt of this start. The server has joined, and its log has reached its floor.
+    pub(crate) async fn settle_pins(self: &Arc<Self>) {
+        let sources = self.floor_sources.lock().clone();
+        let expires = |catalogue: &Catalogue| catalogue.retention.has_lifetime();
+        if !self.vouches.load(Relaxed)
+            && expires(&self.replica.get())
+            && !self.do_enough_vouch(&sources).await
+        {
+            let can_hold = |it: &Arc<Catalogue>| match expires(it) {
+                true => (it.protocol >= HOLDING_PROTOCOL).then_some(true),
+                false => Some(false),
+            };
+            if until(self.replica.catalogue.subscribe(), can_hold).await {
+                while self.ask_leader(Some(Command::HoldExpiry)).await.is_err() {
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+                self.replica.get().expiry_hold().inspect(|hold| tracing::warn!("{hold}"));
+            }
+        }
+        self.vouches.store(true, Relaxed);
+        // Homes come and go, and would leave their files behind.
+        if !self.settings.is_home || expires(&self.replica.get()) {
+            self.log.keep_witness().await;
+        }
+    }
+}
+
+impl Control {
+    /// Whether the catalogue has every pin and lifetime that was confirmed, or holds what those may have kept.
+    pub async fn is_sure_of_pins(&self) -> bool {
+        let voters = self.catalogue().voters.clone();
+        let all = Sources { configs: vec![voters.clone()], heard: voters.clone(), at_work: voters };
+        self.0.vouches.load(Relaxed) && self.0.do_enough_vouch(&all).await
+    }
+
+    /// What is kept beyond its lifetime because a pin may be lost, and the cure.
+    pub fn expiry_hold(&self, catalogue: &Catalogue) -> Option<String> {
+        let waits = self.is_ready()
+            && !self.0.vouches.load(Relaxed)
+            && catalogue.protocol < HOLDING_PROTOCOL
+            && catalogue.retention.has_lifetime();
+        let waiting = "the voters have restarted together, and may have lost a pin, so this server \
+            lets nothing expire; upgrade the other servers, or `ripplecast cluster forget` those that are gone";
+        catalogue.expiry_hold().or(waits.then(|| waiting.into()))
+    }
+}
