@@ -51,7 +51,7 @@ interface ServerInfo {
   alive: boolean; silent: boolean; draining: boolean; voter: boolean;
 }
 interface Cluster {
-  healthy: boolean; problems: string[]; leader: number | null; copies: number;
+  healthy: boolean; problems: string[]; notices?: string[]; leader: number | null; copies: number;
   under_replicated: number; servers: ServerInfo[]; queue: Run[]; uploads: Record<string, number>;
 }
 
