@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, Progress};
 use ripplecast_control::{Attempt, Catalogue, Fence, Finished, JobId, JobKind, Reason, Waiting};
@@ -17,6 +17,9 @@ use crate::calls::NO_TIMEOUT;
 
 /// Progress is only for show, so a slow leader must not hold up a reply.
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(300);
+const FREE_DISK_TIMEOUT: Duration = Duration::from_secs(2);
+/// So many attempts may find no room while some disks look roomier, which may be just as full for their size.
+const MOST_WITHOUT_ROOM: u32 = 20;
 
 type Runner = Arc<
     dyn Fn(Arc<Server>, Attempt) -> BoxFuture<'static, Result<Finished, ApiError>> + Send + Sync,
@@ -52,6 +55,14 @@ impl Request for LackOfRoom {
     type Reply = Option<ApiError>;
 }
 
+#[derive(Serialize, Deserialize)]
+struct FreeDisk;
+
+impl Request for FreeDisk {
+    const NAME: &'static str = "job.free-disk";
+    type Reply = u64;
+}
+
 /// Lists an attempt for as long as it runs.
 struct Listed(Arc<Jobs>, Fence);
 
@@ -68,6 +79,9 @@ pub(crate) fn register(server: &Arc<Server>) {
     server.handle(|server, _, LackOfRoom(fence)| async move {
         let mut all = server.state::<Jobs>().without_room.subscribe();
         all.wait_for(|all| all.contains_key(&fence)).await.ok()?.get(&fence).cloned()
+    });
+    server.handle(|server, _, FreeDisk| async move {
+        tokio::task::spawn_blocking(move || server.store.usage().free_bytes).await.unwrap_or(0)
     });
     let leader = server.clone();
     server.control.lead_jobs(move |attempt| lead(leader.clone(), attempt));
@@ -146,19 +160,35 @@ impl Server {
         }
     }
 
-    /// Resolves once an attempt at a job has found no room on the disks. The job itself goes on waiting for that.
+    /// Resolves once an attempt at a job has found no room, and other disks have no more. The job itself goes on waiting.
     pub(crate) async fn lack_of_room(&self, id: JobId) -> ApiError {
+        let mut attempts = 0;
         loop {
             let led = |all: &Arc<Catalogue>| {
                 all.jobs.get(&id).and_then(|it| Some((it.leader?, it.fence())))
             };
             let (leader, fence) = self.control.until(led).await;
             let request = LackOfRoom(fence);
-            tokio::select! {
-                Ok(Some(error)) = self.net.call(leader, &request, NO_TIMEOUT) => return error,
-                _ = self.control.superseded(fence) => {}
+            let error = tokio::select! {
+                Ok(Some(error)) = self.net.call(leader, &request, NO_TIMEOUT) => error,
+                _ = self.control.superseded(fence) => continue,
+            };
+            attempts += 1;
+            if attempts == MOST_WITHOUT_ROOM || !self.has_roomier_disks().await {
+                return error;
             }
+            self.control.superseded(fence).await;
         }
+    }
+
+    /// Whether two, as a result needs, have clearly more free than the fullest. The catalogue's figures may be old.
+    async fn has_roomier_disks(&self) -> bool {
+        let catalogue = self.control.catalogue();
+        let others = catalogue.members.values().filter(|member| member.alive);
+        let asked = others.map(|member| self.net.call(member.id, &FreeDisk, FREE_DISK_TIMEOUT));
+        let mut free_bytes = Vec::from_iter(join_all(asked).await.into_iter().flatten());
+        free_bytes.sort_unstable();
+        matches!(free_bytes[..], [least, .., second, _] if second > least + least / 4)
     }
 
     /// A job's place in the queue. That is put in order once for each version, however many clients wait.

@@ -239,6 +239,19 @@ fn a_report_on_full_disks_says_why_it_has_no_advice_and_leaves_no_run_waiting() 
 }
 
 #[test]
+fn advice_is_whole_while_some_disks_are_full() {
+    let script = r#"mkdir c; for server in 0 1 2 3 4; do mkdir c/server-$server; done
+        for disk in c/*; do mount -t tmpfs -o size=64m tmpfs $disk; done
+        trap 'ripplecast cluster down --dir c' EXIT
+        eval "$(ripplecast cluster up --dir c --servers 5)"
+        for t in a b c; do ripplecast generate ocean --name $t --ranks 16 --steps 12 --stall rank=7,step=2,for=300ms; done
+        ripplecast nodes; ripplecast advise a | head -1 >whole
+        for disk in c/server-[34]; do cat /dev/zero >>$disk/fill || true; truncate -s -1M $disk/fill; done
+        for t in b c; do timeout 200 "$0" advise $t | head -1 | cmp - whole; done"#;
+    in_namespace(&Site::embedded(), script);
+}
+
+#[test]
 fn a_refused_import_evicts_nothing_and_lost_tiles_are_answered_from_memory() {
     let script = r#"mkdir c c/server-0 c/server-1 c/server-2
         for disk in c/*; do mount -t tmpfs -o size=64m tmpfs $disk; done

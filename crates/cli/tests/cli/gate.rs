@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::private::User;
-use crate::support::{Site, int};
+use crate::support::{Site, eventually, int};
 
 const JOB: &str = "generate ocean --ranks 16 --steps 30";
 
@@ -155,6 +155,35 @@ fn a_gate_answers_while_those_of_its_baseline_are_deleted() {
             let (code, reply) = gate(&site, "today");
             assert_eq!(code, Some(0), "{reply}");
         }
+    });
+}
+
+#[test]
+fn a_gate_answers_while_those_of_its_baseline_expire() {
+    let site = Site::cluster(3);
+    let job = |name: &str, flags: &str| site.text(&format!("{JOB} --name {name} {flags}"));
+    let names = Vec::from_iter((0..12).map(|at| format!("n{at}")));
+    for (seed, name) in names.iter().chain([&"today".to_owned()]).enumerate() {
+        job(name, &format!("--seed {seed} --label branch=main"));
+        site.text(&format!("pin {name}"));
+    }
+    site.text("retention --events 1s");
+    std::thread::scope(|scope| {
+        let expirer = scope.spawn(|| {
+            names.iter().for_each(|name| _ = site.text(&format!("unpin {name}")));
+            eventually("they expire", || site.text("traces").matches("expired").count() >= 12);
+        });
+        let has_ended = || expirer.is_finished();
+        std::thread::scope(|gates| {
+            for _ in 0..4 {
+                gates.spawn(|| {
+                    while !has_ended() {
+                        let (code, reply) = gate(&site, "today");
+                        assert_eq!(code, Some(0), "{reply}");
+                    }
+                });
+            }
+        });
     });
 }
 

@@ -109,22 +109,42 @@ pub(super) async fn side(
 pub(crate) async fn diff(
     State(server): State<Arc<Server>>,
     Auth(caller): Auth,
-    Query(DiffQuery { old, baseline, new, max_slowdown_percent }): Query<DiffQuery>,
+    Query(query): Query<DiffQuery>,
 ) -> Answer<Diff> {
     caller.may_read()?;
-    if max_slowdown_percent.is_some_and(|percent| !(0.0..f64::INFINITY).contains(&percent)) {
-        return Err(ApiError::invalid("max_slowdown_percent must be 0 or more, such as 3").into());
+    loop {
+        let before = server.control.catalogue();
+        let error = match answer(&server, &caller, &query).await {
+            Ok(diff) => return Ok(Json(diff)),
+            Err(error) => error,
+        };
+        // Events that expire under a diff leave a summary, which the next try reads.
+        let now = server.control.read().await?;
+        let had_events = |id| before.trace(id).is_ok_and(|trace| trace.has_events());
+        if !now.traces.values().any(|trace| !trace.has_events() && had_events(trace.id)) {
+            return Err(error.into());
+        }
     }
-    let find = |name| Chosen::find(&server, &caller, name);
-    let diff = match (&old, baseline) {
+}
+
+async fn answer(
+    server: &Arc<Server>,
+    caller: &Caller,
+    query: &DiffQuery,
+) -> Result<Diff, ApiError> {
+    let &DiffQuery { ref old, ref baseline, ref new, max_slowdown_percent } = query;
+    if max_slowdown_percent.is_some_and(|percent| !(0.0..f64::INFINITY).contains(&percent)) {
+        return Err(ApiError::invalid("max_slowdown_percent must be 0 or more, such as 3"));
+    }
+    let find = |name| Chosen::find(server, caller, name);
+    let diff = match (old, baseline) {
         (Some(old), None) => {
-            let both = try_join!(find(old), find(&new))?;
+            let both = try_join!(find(old), find(new))?;
             compare(server.clone(), caller.clone(), both.into(), max_slowdown_percent).await?
         }
         (None, Some(label)) => {
-            let new = find(&new).await?;
-            against_baseline((&server, &caller), (&label.parse()?, new), max_slowdown_percent)
-                .await?
+            let new = find(new).await?;
+            against_baseline((server, caller), (&label.parse()?, new), max_slowdown_percent).await?
         }
         _ => return Err(ApiError::invalid("give either `old` or `baseline`").into()),
     };
@@ -133,9 +153,9 @@ pub(crate) async fn diff(
             format!("only one reading is over the limit. {}", diff.answer.trim_end_matches('.'));
         let cure =
             "compare runs with as many steps that still have their events, or leave the limit out";
-        return Err(ApiError::invalid(said).cure(cure).into());
+        return Err(ApiError::invalid(said).cure(cure));
     }
-    Ok(Json(diff))
+    Ok(diff)
 }
 
 async fn against_baseline(

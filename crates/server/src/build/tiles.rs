@@ -282,9 +282,9 @@ impl Graph {
         };
         match parts {
             Ok(parts) => Ok(parts.into_iter().flatten().map(|tile| tile.0).collect()),
-            // A deletion shows in many ways on the servers that were asked.
+            // A deletion or an expiry shows in many ways on the servers that were asked.
             Err(error @ (BuildError::Failed(_) | BuildError::Missing { is_lost: true, .. })) => {
-                server.control.read().await?.trace(self.trace)?;
+                server.control.read().await?.trace(self.trace)?.check_has_events()?;
                 Err(api_error(error))
             }
             Err(error) => Err(api_error(error)),
