@@ -146,7 +146,7 @@ async fn answer(
             let new = find(new).await?;
             against_baseline((server, caller), (&label.parse()?, new), max_slowdown_percent).await?
         }
-        _ => return Err(ApiError::invalid("give either `old` or `baseline`").into()),
+        _ => return Err(ApiError::invalid("give either `old` or `baseline`")),
     };
     if max_slowdown_percent.is_some() && diff.verdict.is_none() {
         let said =
