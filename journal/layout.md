@@ -28,7 +28,13 @@ A component's whole time had one curve for compute and one for calls, which [mis
 | Sort steps into usual and heavy by a threshold | A step can fall on either side of it in two recordings. Not built |
 | **The steps that both have; a lacking one goes as the most similar of those** | Needs no threshold. Kept |
 
+## Two readings
+
+Some recordings fit two truths: a region that two models share or that each has to itself, nodes that are slow or heavy, and delays that are stalls or work. A note on the assumption left the range false for one twin.
+So the whole search runs again under each other reading, in the same batches. The range holds the chosen split's time under all, and a note gives a reading's time and best split if either differs by 2%.
+Jobs without such a doubt pay nothing. The others pay as many replays again for each of up to four doubts, and one more batch.
+
 ## Open
 
-Models that share all their regions, and have equal sizes in every recording, look like the rows of a grid and stay one component. So do those whose events have expired, since a summary has no communicators. The layout of ranks on nodes stays that of the first recording.
+Models that share all their regions, and in every recording their sizes and times too, or whose halos join them, look like the rows of a grid. So do those whose events have expired in one recording. They stay one component, and a note names the groups and the cure. The layout of ranks on nodes stays that of the first recording.
 It has not been checked against a real coupled model.

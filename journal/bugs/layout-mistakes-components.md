@@ -1,10 +1,17 @@
-# `layout` pairs or divides components wrongly (open)
+# `layout` paired or divided components wrongly
 
-**Found by** a tester (a model) that had not written the code. Both came with the fix of [layout-refuses-one-job](layout-refuses-one-job.md), and 0.7.0 had them right.
+**Found by** a tester (a model) that had not written the code. The first two came with the fix of [layout-refuses-one-job](layout-refuses-one-job.md), and 0.7.0 had them right. The third is layout-joins-like-models.
 
-- Ocean and air beside ocean and ice are accepted, and the ice's times stand for the air's. `Recording::align` pairs all leftovers by order, even with no region in common.
-- A model without messages, whose output has three unequal groups, becomes three components. `Ranks::teams` ignores a communicator of the whole set.
+| How it showed | Cause | Fix |
+|---|---|---|
+| Ocean and air beside ocean and ice were accepted, and the ice's times stood for the air's | All leftovers were paired by order | One of the two must have one rank, or a region of the other's own. A note names each such pair |
+| A model whose output has three unequal groups became three components | Any unequal sizes proved models, and then divided every component | Each component is judged alone, by all recordings. Sizes count only beyond rounding, and not within a communicator of just those ranks |
+| Two models with the same regions and equal sizes were one | They looked like the rows of a grid, or like two nodes | They are models if each rank of one computes a tenth longer than any of the other, unless messages join equal teams |
 
-**No fix has been tried yet.** Pair by order only a component of one rank, and let such a communicator join its ranks.
+Teams are surely models if each has a region of its own, or if their times differ and so do their shares in two recordings. Otherwise rows or groups could give the same trace, so a note names the teams, says what they were taken for, and what to do if they are the other.
 
-**Test.** The expected failure under this name has the first case.
+**Not done.** Letting any communicator of the whole set join its ranks. Two models with one library and a coupler between just them have one too.
+
+**Cost.** None to speak of: the teams were already found.
+
+**Tests.** In `crates/cli/tests/cli/layout.rs`: `another_model_does_not_stand_in_for_one`, `a_models_groups_for_output_are_no_models`, `like_models_of_equal_sizes_are_known_by_their_times`, and their twin `the_rows_of_a_grid_are_one_model`.

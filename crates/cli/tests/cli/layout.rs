@@ -264,3 +264,144 @@ fn a_model_whose_work_has_another_name_on_one_rank_is_paired() {
         beside_ice(split, rank, ("compute", region, 90_000 / split[0]))
     });
 }
+
+/// The first model's ranks have `percent(place, count, step)` of an even share of 160 ms.
+fn with_load(
+    recorded: [([i64; 2], i64); 2],
+    wanted: [i64; 2],
+    percent: impl Fn(i64, i64, i64) -> i64,
+) -> Value {
+    predicts(recorded, wanted, |split, rank, step| {
+        let us = 1_600 * percent(rank, split[0], step) / split[0];
+        beside_ice(split, rank, ("compute", "ocean", us))
+    })
+}
+
+#[test]
+fn a_load_that_moves_is_shared_like_other_work() {
+    for (every, steps) in [(1, 30), (5, 12)] {
+        with_load([([8, 8], 30), ([16, 12], steps)], [32, 16], |place, count, step| {
+            if step % every == 0 && 8 * place / count == 3 * step % 8 { 300 } else { 100 }
+        });
+    }
+}
+
+#[test]
+fn a_duty_of_one_rank_keeps_its_length() {
+    with_load([([8, 8], 30), ([16, 12], 12)], [32, 16], |place, count, step| {
+        100 + if place == 0 && step % 5 == 0 { 25 * count } else { 0 }
+    });
+}
+
+#[test]
+fn a_heavy_part_that_fills_a_node_in_one_recording_is_work() {
+    let (small, large) = (([8, 8], STEPS), ([16, 4], STEPS));
+    for recorded in [[small, large], [large, small]] {
+        with_load(recorded, [20, 4], |place, count, _| if 4 * place < count { 160 } else { 100 });
+    }
+}
+
+/// Two truths give the same recordings. The range must hold each one's time for a split, and a note must name the other.
+fn holds_both(
+    recorded: [([i64; 2], i64); 2],
+    wanted: [i64; 2],
+    words: &str,
+    work: impl Fn(bool, [i64; 2], i64, i64) -> Vec<Work>,
+) {
+    let site = Site::embedded();
+    let import = |name: &str, truth, (split, steps): ([i64; 2], i64)| {
+        import_job(&site, name, split.iter().sum(), steps, |rank, step| {
+            work(truth, split, rank, step)
+        })
+    };
+    let [one, other] = [false, true].map(|truth| {
+        let jobs = [recorded[0], recorded[1], (wanted, recorded[0].1)];
+        [0, 1, 2].map(|at| import(&format!("{truth}{at}"), truth, jobs[at]))
+    });
+    assert!(one[..2] == other[..2] && (one[2] - other[2]).abs() > one[2] / 20, "{one:?} {other:?}");
+    let reply = site.json(&format!("layout true0 true1 --split {},{}", wanted[0], wanted[1]));
+    let [least, most] = [0, 1].map(|end| int(&reply["range"]["total_ns"][end]) - 5_000_000_000);
+    for ns in [one[2], other[2]] {
+        assert!(least <= ns + ns / 100 && ns - ns / 100 <= most, "{ns}: {reply}");
+    }
+    assert!(reply["notes"].to_string().contains(words), "{reply}");
+}
+
+#[test]
+fn nodes_that_are_slow_in_all_recordings_get_both_readings() {
+    let recorded = [([8, 4], STEPS), ([16, 8], STEPS)];
+    holds_both(recorded, [12, 8], "were slow instead", |is_work, split, rank, _| {
+        let is_heavy = (is_work || split[0] != 12) && 2 * rank < split[0];
+        let us = if is_heavy { 240_000 } else { 160_000 } / split[0];
+        beside_ice(split, rank, ("compute", "ocean", us))
+    });
+}
+
+#[test]
+fn a_delay_in_a_step_that_one_recording_lacks_gets_both_readings() {
+    holds_both(
+        [([8, 8], STEPS), ([16, 8], 4)],
+        [32, 16],
+        "Read the other way",
+        |is_work, split, rank, step| {
+            let late_us = if is_work { 800_000 / split[0] } else { 100_000 };
+            let us = 160_000 / split[0] + if (rank, step) == (1, 7) { late_us } else { 0 };
+            beside_ice(split, rank, ("compute", "ocean", us))
+        },
+    );
+}
+
+#[test]
+fn a_library_in_recordings_of_one_proportion_gets_both_readings() {
+    let recorded = [([4, 4], STEPS), ([8, 8], STEPS)];
+    holds_both(recorded, [12, 4], "their own work in solve", |is_shared, split, rank, _| {
+        let own = split[usize::from(rank >= split[0])];
+        let us = if is_shared { 240_000 / (split[0] + split[1]) } else { 120_000 / own };
+        [
+            beside_ice(split, rank, ("compute", "ocean", 120_000 / split[0])),
+            vec![("compute", "solve", us, 0)],
+        ]
+        .concat()
+    });
+}
+
+#[test]
+fn each_models_own_solver_scales_with_its_own_ranks() {
+    for second in [[16, 16], [14, 16]] {
+        predicts([([8, 8], STEPS), (second, STEPS)], [20, 12], |split, rank, _| {
+            let model = usize::from(rank >= split[0]);
+            let solve =
+                ("compute", "solve", [40_000, 37_000][model] / split[model], 1 + model as u32);
+            [beside_ice(split, rank, ("compute", "ocean", 80_000 / split[0])), vec![solve]].concat()
+        });
+    }
+}
+
+#[test]
+fn a_models_groups_for_output_are_no_models() {
+    let reply = predicts([([8, 4], STEPS), ([16, 8], STEPS)], [12, 6], |split, rank, _| {
+        let is_air = rank < split[0];
+        let (region, comm) =
+            if is_air { ("air/output", 3 + 3 * rank / split[0]) } else { ("ice", 2) };
+        let output = vec![("compute", region, 10, comm as u32)];
+        [beside_ice(split, rank, ("compute", "air", 120_000 / split[0])), output].concat()
+    });
+    assert!(reply["notes"].to_string().contains("taken for one model"), "{reply}");
+}
+
+#[test]
+fn like_models_of_equal_sizes_are_known_by_their_times() {
+    predicts([([4, 4], STEPS), ([8, 8], STEPS)], [12, 4], |split, rank, _| {
+        beside_ice(split, rank, ("compute", "ice", 120_000 / split[0]))
+    });
+}
+
+#[test]
+fn another_model_does_not_stand_in_for_one() {
+    let site = Site::embedded();
+    for (name, ranks) in [("air", 4), ("ocean", 8)] {
+        let work = |rank, _| beside_ice([ranks; 2], rank, ("compute", name, 9_000));
+        import_job(&site, name, 2 * ranks, STEPS, work);
+    }
+    assert!(site.error("layout air ocean").contains("give recordings of one job"));
+}

@@ -1,4 +1,4 @@
-//! A coupled job's components, and the same ones in its other recordings.
+//! A coupled job's components in one recording.
 
 use std::collections::BTreeMap;
 
@@ -7,13 +7,11 @@ use ripplecast_trace::Nanos;
 use ripplecast_trace::words::counted;
 use ripplecast_wire::Talk;
 
-use super::faults::{Delay, SlowNodes, delays, most_delayed};
-use super::ranks::{MOST_COMPONENTS, Ranks, SHARED, Sets, share_in};
-use super::times::{Times, in_steps_of};
+use super::delays::{Spells, most_delayed};
+use super::ranks::{MOST_COMPONENTS, Ranks, Signs, share_in};
+use super::slow_nodes::{SlowNodes, Verdict, unevenness};
+use super::times::Times;
 use crate::summary::{Kind, Role, Steps, TraceSummary};
-
-/// Steps that were found are of another loop if they have so many times the pieces of work.
-const UNLIKE_PIECES: f64 = 3.;
 
 /// The ranks that run one model, in one recording.
 #[derive(Clone, Debug)]
@@ -26,13 +24,23 @@ pub(super) struct Component {
     pub steps_ns: Vec<f64>,
     pub first_step: Option<u32>,
     /// The pieces of compute of its mean rank.
-    pieces: f64,
-    has_several_nodes: bool,
+    pub pieces: f64,
+    pub has_several_nodes: bool,
+    /// Its busiest rank's compute over its median rank's.
+    pub unevenness: f64,
     times: Times,
+    pub spells: Spells,
     /// With the times of the other ranks.
     pub slow: Option<(SlowNodes, Times)>,
-    /// Whether its slow nodes are taken for a fault, and not for a heavy part of its work.
-    is_mended: bool,
+    pub verdict: Verdict,
+    pub teams: Option<Teams>,
+}
+
+/// The ranks of a component that keep to themselves.
+#[derive(Clone, Debug)]
+pub(super) struct Teams {
+    pub all: Vec<Component>,
+    pub signs: Signs,
 }
 
 /// What `layout` needs of one recording.
@@ -43,10 +51,10 @@ pub struct Recording {
     /// The part of that which is start-up and shut-down.
     pub(super) outside_ns: i64,
     pub(super) components: Vec<Component>,
-    /// If some of those have ranks that keep to themselves: all so divided, and whether they surely are models.
-    finer: Option<(Vec<Component>, bool)>,
+    /// As it was recorded.
+    pub(super) steps_ns: f64,
     pub(super) steps: Steps,
-    pub(super) delays: Vec<Delay>,
+    pub(super) talk: Talk,
     pub(super) most_delayed: Option<(u32, Nanos)>,
 }
 
@@ -70,29 +78,40 @@ pub(super) fn name_in<'a>(
 
 impl Recording {
     /// `talk` is empty if the trace's events have expired.
-    pub fn new(trace: String, summary: &TraceSummary, talk: &Talk) -> Result<Self, String> {
+    pub fn new(trace: String, summary: &TraceSummary, talk: Talk) -> Result<Self, String> {
         let ranks = Ranks::new(summary);
         let sets = ranks.by_regions().ok_or_else(|| {
             format!(
                 "{trace} has over {MOST_COMPONENTS} sets of ranks that compute in other regions"
             )
         })?;
-        let components = |sets: &Sets| sets.iter().map(|set| Component::new(&ranks, set)).collect();
-        let (finer, is_sure) = ranks.by_talk(&sets, talk);
+        let component = |set: &Vec<u32>| {
+            let teams = ranks.teams(set, &talk).map(|(teams, signs)| Teams {
+                all: teams.iter().map(|team| Component::new(&ranks, team)).collect(),
+                signs,
+            });
+            Component { teams, ..Component::new(&ranks, set) }
+        };
+        let steps_ns = summary.steps_ns.iter().sum::<i64>();
         Ok(Self {
             trace,
             total_ns: summary.total_ns,
-            outside_ns: (summary.total_ns - summary.steps_ns.iter().sum::<i64>()).max(0),
-            components: components(&sets),
-            finer: (finer.len() > sets.len()).then(|| (components(&finer), is_sure)),
+            outside_ns: (summary.total_ns - steps_ns).max(0),
+            components: sets.iter().map(component).collect(),
+            steps_ns: steps_ns as f64,
             steps: summary.steps,
-            delays: delays(&ranks),
+            talk,
             most_delayed: most_delayed(&ranks),
         })
     }
 
     pub(super) fn split(&self) -> Vec<u32> {
         self.components.iter().map(|it| it.ranks.len() as u32).collect()
+    }
+
+    pub(super) fn component_of(&self, rank: u32) -> usize {
+        let has = |own: &Component| own.ranks.binary_search(&rank).is_ok();
+        self.components.iter().position(has).expect("every rank has a component")
     }
 
     pub(super) fn names(&self) -> Vec<String> {
@@ -108,74 +127,6 @@ impl Recording {
     pub(super) fn in_words(&self) -> String {
         let each = self.names().into_iter().zip(self.split());
         each.map(|(name, ranks)| format!("{name} ({})", counted(ranks, "rank"))).join(", ")
-    }
-
-    /// Gives all recordings the components of the first, in its order.
-    pub(super) fn agree(all: &mut [Self]) -> Result<(), String> {
-        let count = |own: &Self| own.finer.as_ref().map_or(&own.components, |it| &it.0).len();
-        let is_sure = all.iter().any(|own| own.finer.as_ref().is_some_and(|finer| finer.1));
-        let are_unlike = !all.iter().map(|own| own.components.len()).all_equal();
-        if (is_sure || are_unlike) && all.iter().map(count).all_equal() {
-            for own in all.iter_mut() {
-                own.finer.take().into_iter().for_each(|finer| own.components = finer.0);
-            }
-        }
-        let (first, others) = all.split_first_mut().expect("there are recordings");
-        others.iter_mut().try_for_each(|other| other.align(first))?;
-        // A heavy part of the work would be there in every recording.
-        for at in 0..first.components.len() {
-            let is_even = |own: &Component| own.has_several_nodes && own.slow.is_none();
-            let is_mended = all.iter().any(|own| is_even(&own.components[at]));
-            all.iter_mut().for_each(|own| own.components[at].is_mended = is_mended);
-        }
-        Ok(())
-    }
-
-    /// Puts its components in the order of the `first` recording's, and makes its length that of as many steps.
-    fn align(&mut self, first: &Self) -> Result<(), String> {
-        let unlike = format!(
-            "{} has {}, and {} has {}; give recordings of one job, made with the same tracer. If they \
-             are, mark each model's work with a region of its own",
-            first.trace,
-            first.in_words(),
-            self.trace,
-            self.in_words()
-        );
-        let mut left = std::mem::take(&mut self.components);
-        let alike = Vec::from_iter(first.components.iter().map(|wanted| {
-            let likeness = left.iter().map(|own| own.likeness(wanted)).enumerate();
-            // Members of an ensemble are all alike, and go by their order.
-            let best = likeness.rev().max_by_key(|it| (it.1 * 10.).round() as u32);
-            best.filter(|it| it.1 >= SHARED).map(|it| left.remove(it.0))
-        }));
-        // On one rank a model skips calls, and the recorder names work after the next call.
-        let unpaired = alike.iter().filter(|own| own.is_none()).count();
-        if left.len() != unpaired || unpaired == alike.len() {
-            return Err(unlike);
-        }
-        let mut left = left.into_iter();
-        self.components = alike.into_iter().filter_map(|own| own.or_else(|| left.next())).collect();
-        let both = || self.components.iter().zip(&first.components);
-        let is_unlike = |(own, wanted): (&Component, &Component)| {
-            let ratio = wanted.steps_ns.len() as f64 / own.steps_ns.len() as f64;
-            let pieces = (ratio * own.pieces + 1.) / (wanted.pieces + 1.);
-            own.steps_ns.is_empty() != wanted.steps_ns.is_empty()
-                || [self.steps, first.steps].contains(&Steps::Found)
-                    && !own.steps_ns.is_empty()
-                    && pieces.max(1. / pieces) >= UNLIKE_PIECES
-        };
-        if both().any(is_unlike) {
-            return Err(format!(
-                "the steps of {} and {} are of different loops; give both the same with `ripplecast restep TRACE \
-                 --name NAME` and --step-count or --step-region",
-                first.trace, self.trace
-            ));
-        }
-        if let Some((own, wanted)) = both().find(|pair| !pair.0.steps_ns.is_empty()) {
-            let own_ns: f64 = in_steps_of(&wanted.steps_ns, &own.steps_ns).iter().flatten().sum();
-            self.total_ns = first.total_ns + (own_ns - wanted.steps_ns.iter().sum::<f64>()) as i64;
-        }
-        Ok(())
     }
 }
 
@@ -213,18 +164,24 @@ impl Component {
             pieces: pieces as f64 / members.len() as f64,
             has_several_nodes: !members.iter().map(|&rank| summary.node_of(rank)).all_equal(),
             times: times(members),
+            unevenness: unevenness(ranks, members),
+            spells: Spells::new(ranks, members),
             slow,
-            is_mended: false,
+            verdict: Verdict::Open,
+            teams: None,
         }
     }
 
     /// Its slow nodes, if they are taken out.
     pub fn mended(&self) -> Option<&SlowNodes> {
-        self.slow.as_ref().filter(|_| self.is_mended).map(|slow| &slow.0)
+        self.slow.as_ref().filter(|_| self.verdict == Verdict::Fault).map(|slow| &slow.0)
     }
 
     pub fn times(&self) -> &Times {
-        self.slow.as_ref().filter(|_| self.is_mended).map_or(&self.times, |slow| &slow.1)
+        self.slow
+            .as_ref()
+            .filter(|_| self.verdict == Verdict::Fault)
+            .map_or(&self.times, |slow| &slow.1)
     }
 
     /// Its mean rank's compute in a region.
@@ -232,7 +189,7 @@ impl Component {
         self.profile.get(path).map_or(0., |ns| ns / self.ranks.len() as f64)
     }
 
-    fn likeness(&self, other: &Self) -> f64 {
+    pub fn likeness(&self, other: &Self) -> f64 {
         let share = |own: &Self, other: &Self| {
             let times = own.profile.iter().map(|(region, &ns)| (region, ns));
             share_in(times, |region| other.profile.contains_key(*region))

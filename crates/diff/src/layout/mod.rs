@@ -2,58 +2,59 @@
 //!
 //! The recordings show how each of the [`parts`] of a component's time [scales](scaling). A split is then a replay of the
 //! first recording with each component's times scaled so, which keeps who waits for whom. A [`LayoutSearch`] asks
-//! for such replays in batches, and does no I/O.
+//! for such replays in batches, and does no I/O. Where the recordings allow another reading, it searches under that too.
 
 mod components;
-mod faults;
+mod delays;
 mod notes;
+mod pairing;
 mod parts;
 mod planes;
 mod ranks;
 mod scaling;
+mod search;
+mod shared_work;
+mod slow_nodes;
 mod times;
-
-use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use ripplecast_sim::Scenario;
 use ripplecast_trace::words::{count, counted, time};
 use ripplecast_trace::{MAX_RANKS, Nanos};
-use ripplecast_wire::{Layout, LayoutComponent, LayoutRange, LayoutRecording};
+use ripplecast_wire::{Layout, LayoutComponent, LayoutRange, LayoutRecording, Talk};
 
 pub use self::components::Recording;
-use self::parts::{Factors, Parts};
-use self::planes::{Free, Plane};
+use self::delays::Delays;
+use self::pairing::Guess;
+use self::planes::Free;
+use self::search::{Doubt, Search};
+use self::shared_work::SharedWork;
+use self::slow_nodes::Verdict;
 use self::times::Time;
 use crate::summary::Steps;
 
-const MOST_ROUNDS: usize = 8;
-/// With no more free components than this, the search ends by trying each move of one rank.
-const FEW_COMPONENTS: usize = 4;
-/// A slope comes from a replay in which one component takes so much longer.
-const NUDGE: f64 = 0.02;
 /// A range of over this share of the length is worth another recording.
 const WIDE: f64 = 0.05;
 
-enum Stage {
-    /// So many rounds have gone before this split's, which has a replay for each slope too.
-    Slopes(usize, Vec<u32>),
-    Neighbours(Vec<Vec<u32>>),
-    /// The split, its two ends, and that of each recording.
-    Last(Vec<u32>),
-    Done(Vec<u32>, Vec<i64>),
+/// The search under another reading.
+struct Rival {
+    search: Search,
+    /// Its best split with its total. The search then goes on to predict the chosen one.
+    best: Option<(Vec<u32>, i64)>,
 }
 
 pub struct LayoutSearch {
     recordings: Vec<Recording>,
-    parts: Parts,
+    guesses: Vec<Guess>,
+    /// Of each recording.
+    delays: Vec<Delays>,
+    shared: Vec<SharedWork>,
+    likeliest: Search,
+    rivals: Vec<Rival>,
     /// For each component, the least and the most ranks that were recorded.
     sizes: Vec<[u32; 2]>,
     /// Those that were recorded in several sizes.
     free: Vec<Free>,
-    planes: Vec<Plane>,
-    totals_ns: BTreeMap<Vec<u32>, i64>,
-    stage: Stage,
     is_given: bool,
 }
 
@@ -71,7 +72,7 @@ impl LayoutSearch {
         if sum.max(ranks.unwrap_or(0).into()) > MAX_RANKS.into() {
             return Err(format!("a job has at most {}; ask for fewer", counted(MAX_RANKS, "rank")));
         }
-        Recording::agree(&mut recordings)?;
+        let guesses = pairing::agree(&mut recordings)?;
         let first = &recordings[0];
         let (trace, components) = (&first.trace, first.in_words());
         if recordings.len() == 1 {
@@ -99,7 +100,7 @@ impl LayoutSearch {
             ));
         }
         let is_given = split.is_some();
-        let stage = match split {
+        let start = match split {
             Some(split) => {
                 if split.len() != components_count || split.contains(&0) {
                     return Err(format!(
@@ -112,114 +113,62 @@ impl LayoutSearch {
                         count(ranks)
                     ));
                 }
-                Stage::Last(split)
+                split
             }
-            None => Stage::Slopes(0, evenly(own_split, &free, ranks)?),
+            None => evenly(own_split, &free, ranks)?,
         };
-        let mut search = Self {
-            parts: Parts::new(&recordings),
-            recordings,
-            sizes,
-            free,
-            planes: Vec::new(),
-            totals_ns: BTreeMap::new(),
-            stage,
-            is_given,
-        };
-        // No job is shorter than any of its components' own time.
-        let alone = |at| Plane {
-            constant_ns: 0.,
-            weights: (0..components_count).map(|it| f64::from(it == at)).collect(),
-        };
-        search.planes = (0..components_count).map(alone).collect();
-        if let Stage::Slopes(_, split) = &search.stage {
-            search.stage = Stage::Slopes(0, search.lowest(split));
-        }
-        Ok(search)
-    }
-
-    fn own_ns(&self, component: usize, split: &[u32]) -> f64 {
-        self.parts.own_ns(component, &Time::ALL, split)
-    }
-
-    fn lowest(&self, from: &[u32]) -> Vec<u32> {
-        planes::lowest(&self.planes, (from.to_vec(), &self.free), |at, split| {
-            self.own_ns(at, split)
-        })
-    }
-
-    fn factors(&self, split: &[u32], reading: usize) -> Factors {
-        self.parts.factors(split, reading)
-    }
-
-    fn scenario(&self, factors: &Factors) -> Scenario {
-        self.parts.scenario(&self.recordings[0], factors)
+        let delays = Vec::from_iter((0..recordings.len()).map(|at| Delays::new(&recordings, at)));
+        let shared = SharedWork::all_in(&recordings);
+        recordings.iter_mut().for_each(|own| own.talk = Talk::default());
+        let may_be = |is_pooled| shared.iter().any(|it| it.is_open && it.is_pooled != is_pooled);
+        let mut components = recordings.iter().flat_map(|own| &own.components);
+        let doubts = [
+            (Doubt::Delays, delays[0].are_open()),
+            (
+                Doubt::SlowNodes,
+                components.any(|it| it.slow.is_some() && it.verdict == Verdict::Open),
+            ),
+            (Doubt::Pooled(true), may_be(true)),
+            (Doubt::Pooled(false), may_be(false)),
+        ];
+        let moving = if is_given { &[] } else { &free[..] };
+        let search =
+            |doubt| Search::new(recordings.clone(), (&delays[0], &shared, doubt), (&start, moving));
+        let rivals = doubts.into_iter().filter(|doubt| doubt.1);
+        let rivals = rivals.map(|(doubt, _)| Rival { search: search(Some(doubt)), best: None });
+        let (rivals, likeliest) = (rivals.collect(), search(None));
+        Ok(Self { recordings, guesses, delays, shared, likeliest, rivals, sizes, free, is_given })
     }
 
     /// The next replays of the first recording, or none once it [has its answer](Self::answer).
     pub fn replays(&self) -> Option<Vec<Scenario>> {
-        let all = match &self.stage {
-            Stage::Slopes(_, split) => {
-                let own = self.factors(split, 0);
-                let nudged = |at| self.parts.nudged(&own, at, 1. + NUDGE);
-                [own.clone()].into_iter().chain((0..split.len()).map(nudged)).collect()
-            }
-            Stage::Neighbours(splits) => splits.iter().map(|it| self.factors(it, 0)).collect(),
-            Stage::Last(split) => {
-                let others = self.recordings.iter().map(|it| self.factors(&it.split(), 0));
-                Vec::from_iter((0..3).map(|reading| self.factors(split, reading)).chain(others))
-            }
-            Stage::Done(..) => return None,
-        };
-        Some(all.iter().map(|it| self.scenario(it)).collect())
+        let all = [&self.likeliest].into_iter().chain(self.rivals.iter().map(|it| &it.search));
+        all.filter_map(Search::replays).reduce(|all, more| [all, more].concat())
     }
 
     /// Takes the time that each of the [replays](Self::replays) takes off the first recording.
-    pub fn add(&mut self, gains_ns: &[i64]) {
-        let totals_ns = Vec::from_iter(gains_ns.iter().map(|ns| self.recordings[0].total_ns - ns));
-        self.stage = match std::mem::replace(&mut self.stage, Stage::Neighbours(Vec::new())) {
-            Stage::Slopes(round, split) => {
-                let own_ns = Vec::from_iter((0..split.len()).map(|at| self.own_ns(at, &split)));
-                let slope = |(total_ns, own_ns): (&i64, &f64)| {
-                    (total_ns - totals_ns[0]) as f64 / (NUDGE * own_ns.max(1.))
-                };
-                let weights = Vec::from_iter(totals_ns[1..].iter().zip(&own_ns).map(slope));
-                let constant_ns = weights
-                    .iter()
-                    .zip(own_ns)
-                    .fold(totals_ns[0] as f64, |ns, (weight, own_ns)| ns - weight * own_ns);
-                self.planes.push(Plane { constant_ns, weights });
-                self.totals_ns.insert(split, totals_ns[0]);
-                let (best, next) = (self.best(), self.lowest(&self.best()));
-                if round + 1 < MOST_ROUNDS && !self.totals_ns.contains_key(&next) {
-                    Stage::Slopes(round + 1, next)
-                } else {
-                    let near = planes::moves(&best, &self.free, 1)
-                        .filter(|_| self.free.len() <= FEW_COMPONENTS);
-                    Stage::Neighbours(near.filter(|it| !self.totals_ns.contains_key(it)).collect())
-                }
+    pub fn add(&mut self, mut gains_ns: &[i64]) {
+        let rivals = self.rivals.iter_mut().map(|rival| &mut rival.search);
+        for search in [&mut self.likeliest].into_iter().chain(rivals) {
+            let count = search.replays().map_or(0, |all| all.len());
+            search.add(gains_ns.split_off(..count).expect("each replay has a gain"));
+        }
+        let Some((chosen, _)) = self.likeliest.outcome() else { return };
+        for Rival { search, best } in self.rivals.iter_mut().filter(|rival| rival.best.is_none()) {
+            if let Some((split, totals_ns)) = search.outcome() {
+                *best = Some((split.to_vec(), totals_ns[0]));
+                search.predict(chosen);
             }
-            Stage::Neighbours(splits) => {
-                self.totals_ns.extend(splits.into_iter().zip(totals_ns));
-                Stage::Last(self.best())
-            }
-            Stage::Last(split) => Stage::Done(split, totals_ns),
-            done @ Stage::Done(..) => done,
-        };
-    }
-
-    fn best(&self) -> Vec<u32> {
-        self.totals_ns.iter().min_by_key(|it| it.1).expect("a split has been replayed").0.clone()
+        }
     }
 
     /// The replay that the answer rests on.
     pub fn chosen(&self) -> Scenario {
-        self.scenario(&self.factors(self.outcome().0, 0))
+        self.likeliest.scenario_of(self.outcome().0, 0)
     }
 
     fn outcome(&self) -> (&[u32], &[i64]) {
-        let Stage::Done(split, totals_ns) = &self.stage else { panic!("the search has not ended") };
-        (split, totals_ns)
+        self.likeliest.outcome().expect("the search has ended")
     }
 
     /// Takes the range of the [chosen](Self::chosen) scenario's own run, if it has one.
@@ -243,16 +192,23 @@ impl LayoutSearch {
         };
         let most_miss = recordings.iter().map(miss).fold(0., f64::max);
         let open_ns = run_range_ns.map_or([0; 2], |ends| ends.map(|ns| ns.0 - total_ns));
-        let ends_ns = [(1, 1. / (1. + most_miss)), (2, 1. + most_miss)].map(|(at, factor)| {
-            Nanos(first.outside_ns + (steps_ns(totals_ns[at] + open_ns[at - 1]) * factor) as i64)
+        let rivals = self.rivals.iter().filter_map(|rival| rival.search.outcome());
+        let readings = rivals.map(|it| it.1).chain([totals_ns]);
+        let [least_ns, most_ns] = readings.fold([total_ns; 2], |[least_ns, most_ns], own| {
+            [least_ns.min(own[1]), most_ns.max(own[2])]
         });
+        let ends_ns = [
+            steps_ns(least_ns + open_ns[0]) / (1. + most_miss),
+            steps_ns(most_ns + open_ns[1]) * (1. + most_miss),
+        ];
+        let ends_ns = ends_ns.map(|ns| Nanos(first.outside_ns + ns as i64));
         let mut first_rank = 0;
         let names = first.names();
         let components = Vec::from_iter(names.iter().cloned().enumerate().map(|(at, name)| {
             let (ranks, steps) = (split[at], first.components[at].steps_ns.len().max(1) as f64);
             first_rank += ranks;
             let [compute_ns, calls_ns] = [&[Time::Compute][..], &[Time::Calls, Time::Files]]
-                .map(|times| Nanos((self.parts.own_ns(at, times, split) / steps) as i64));
+                .map(|times| Nanos((self.likeliest.parts.own_ns(at, times, split) / steps) as i64));
             let recorded_ranks = self.sizes[at];
             LayoutComponent {
                 name,
@@ -267,20 +223,23 @@ impl LayoutSearch {
             !(it.recorded_ranks[0]..=it.recorded_ranks[1]).contains(&it.ranks)
         };
         let outside = Vec::from_iter(components.iter().filter(is_outside).map(|it| &*it.name));
-        let is_wide = (totals_ns[2] - totals_ns[1]) as f64 > WIDE * steps_ns(total_ns);
+        let is_wide = (most_ns - least_ns) as f64 > WIDE * steps_ns(total_ns)
+            && !recordings.iter().any(|own| own.split == split);
         let to_record = (is_wide || !outside.is_empty()).then(|| split.to_vec());
 
         let mut notes = self.fault_notes(&names);
+        notes.extend(self.scaling_notes(&names));
+        notes.extend(self.doubt_notes(&names));
+        notes.extend(self.guess_notes(&names));
         if to_record.is_some() {
             let cause = match outside[..] {
-                [] => "The recorded sizes lie far from this split".to_owned(),
+                [] => "The recordings lie far from this split".to_owned(),
                 _ => {
                     format!("This split lies outside the recorded sizes of {}", outside.join(", "))
                 }
             };
             notes.push(format!("{cause}, which widens the range. A recording of a few steps with the split {} would narrow it.", split.iter().join(",")));
         }
-        notes.extend(self.scaling_notes(&names));
         notes.push(format!(
             "Each component's compute, calls and file calls are scaled as the recordings show, in a replay of {}. The model must allow those numbers of ranks. \
              Such replays miss the recordings by up to {:.1}%, which the range includes.",

@@ -1,12 +1,12 @@
 //! The parts of the components' time that scale apart, and the scenario that scales them.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use itertools::Itertools;
 use ripplecast_sim::{Clause, Scenario};
 
-use super::components::{Recording, name_in};
+use super::components::Recording;
+use super::delays::Delay;
 use super::scaling::Curve;
+use super::shared_work::SharedWork;
 use super::times::{Time, in_steps_of};
 
 /// What one clause can multiply a time by.
@@ -14,61 +14,12 @@ const LEAST_FACTOR: f64 = 1e-4;
 const MOST_FACTOR: f64 = 1e3;
 /// A first step is scaled apart if it takes so many times as long as the mean of the others.
 const LONG_FIRST_STEP: f64 = 2.;
-/// Work that is divided among several components' ranks gives them the same time, within this ratio.
-const EVEN: f64 = 1.25;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Span {
     All,
     First,
     Later,
-}
-
-/// A model that runs on the ranks of several components.
-#[derive(Clone, Debug)]
-pub(super) struct SharedWork {
-    pub components: Vec<usize>,
-    /// Ascending.
-    pub paths: Vec<String>,
-}
-
-impl SharedWork {
-    /// Components that only call one library each have their own work in it, whose time goes by their own size.
-    fn all_in(recordings: &[Recording]) -> Vec<Self> {
-        let first = &recordings[0].components;
-        let mut sharers = BTreeMap::<&String, Vec<usize>>::new();
-        for (at, own) in first.iter().enumerate() {
-            own.profile.keys().for_each(|path| sharers.entry(path).or_default().push(at));
-        }
-        let alone = sharers.values().filter(|all| all.len() == 1);
-        let with_own_work = BTreeSet::from_iter(alone.map(|all| all[0]));
-        let is_even = |path: &String, all: &[usize]| {
-            recordings.iter().all(|recording| {
-                let each = all.iter().map(|&at| recording.components[at].mean_ns(path));
-                each.minmax().into_option().is_some_and(|(least, most)| most < EVEN * least)
-            })
-        };
-        let mut paths = BTreeMap::<Vec<usize>, Vec<String>>::new();
-        for (path, all) in sharers {
-            if all.len() > 1
-                && all.iter().all(|at| with_own_work.contains(at))
-                && is_even(path, &all)
-            {
-                paths.entry(all).or_default().push(path.clone());
-            }
-        }
-        paths.into_iter().map(|(components, paths)| Self { components, paths }).collect()
-    }
-
-    fn has(&self, path: &str) -> bool {
-        self.paths.binary_search_by(|own| own.as_str().cmp(path)).is_ok()
-    }
-
-    pub fn name(&self, first: &Recording) -> Option<String> {
-        let all = first.components.iter().flat_map(|own| own.profile.keys());
-        let profile = first.components[self.components[0]].profile.iter();
-        name_in(profile.filter(|(path, _)| self.has(path)), all.filter(|path| !self.has(path)))
-    }
 }
 
 struct Part {
@@ -89,14 +40,15 @@ pub(super) struct Parts {
     pub shared: Vec<SharedWork>,
 }
 
-fn listed(ranks: &[u32]) -> String {
+/// Ascending ranks, as a selector takes them.
+pub(super) fn listed(ranks: &[u32]) -> String {
     let runs = ranks.chunk_by(|a, b| a + 1 == *b);
     runs.map(|run| format!("{}..{}", run[0], run[run.len() - 1])).join(",")
 }
 
 impl Parts {
-    pub fn new(recordings: &[Recording]) -> Self {
-        let mut parts = Self { all: Vec::new(), shared: SharedWork::all_in(recordings) };
+    pub fn new(recordings: &[Recording], shared: Vec<SharedWork>) -> Self {
+        let mut parts = Self { all: Vec::new(), shared };
         for component in 0..recordings[0].components.len() {
             Time::ALL.into_iter().for_each(|time| parts.add(recordings, component, time));
         }
@@ -169,8 +121,13 @@ impl Parts {
         each.map(|(part, own)| if part.component == component { own * by } else { *own }).collect()
     }
 
-    /// The `first` recording with its parts so scaled, its delays as long as they were, and its slow nodes mended.
-    pub fn scenario(&self, first: &Recording, factors: &Factors) -> Scenario {
+    /// The `first` recording with its parts so scaled, some delays as long as they were, and its slow nodes mended.
+    pub fn scenario<'a>(
+        &self,
+        first: &Recording,
+        factors: &Factors,
+        kept: impl Iterator<Item = &'a Delay>,
+    ) -> Scenario {
         let mut scenario = Scenario::default();
         let mut scale = |time: Time, mut clause: Clause, factor: f64| {
             let percent = (factor.max(LEAST_FACTOR) * 1e4 - 1e4).round() / 100.;
@@ -200,13 +157,12 @@ impl Parts {
             let only = part.shared.map(|at| Clause::list(&self.shared[at].paths));
             scale(part.time, selecting(&own.ranks, steps, only), factor / of_rest);
         }
-        for delay in &first.delays {
+        for delay in kept {
             let holds = |part: &Part| {
                 let own = &first.components[part.component];
                 let span =
                     if own.first_step == Some(delay.step) { Span::First } else { Span::Later };
-                own.ranks.binary_search(&delay.rank).is_ok()
-                    && (part.time, part.shared) == (delay.time, None)
+                (part.component, part.time, part.shared) == (delay.component, delay.time, None)
                     && [Span::All, span].contains(&part.span)
             };
             if let Some((_, factor)) = each().find(|(part, _)| holds(part)) {

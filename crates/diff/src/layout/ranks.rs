@@ -12,6 +12,7 @@ use crate::summary::{Kind, TraceSummary};
 pub(super) const MOST_COMPONENTS: usize = 16;
 /// Ranks are of one component if so much of the time of one lies in regions that the other has too.
 pub(super) const SHARED: f64 = 0.5;
+const UNLIKE_TIMES: f64 = 1.1;
 
 /// The share of some time that lies in regions for which `has` holds. Of no time, it is all.
 pub(super) fn share_in<R>(times: impl Iterator<Item = (R, f64)>, has: impl Fn(&R) -> bool) -> f64 {
@@ -23,6 +24,21 @@ pub(super) fn share_in<R>(times: impl Iterator<Item = (R, f64)>, has: impl Fn(&R
 
 /// Sets of ranks, each ascending, in the order of their first.
 pub(super) type Sets = Vec<Vec<u32>>;
+
+/// What one recording shows of whether some teams are models.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Signs {
+    /// Each computes in a region of its own.
+    pub have_regions: bool,
+    /// They are just its nodes.
+    pub are_nodes: bool,
+    /// Each rank of one computes longer than any of another.
+    pub differ_in_time: bool,
+    /// A communicator has just their ranks, and the job has others.
+    pub are_enclosed: bool,
+    /// From one to another.
+    pub have_messages: bool,
+}
 
 pub(super) struct Ranks<'a> {
     pub summary: &'a TraceSummary,
@@ -85,25 +101,36 @@ impl<'a> Ranks<'a> {
         Some(sets)
     }
 
-    /// Divides some sets into the ranks that keep to themselves. Also says whether any division is surely one
-    /// of models: the rows of a grid keep to themselves too, but are all of one size.
-    pub fn by_talk(&self, sets: &Sets, talk: &Talk) -> (Sets, bool) {
-        let (mut all, mut is_sure) = (Sets::new(), false);
-        for set in sets {
-            match self.teams(set, talk).filter(|(teams, _)| teams.len() > 1) {
-                Some((teams, has_regions)) => {
-                    is_sure |= has_regions || !teams.iter().map(Vec::len).all_equal();
-                    all.extend(teams);
-                }
-                None => all.push(set.clone()),
-            }
+    /// Divides a set into the ranks that keep to themselves, if there are several such teams.
+    pub fn teams(&self, set: &[u32], talk: &Talk) -> Option<(Sets, Signs)> {
+        let (teams, have_regions) = self.by_talk(set, talk)?;
+        if !(2..=MOST_COMPONENTS).contains(&teams.len()) {
+            return None;
         }
-        all.sort_unstable();
-        if all.len() > MOST_COMPONENTS { (sets.clone(), false) } else { (all, is_sure) }
+        let team_of = |rank: &u32| teams.iter().position(|team| team.binary_search(rank).is_ok());
+        let is_between =
+            |[a, b]: &[u32; 2]| team_of(a).zip(team_of(b)).is_some_and(|(a, b)| a != b);
+        let spans_ns = teams.iter().map(|team| {
+            let each = team.iter().map(|&rank| self.total_ns(rank, Kind::Compute));
+            each.minmax().into_option().expect("a team has ranks")
+        });
+        let nodes =
+            |team: &[u32]| team.iter().map(|&rank| self.summary.node_of(rank)).counts().len();
+        let are_nodes = teams.len() == nodes(set) && teams.iter().all(|team| nodes(team) == 1);
+        let signs = Signs {
+            are_nodes: are_nodes && !have_regions,
+            have_regions,
+            differ_in_time: (spans_ns.array_combinations())
+                .any(|[a, b]| a.0 > UNLIKE_TIMES * b.1 || b.0 > UNLIKE_TIMES * a.1),
+            are_enclosed: set.len() < self.times.len()
+                && talk.communicators.iter().any(|members| members == set),
+            have_messages: talk.messages.iter().flatten().any(is_between),
+        };
+        Some((teams, signs))
     }
 
     /// The teams of one set, and whether each computes in a region of its own.
-    fn teams(&self, set: &[u32], talk: &Talk) -> Option<(Sets, bool)> {
+    fn by_talk(&self, set: &[u32], talk: &Talk) -> Option<(Sets, bool)> {
         let place = |rank: &u32| set.binary_search(rank).ok();
         let (mut linked, mut is_member) = (UnionFind::new(set.len()), vec![false; set.len()]);
         for members in &talk.communicators {
@@ -141,10 +168,7 @@ impl<'a> Ranks<'a> {
         }
         let teams = teams_of(&linked);
         let lone = teams.iter().filter(|team| team.len() == 1).count();
-        let nodes =
-            |team: &[u32]| team.iter().map(|&rank| self.summary.node_of(rank)).counts().len();
-        let are_nodes = teams.len() == nodes(set) && teams.iter().all(|team| nodes(team) == 1);
-        (!are_nodes && (has_communicators || lone == 0)).then_some((teams, false))
+        (has_communicators || lone == 0).then_some((teams, false))
     }
 
     fn have_own_regions(&self, teams: &Sets) -> bool {

@@ -5,6 +5,9 @@ use itertools::Itertools;
 use super::ranks::Ranks;
 use crate::summary::{Kind, Series};
 
+/// Times within this ratio show no trend.
+const AS_LONG: f64 = 1.05;
+
 /// The kinds of time that scale apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Time {
@@ -101,6 +104,17 @@ impl Times {
             add(Time::Calls, members[0], (at, ns / members.len() as f64));
         }
         Self { all, steps: steps.max(1) }
+    }
+
+    /// One kind of its time over that of `first`, in the steps of that. None if they are about as long.
+    pub fn ratio_to(&self, first: &Self, time: Time) -> Option<f64> {
+        let [own_ns, first_ns] = [self, first].map(|own| own.by_step(time, |_| true));
+        let [start_ns, later_ns] = in_steps_of(&first_ns, &own_ns);
+        let ratio = match first_ns.len() {
+            1 => start_ns? / first_ns[0],
+            _ => later_ns? / first_ns[1..].iter().sum::<f64>(),
+        };
+        (ratio.is_normal() && ratio.max(1. / ratio) > AS_LONG).then_some(ratio)
     }
 
     /// One kind of time in the regions for which `has` holds.

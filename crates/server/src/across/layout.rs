@@ -46,7 +46,7 @@ pub(super) async fn layout(
             None => Talk::default(),
         };
         let recording =
-            server.compute(move || Recording::new(own.source.trace, &own.summary, &talk)).await;
+            server.compute(move || Recording::new(own.source.trace, &own.summary, talk)).await;
         recordings.push(recording.map_err(ApiError::invalid)?);
     }
     let search = server.compute(move || LayoutSearch::new(recordings, ranks, split)).await;
