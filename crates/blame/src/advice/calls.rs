@@ -6,10 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 use ripplecast_sim::{Clause, Scenario};
 use ripplecast_tile::{GraphPlan, Phase};
+use ripplecast_trace::Collective;
 use ripplecast_trace::words::{counted, shorten};
-use ripplecast_trace::{Collective, RankId};
 
-use super::counts::{Counts, Fewer};
+use super::counts::{Counts, Fewer, Scope};
 use super::sites::{Kind, Site, Sites};
 use super::{
     NAMED_REGIONS, PAYING_PARTS, Proposal, Proposals, clause, holds, listed, name_of, named,
@@ -22,12 +22,11 @@ const MOST_TRIED: usize = 6;
 const LEAST_GROWTH: f64 = 0.005;
 
 /// What a line's words, its flags and the time at stake all follow from.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, PartialEq)]
 enum Change {
     Overlap,
     DropAll,
-    /// On some ranks, or else on all.
-    Fewer(Fewer, Option<Vec<RankId>>),
+    Fewer(Fewer, Scope),
     Merge(u32),
 }
 
@@ -93,26 +92,29 @@ impl Place<'_> {
     }
 
     /// Each with about the time that it could take off all ranks together.
-    fn changes(&self) -> Vec<(Change, i64)> {
+    fn changes(&self, has_all_steps: bool) -> Vec<(Change, i64)> {
         use Collective::*;
         let (ns, own_ns) = (self.sum(|site| site.ns), self.sum(|site| site.own_ns));
         let saved = |ns: i64, every: u32| ns - ns / i64::from(every);
         let fewer = match self.kind {
             Kind::Collective(Barrier) => return vec![(Change::DropAll, ns)],
             Kind::Collective(Sync) => return Vec::new(),
-            Kind::Collective(Allreduce | Reduce) => self.counts.fewer().map(|(fewer, ranks)| {
-                let saved_ns = match fewer {
-                    Fewer::Pack(size) => {
-                        saved(ns - (own_ns as f64 * self.share_of_bytes()) as i64, size)
-                    }
-                    Fewer::Keep(keep) => saved(ns, keep),
-                };
-                (Change::Fewer(fewer, ranks), saved_ns)
-            }),
-            Kind::Exchange => {
-                self.counts.to_merge().map(|every| (Change::Merge(every), saved(own_ns, every)))
+            Kind::Collective(Allreduce | Reduce) => {
+                let each = self.counts.fewer(has_all_steps).into_iter().map(|(fewer, scope)| {
+                    let saved_ns = match fewer {
+                        Fewer::Pack(size) => {
+                            saved(ns - (own_ns as f64 * self.share_of_bytes()) as i64, size)
+                        }
+                        Fewer::Keep(keep) => saved(ns, keep),
+                    };
+                    (Change::Fewer(fewer, scope), saved_ns)
+                });
+                each.collect()
             }
-            Kind::Collective(_) => None,
+            Kind::Exchange => Vec::from_iter(
+                self.counts.to_merge().map(|every| (Change::Merge(every), saved(own_ns, every))),
+            ),
+            Kind::Collective(_) => Vec::new(),
         };
         [(Change::Overlap, self.sum(|site| site.hidable_ns))].into_iter().chain(fewer).collect()
     }
@@ -130,13 +132,11 @@ impl Place<'_> {
         &self,
         change: &Change,
         often: &str,
-        has_messages: bool,
+        may_have_messages: bool,
     ) -> (AdviceKind, String, &'static str) {
         let (place, calls) = (format!("{} ({often})", self.in_words()), self.calls());
         let whose = match change {
-            Change::Fewer(_, Some(ranks)) => {
-                format!(" of ranks {}", listed(ranks.iter().map(|rank| rank.0)))
-            }
+            Change::Fewer(_, scope) => scope.in_words(),
             _ => String::new(),
         };
         match change {
@@ -158,7 +158,7 @@ impl Place<'_> {
                  a pipelined method for that, whose extra work is not counted.",
             ),
             // A trace has each message's sender and tag, and not what its receive asked for.
-            Change::DropAll if has_messages => (
+            Change::DropAll if may_have_messages => (
                 AdviceKind::Drop,
                 format!(
                     "Remove the {calls}{place}, unless the job uses MPI_ANY_SOURCE, MPI_ANY_TAG or MPI_Rsend, \
@@ -173,11 +173,16 @@ impl Place<'_> {
                 "The barriers order nothing that the job needs, such as files or shared memory. \
                  Timers that rely on them will then include waiting.",
             ),
-            &Change::Fewer(Fewer::Pack(size), _) => (
+            Change::Fewer(Fewer::Pack(size), scope) => (
                 AdviceKind::Drop,
                 format!(
-                    "Make fewer {calls}{place}{whose}: pack {} in a row into one call.",
-                    if size == 2 { "two".to_owned() } else { size.to_string() }
+                    "Make fewer {calls}{place}{whose}: pack {} in a row into one call{}.",
+                    if *size == 2 { "two".to_owned() } else { size.to_string() },
+                    if scope.has_rests {
+                        ", and make none for those that a step has left over"
+                    } else {
+                        ""
+                    }
                 ),
                 "No result is needed before the last of those that are packed. The packed call takes longer by \
                  the share that the trace's network needs for its bytes.",
@@ -221,10 +226,12 @@ impl Place<'_> {
     }
 
     /// The share by which the collectives that are left take longer, once so many carry the bytes of all.
-    fn growth(&self, size: u32) -> f64 {
-        let kept_ns = self.sum(|site| site.own_ns) as f64 / f64::from(size);
+    fn growth(&self, size: u32, scope: &Scope) -> f64 {
+        let own_ns = self.sum(|site| site.own_ns) as f64;
+        let kept_ns = own_ns * scope.share_selected / f64::from(size);
+        let beside_ns = own_ns * (1. - scope.share_selected) + self.beside_ns as f64;
         let added_ns = kept_ns * self.share_of_bytes() * f64::from(size - 1);
-        added_ns / (kept_ns + self.beside_ns as f64).max(1.)
+        added_ns / (kept_ns + beside_ns).max(1.)
     }
 
     fn scenario(&self, plan: &GraphPlan, change: &Change, steps: Option<&str>) -> Scenario {
@@ -236,20 +243,25 @@ impl Place<'_> {
         let names_calls =
             self.kind != Kind::Exchange || self.has_collectives && *change == Change::Overlap;
         let call = names_calls.then(|| ops.map(|op| op.word()).join(","));
-        let ranks = if let Change::Fewer(_, ranks) = change { ranks.as_ref() } else { None };
+        let all = Scope::default();
+        let scope = if let Change::Fewer(_, scope) = change { scope } else { &all };
+        let some_steps = scope.phases.as_ref().map(|phases| {
+            listed(phases.iter().filter_map(|&phase| Some(plan.step_of(phase)?.0)).sorted().dedup())
+        });
         let selector = clause([
             (
                 "region",
                 Some(self.region.to_owned()).filter(|name| !name.is_empty() && only.is_none()),
             ),
             ("only", only),
-            ("rank", ranks.map(|ranks| listed(ranks.iter().map(|rank| rank.0)))),
-            ("step", steps.map(str::to_owned)),
+            ("rank", scope.ranks.as_ref().map(|ranks| listed(ranks.iter().map(|rank| rank.0)))),
+            ("step", some_steps.or(steps.map(str::to_owned))),
         ]);
         let with = |more: Clause| Clause(selector.0.clone().into_iter().chain(more.0).collect());
         let own = |key, count: Option<u32>| {
             vec![with(clause([
                 ("call", call.clone()),
+                ("comm", scope.comms.as_ref().map(|comms| comms.iter().join(","))),
                 (key, count.map(|count| count.to_string())),
             ]))]
         };
@@ -261,7 +273,8 @@ impl Place<'_> {
                 Scenario { drop: own("keep", Some(keep)), ..none }
             }
             Change::Fewer(Fewer::Pack(size), _) => {
-                let growth = Some(self.growth(size)).filter(|&growth| growth >= LEAST_GROWTH);
+                let growth =
+                    Some(self.growth(size, scope)).filter(|&growth| growth >= LEAST_GROWTH);
                 let longer = growth.map(|growth| {
                     let by = format!("{:.1}%", 100. * growth);
                     with(clause([("kind", Some("collective".to_owned())), ("by", Some(by))]))
@@ -300,11 +313,13 @@ impl Run {
         let (plan, sites) = (&self.summary.plan, self.sites()?);
         let whole = self.summary.surveyed_steps();
         let places = places(&sites, &whole).collect_vec();
-        let has_messages = places.iter().any(|place| place.kind == Kind::Exchange);
+        let has_steps = !plan.main_group().steps.is_empty();
+        let all_steps = plan.all_phases().filter(|&phase| plan.step_of(phase).is_some()).count();
+        let has_all_steps = has_steps && whole.len() == all_steps;
         // The critical path may have more of a place's time than the mean rank does.
         let could_pay = |ns: i64| ns > 0 && 2 * ns * PAYING_PARTS >= sites.total_ns;
         let each = places.iter().flat_map(|place| {
-            place.changes().into_iter().map(move |(change, ns)| (ns, place, change))
+            place.changes(has_all_steps).into_iter().map(move |(change, ns)| (ns, place, change))
         });
         let promising = each.filter(|own| could_pay(own.0)).sorted_by_key(|own| Reverse(own.0));
         let mut proposals = Proposals::default();
@@ -314,10 +329,12 @@ impl Run {
                 counted(promising.len() as u64, "change")
             ));
         }
-        let has_steps = !plan.main_group().steps.is_empty();
         for (_, place, change) in promising.take(MOST_TRIED) {
-            let (kind, words, assumes) =
-                place.words(&change, &place.counts.in_words(&self.summary, &whole), has_messages);
+            let (kind, words, assumes) = place.words(
+                &change,
+                &place.counts.in_words(&self.summary, &whole),
+                sites.may_have_messages,
+            );
             // A call that only some of its ranks make within a step cannot be changed in the steps alone.
             let steps = has_steps.then_some(Some("0..")).into_iter().chain([None]);
             let examples = place.sites.iter().filter_map(|(_, site)| site.examples.as_ref());
@@ -325,7 +342,10 @@ impl Run {
                 kind,
                 change: words,
                 assumes: assumes.to_owned(),
-                scenarios: steps.map(|steps| place.scenario(plan, &change, steps)).collect(),
+                scenarios: steps
+                    .map(|steps| place.scenario(plan, &change, steps))
+                    .dedup()
+                    .collect(),
                 call_paths: self.costliest_paths(examples.take(NAMED_REGIONS))?,
                 gain_range_ns: None,
                 beyond: None,

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 use ripplecast_tile::Phase;
 use ripplecast_trace::RankId;
-use ripplecast_trace::words::count;
+use ripplecast_trace::words::{count, counted};
 
+use super::listed;
 use super::sites::Site;
 use crate::Summary;
 
@@ -16,12 +17,48 @@ const ITERATIONS: u32 = 16;
 const SOLVER_KEEPS: u32 = 10;
 
 /// How to make fewer reductions. `--drop keep=N` makes only the Nth, 2Nth and so on of a step.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Fewer {
-    /// So many become one, which divides every step's number.
+    /// So many become one, which divides the number that a step usually has.
     Pack(u32),
     /// The others are not made.
     Keep(u32),
+}
+
+/// The calls that a change takes. What is left out means all.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Scope {
+    pub ranks: Option<Vec<RankId>>,
+    pub comms: Option<Vec<u32>>,
+    pub phases: Option<Vec<Phase>>,
+    /// Its share of the calls on these ranks and in these steps.
+    pub share_selected: f64,
+    /// Whether some steps have calls left over, which the flags drop.
+    pub has_rests: bool,
+}
+
+impl Scope {
+    /// Such as " of ranks 0..3".
+    pub fn in_words(&self) -> String {
+        let ranks = self.ranks.as_ref().map(|all| listed(all.iter().map(|rank| rank.0)));
+        let words = [
+            ranks.map(|ranks| format!(" of ranks {ranks}")),
+            self.comms.as_ref().map(|all| {
+                format!(
+                    ", on {} alone",
+                    if all == &[0] {
+                        "the world's communicator".to_owned()
+                    } else {
+                        counted(all.len() as u64, "communicator")
+                    }
+                )
+            }),
+            self.phases.as_ref().map(|all| {
+                format!(", in {} whose number suits that", counted(all.len() as u64, "step"))
+            }),
+        ];
+        words.into_iter().flatten().collect()
+    }
 }
 
 /// By rank, step and communicator.
@@ -30,6 +67,15 @@ pub(super) struct Counts(BTreeMap<(RankId, Phase, u32), u32>);
 fn median(counts: impl Iterator<Item = u32>) -> u32 {
     let all = counts.sorted_unstable().collect_vec();
     all.get(all.len() / 2).copied().unwrap_or(0)
+}
+
+/// The least size that divides all the counts, or else the number that over half of them have.
+fn packing(counts: &[u32]) -> Option<u32> {
+    let usual = median(counts.iter().copied());
+    let is_usual = 2 * counts.iter().filter(|&&count| count == usual).count() > counts.len();
+    let sizes = (2..=usual).filter(|size| usual.is_multiple_of(*size));
+    let of_all = sizes.clone().find(|&size| counts.iter().all(|count| count.is_multiple_of(size)));
+    of_all.or(sizes.min().filter(|_| is_usual))
 }
 
 impl Summary {
@@ -74,20 +120,56 @@ impl Counts {
         (usual > 1).then_some(if usual >= ITERATIONS { 4 } else { 2 })
     }
 
-    /// With the ranks that have several on one communicator, unless that is all.
-    pub fn fewer(&self) -> Option<(Fewer, Option<Vec<RankId>>)> {
+    /// For the communicators that have several in a step. Steps can be left out only if it has seen them all.
+    pub fn fewer(&self, has_all_steps: bool) -> Vec<(Fewer, Scope)> {
         let several = self.0.iter().filter(|(_, count)| **count > 1);
-        let ranks = several.map(|(key, _)| key.0).dedup().collect_vec();
-        let theirs = self.0.iter().filter(|(key, _)| ranks.binary_search(&key.0).is_ok());
-        let counts = theirs.map(|(_, &count)| count).sorted_unstable().collect_vec();
-        let least = *counts.first()?;
-        let fewer = if counts[counts.len() / 2] >= ITERATIONS {
-            Fewer::Keep(SOLVER_KEEPS)
-        } else {
-            let divides = |size: &u32| counts.iter().all(|count| count % size == 0);
-            (2..=least).find(divides).map(Fewer::Pack).or((least > 1).then_some(Fewer::Keep(2)))?
+        let by_comm = several.map(|(key, &count)| (key.2, count)).into_group_map();
+        let of = |counts: &[u32]| match median(counts.iter().copied()) {
+            ITERATIONS.. => Fewer::Keep(SOLVER_KEEPS),
+            _ => packing(counts).map_or(Fewer::Keep(2), Fewer::Pack),
         };
-        Some((fewer, (counts.len() < self.0.len()).then_some(ranks)))
+        // One change for all of them is best, if it suits each.
+        let all = by_comm.values().flatten().copied().collect_vec();
+        let together = Some(of(&all)).filter(|&fewer| match fewer {
+            Fewer::Pack(size) => all.iter().all(|count| count.is_multiple_of(size)),
+            Fewer::Keep(_) => false,
+        });
+        let each = by_comm.iter().map(|(&comm, own)| (together.unwrap_or_else(|| of(own)), comm));
+        let changes = each.sorted().chunk_by(|own| own.0);
+        let scoped = changes.into_iter().filter_map(|(fewer, comms)| {
+            let comms = comms.map(|own| own.1).collect();
+            Some((fewer, self.scope(fewer, comms, has_all_steps)?))
+        });
+        scoped.collect()
+    }
+
+    /// None if it suits no step on all of these ascending communicators.
+    fn scope(&self, fewer: Fewer, comms: Vec<u32>, has_all_steps: bool) -> Option<Scope> {
+        let is_own = |comm: &u32| comms.binary_search(comm).is_ok();
+        let own = || self.0.iter().filter(|(key, _)| is_own(&key.2));
+        let suits = |count: u32| match fewer {
+            Fewer::Pack(size) => count.is_multiple_of(size),
+            Fewer::Keep(_) => count > 1,
+        };
+        let odd = BTreeSet::from_iter(own().filter(|own| !suits(*own.1)).map(|own| own.0.1));
+        let phases = BTreeSet::from_iter(own().map(|own| own.0.1));
+        let phases = (has_all_steps && !odd.is_empty()).then(|| &phases - &odd);
+        let ranks = own().map(|own| own.0.0).dedup().collect_vec();
+        let has_rank = |rank: &RankId| ranks.binary_search(rank).is_ok();
+        let selected = self.0.iter().filter(|((rank, phase, _), _)| {
+            has_rank(rank) && phases.as_ref().is_none_or(|all| all.contains(phase))
+        });
+        let [others, calls] = [false, true].map(|wanted| {
+            let cells = selected.clone().filter(|(key, _)| is_own(&key.2) == wanted);
+            cells.map(|(_, &count)| f64::from(count)).sum::<f64>()
+        });
+        (calls > 0.).then(|| Scope {
+            share_selected: calls / (calls + others),
+            has_rests: !has_all_steps && !odd.is_empty(),
+            ranks: (!self.0.keys().all(|key| has_rank(&key.0))).then(|| ranks.clone()),
+            comms: (others > 0.).then(|| comms.clone()),
+            phases: phases.map(Vec::from_iter),
+        })
     }
 
     /// Such as "2 a step", or "1 to 3 in a step, in 10% of the steps".

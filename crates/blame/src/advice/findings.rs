@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use ripplecast_sim::{Clause, Scenario};
+use ripplecast_tile::Phase;
 use ripplecast_trace::words::{counted, time};
-use ripplecast_trace::{CallSite, Nanos, RankId};
+use ripplecast_trace::{CallSite, Nanos, RankId, Step};
 
 use super::{Proposal, Proposals, SteadyLoads, clause, holds, listed, name_of, named};
 use crate::Summary;
@@ -126,8 +127,36 @@ fn is_balance(finding: &Finding) -> bool {
 }
 
 impl Summary {
+    /// The numbers of a group's steps that have stalls, while half of them remain.
+    fn stalled_steps(&self, diagnosis: &Diagnosis, group: usize) -> BTreeSet<u32> {
+        let steps = &self.plan.groups[group].steps;
+        let stalls = diagnosis.findings.iter().filter(|other| {
+            matches!(other.kind, FindingKind::Stall | FindingKind::Recurring)
+                && other.group as usize == group
+        });
+        let mut stalled = BTreeSet::new();
+        for own in stalls
+            .map(|other| BTreeSet::from_iter(members(&other.steps)))
+            .sorted_by_key(BTreeSet::len)
+        {
+            let both = &stalled | &own;
+            stalled = if 2 * both.len() <= steps.len() { both } else { stalled };
+        }
+        stalled
+    }
+
+    /// Those that no balance takes, ascending.
+    pub fn stalled_phases(&self, diagnosis: &Diagnosis) -> Vec<Phase> {
+        let each = self.plan.groups.iter().enumerate().flat_map(|(at, group)| {
+            self.stalled_steps(diagnosis, at)
+                .into_iter()
+                .filter_map(|step| group.phase_of(Step(step)))
+        });
+        each.sorted().collect()
+    }
+
     /// Takes the peers of a finding's ranks to their mean, in its regions. It leaves out the steps of stalls,
-    /// which it would spread, while half of the steps remain.
+    /// which it would spread.
     fn balance(
         &self,
         finding: &Finding,
@@ -141,18 +170,7 @@ impl Summary {
             || self.plan.group_ranks(finding.group as usize).map(|rank| rank.0).collect();
         let peers = peers.unwrap_or_else(of_group);
         let steps = &self.plan.groups[finding.group as usize].steps;
-        let stalls = diagnosis.findings.iter().filter(|other| {
-            matches!(other.kind, FindingKind::Stall | FindingKind::Recurring)
-                && other.group == finding.group
-        });
-        let mut stalled = BTreeSet::new();
-        for own in stalls
-            .map(|other| BTreeSet::from_iter(members(&other.steps)))
-            .sorted_by_key(BTreeSet::len)
-        {
-            let both = &stalled | &own;
-            stalled = if 2 * both.len() <= steps.len() { both } else { stalled };
-        }
+        let stalled = self.stalled_steps(diagnosis, finding.group as usize);
         let kept = steps.iter().map(|step| step.0).filter(|step| !stalled.contains(step));
         let steps = Some(if stalled.is_empty() { "0..".to_owned() } else { listed(kept) });
         let is_all = peers.len() == self.plan.ranks() as usize;
@@ -200,7 +218,7 @@ impl Summary {
         };
         let place = named(paths.iter().map(String::as_str));
         let text = finding.text.split("; if that is more work").next().unwrap_or_default();
-        let steady_ns = peers_to_share(finding, diagnosis)
+        let fixed_ns = peers_to_share(finding, diagnosis)
             .and_then(|peers| loads.excess_ns(&self.plan, RankId(peers[0]), &paths));
         let shared_ns = (finding.gain_ns - finding.kept_ns.unwrap_or_default()).max(Nanos::ZERO);
         let fixed = Proposal {
@@ -212,22 +230,28 @@ impl Summary {
             assumes: "The work can be divided at will, and no message changes.".to_owned(),
             scenarios: vec![Scenario { balance, ..Scenario::default() }],
             call_paths: call_paths(finding),
-            gain_range_ns: Some([shared_ns.min(steady_ns.unwrap_or(shared_ns)), shared_ns]),
+            gain_range_ns: Some([
+                shared_ns.min(fixed_ns.map_or(shared_ns, |ends| ends[0])),
+                shared_ns,
+            ]),
             beyond: None,
         };
-        let beyond = steady_ns.map(|steady_ns| {
-            let moving = Proposal {
+        let about = |ns: Nanos| Nanos(ns.0 + ns.0 / FIXED_PARTS);
+        let beyond = fixed_ns.map(|[steady_ns, most_ns]| {
+            let anew = |weights: String| Proposal {
                 change: format!(
                     "Share the work{place} anew in each step, by dynamic load balancing or work stealing. \
-                     Fixed weights would gain no more than about {}. In the recording, {text}.",
-                    time(steady_ns)
+                     {weights}. In the recording, {text}."
                 ),
                 assumes: "The work can be moved between ranks within a step at no cost, and no message changes."
                     .to_owned(),
                 gain_range_ns: None,
                 ..fixed.clone()
             };
-            (Nanos(steady_ns.0 + steady_ns.0 / FIXED_PARTS), moving.into())
+            let moving = anew(format!("Fixed weights would gain no more than about {}", time(most_ns)));
+            let varying = anew("The load varies on the same ranks, so try fixed weights first, which may gain as much".to_owned());
+            let varying = Proposal { beyond: Some((about(most_ns), moving.into())), ..varying };
+            (about(steady_ns), varying.into())
         });
         Some(Proposal { beyond, ..fixed })
     }

@@ -40,7 +40,8 @@ pub struct Proposal {
 impl Proposal {
     /// The one whose cure has that gain.
     pub fn gaining(&self, gain_ns: Nanos) -> &Self {
-        self.beyond.as_ref().filter(|(most_ns, _)| gain_ns > *most_ns).map_or(self, |own| &own.1)
+        let beyond = self.beyond.as_ref().filter(|(most_ns, _)| gain_ns > *most_ns);
+        beyond.map_or(self, |own| own.1.gaining(gain_ns))
     }
 }
 

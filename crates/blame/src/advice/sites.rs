@@ -54,6 +54,8 @@ pub(super) struct Sites<'a> {
     pub total_ns: i64,
     rank_steps: i64,
     pub is_whole: bool,
+    /// False only if the whole trace was read, with its start-up and shut-down, and has none.
+    pub may_have_messages: bool,
 }
 
 /// An exchange or a collective that a rank is in, or has just left.
@@ -100,6 +102,7 @@ fn around<'a>(one: &'a str, other: &str) -> &'a str {
 impl<'a> Sites<'a> {
     fn take(&mut self, plan: &'a GraphPlan, track: &mut Track<'a>, call: &Call) {
         let (op, rank, ns) = (call.action.op, call.place.rank, call.end_ns - call.start_ns);
+        self.may_have_messages |= op.is_point_to_point();
         let group = &plan.groups[plan.group_at(call.phase)];
         if group.step_index(call.phase).is_none() && !plan.main_group().steps.is_empty() {
             return self.leave(rank, track);
@@ -211,7 +214,8 @@ impl Run {
         let (plan, windows) = (&*self.summary.plan, self.summary.surveyed_windows());
         let is_whole = self.summary.events_in(windows.clone()) < STRETCH_EVENTS
             || windows.len() == plan.windows.len();
-        let mut sites = Sites { is_whole, ..Sites::default() };
+        let may_have_messages = windows.len() < plan.windows.len();
+        let mut sites = Sites { is_whole, may_have_messages, ..Sites::default() };
         let mut tracks = Vec::from_iter((0..plan.ranks()).map(|rank| (rank, Track::default())));
         for window in windows {
             let view = self.view(WindowId(window))?.afresh();

@@ -164,6 +164,61 @@ fn the_sums_of_other_ranks_and_rare_calls_are_counted_apart() {
     assert!(said.contains("all-gathers in output (1 at a time, in 25% of the steps)"), "{said}");
 }
 
+/// A job whose steps have work of 1 ms, and then the calls of 100 us that `calls(rank, step)` gives with their peer and communicator.
+fn import_calls(site: &Site, calls: impl Fn(usize, usize) -> Vec<(&'static str, String)>) {
+    let mut table = "rank,step,op,region,start_ns,end_ns,peer,comm,bytes\n".to_owned();
+    for rank in 0..RANKS {
+        let mut now_us = 0;
+        for step in 0..=STEPS {
+            // The first is its start-up.
+            let number = step.checked_sub(1).map_or(String::new(), |step| step.to_string());
+            for (op, ends) in [("compute", ",0".to_owned())].into_iter().chain(calls(rank, step)) {
+                let (from_us, is_work) = (now_us, op == "compute");
+                now_us += if is_work { 1000 } else { 100 };
+                let region = if is_work { "work" } else { "wrapper" };
+                writeln!(table, "{rank},{number},{op},{region},{from_us}000,{now_us}000,{ends},8")
+                    .unwrap();
+            }
+        }
+    }
+    std::fs::write(site.path("t.csv"), table).unwrap();
+    site.json("import t.csv --name t");
+}
+
+#[test]
+fn sums_are_packed_beside_those_that_cannot_be() {
+    // The sums over all ranks and over a row in a step, and the calls that packing pairs saves in all.
+    type Case = (fn(usize) -> [usize; 2], usize);
+    let cases: [Case; 4] = [
+        (|_| [8, 1], 4 * STEPS),
+        (|_| [1, 8], 4 * STEPS),
+        (|step| [if step == 1 { 1 } else { 8 }, 0], 4 * (STEPS - 1)),
+        (|step| [if step % 6 == 0 { 9 } else { 8 }, 0], 4 * (STEPS - 2)),
+    ];
+    for (counts, saved) in cases {
+        let site = Site::embedded();
+        import_calls(&site, |rank, step| {
+            let each = [0, 1 + rank / 2].into_iter().zip(counts(step));
+            each.flat_map(|(comm, count)| vec![("allreduce", format!(",{comm}")); count]).collect()
+        });
+        let lines = advice(&site);
+        assert_eq!(gain_us(&lines, "drop"), Some(100 * saved as i64), "{lines:?}");
+        assert!(line(&lines, "drop").contains("pack two"), "{lines:?}");
+    }
+}
+
+#[test]
+fn messages_outside_the_steps_that_were_read_may_have_wildcards_too() {
+    for has_messages in [false, true] {
+        let site = Site::embedded();
+        import_calls(&site, |rank, step| match step {
+            0 if has_messages => vec![(["send", "recv"][rank % 2], format!("{},0", rank ^ 1))],
+            _ => vec![("barrier", ",0".to_owned())],
+        });
+        assert_eq!(line(&advice(&site), "drop").contains("MPI_ANY_SOURCE"), has_messages);
+    }
+}
+
 #[test]
 fn a_barrier_among_messages_may_guard_wildcards() {
     let (site, mut table) =
@@ -210,6 +265,15 @@ fn weights_are_advised_only_for_a_load_that_stays() {
         let lines = advice(&site);
         assert_eq!(line(&lines, "balance").contains("weighting"), stays, "{lines:?}");
     }
+}
+
+#[test]
+fn weights_get_no_low_bound_for_a_load_that_grows_on_one_rank() {
+    let site = Site::embedded();
+    let work_us = |rank, step| if rank == 0 { 1000 + 150 * step as i64 } else { 1000 };
+    import(&site, &[("physics", &work_us, Some("allreduce"))]);
+    let lines = advice(&site);
+    assert!(!line(&lines, "balance").contains("no more than"), "{lines:?}");
 }
 
 #[test]

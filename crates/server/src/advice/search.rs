@@ -11,6 +11,7 @@ use ripplecast_api::{
 };
 use ripplecast_blame::{Proposal, Proposals, SteadyLoads, Summary};
 use ripplecast_control::{Command, JobId, Trace};
+use ripplecast_tile::Phase;
 use ripplecast_trace::Nanos;
 use ripplecast_trace::words::{counted, time};
 use serde::{Deserialize, Serialize};
@@ -48,7 +49,9 @@ impl Question for SurveyCalls {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct SurveyLoads;
+pub(super) struct SurveyLoads {
+    stalled: Vec<Phase>,
+}
 
 impl Question for SurveyLoads {
     const NAME: &'static str = "query.survey-loads";
@@ -61,7 +64,9 @@ impl Question for SurveyLoads {
 
     async fn answer(self, opened: Opened) -> Result<SteadyLoads, ApiError> {
         let work = Work::Sweep { events: opened.summary.plan.events() };
-        let survey = |opened: Opened| opened.ask(&self, work, move |_, run| run?.steady_loads());
+        let stalled = self.stalled.clone();
+        let survey =
+            |opened: Opened| opened.ask(&self, work, move |_, run| run?.steady_loads(&stalled));
         opened.stored(&self, survey).await
     }
 }
@@ -102,7 +107,10 @@ impl Search {
         let of_findings = async {
             let diagnosis = ask(server, *recorded, DiagnosisQuery::default()).await?;
             let loads = match summary.needs_loads(&diagnosis) {
-                true => ask(server, *recorded, SurveyLoads).await?,
+                true => {
+                    let stalled = summary.stalled_phases(&diagnosis);
+                    ask(server, *recorded, SurveyLoads { stalled }).await?
+                }
                 false => SteadyLoads::default(),
             };
             Ok((try_all(summary.finding_proposals(&diagnosis, &loads)).await?, diagnosis.total_ns))

@@ -17,6 +17,7 @@ use crate::scenario::{ScenarioError, refuse};
 pub(super) struct Calls {
     pub selection: Selection,
     ops: Option<Vec<Op>>,
+    comms: Option<Vec<u32>>,
     pub change: CallChange,
     pub text: String,
 }
@@ -27,6 +28,9 @@ impl Calls {
         self.change.takes(action.op)
             && self.selection.has_region(action.region)
             && self.ops.as_ref().is_none_or(|ops| ops.contains(&action.op))
+            // The closing piece of a divided call has no communicator, and goes as its first did.
+            && (self.comms.as_ref())
+                .is_none_or(|comms| action.resumes || comms.binary_search(&action.comm).is_ok())
             && self.selection.has_rank(rank)
             && self.selection.has_any_phase(Phase(phase), Phase(phase))
     }
@@ -75,7 +79,8 @@ impl Editor {
         let mut calls = Vec::<Calls>::new();
         for edit in &edits.calls {
             let (ops, change, text) = (edit.ops.clone(), edit.change, edit.text.clone());
-            let own = Calls { selection: edit.selector.select(placed)?, ops, change, text };
+            let (selection, comms) = (edit.selector.select(placed)?, edit.comms.clone());
+            let own = Calls { selection, ops, comms, change, text };
             if let Some(other) =
                 calls.iter().find(|it| it.merges() && own.merges() && it.meets(&own))
             {

@@ -57,6 +57,9 @@ pub(crate) struct CallEdit {
     pub selector: Selector,
     /// Ascending.
     pub ops: Option<Vec<Op>>,
+    /// Ascending: the hashes that tiles have of the communicators.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub comms: Option<Vec<u32>>,
     pub change: CallChange,
     /// The flag as it was given.
     #[serde(skip)]
@@ -166,7 +169,14 @@ fn of_calls(
     };
     let mut ops = reader.maybe("call", |text| text.split(',').map(op).collect::<Read<Vec<_>>>())?;
     ops.iter_mut().for_each(|ops| ops.sort_unstable());
-    Ok(Reshape::Calls(CallEdit { selector, ops, change, text: String::new() }))
+    let mut comms = match change {
+        CallChange::Drop { keep: Some(_) } => {
+            reader.maybe("comm", |text| text.split(',').map(whole).collect::<Read<Vec<_>>>())?
+        }
+        _ => None,
+    };
+    comms.iter_mut().for_each(|comms| comms.sort_unstable());
+    Ok(Reshape::Calls(CallEdit { selector, ops, comms, change, text: String::new() }))
 }
 
 fn at_least_one(text: &str) -> Read<u32> {
