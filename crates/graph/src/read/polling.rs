@@ -127,6 +127,8 @@ pub(super) struct Polling {
     pauses: Vec<Pause>,
     /// The first calls of the merged loop that is held, if it posts receives, which may yet have to come out of it.
     front: VecDeque<Call>,
+    /// The compute in that loop's pauses, by region, which is work after all if no poll succeeds.
+    merged_work: Vec<(RegionKey, i64)>,
     /// Whether the held polls have found a message again, and have posted a receive for the last time.
     has_found: bool,
     has_posted: bool,
@@ -199,8 +201,36 @@ impl Polling {
 
     /// Adds what is held back when the rank ends.
     pub fn finish(&mut self, batch: &mut Batch) {
+        self.unmerge();
         self.held.drain(..).for_each(|call| batch.push(&call));
         self.count_errand();
+    }
+
+    /// A long loop is merged before its end is known. If it was no wait, and mostly compute, it becomes one block.
+    fn unmerge(&mut self) {
+        let work = std::mem::take(&mut self.merged_work);
+        let Some(&(region, _)) = work.iter().max_by_key(|(_, ns)| ns) else { return };
+        let Call { start_ns, end_ns, kind, .. } = &mut self.held[0];
+        if 2 * work.iter().map(|(_, ns)| ns).sum::<i64>() >= *end_ns - *start_ns {
+            let doubt = Doubt { idle_ns: kind.doubt.idle_ns.map(|_| 0), ..Doubt::default() };
+            *kind = Kind { op: Op::Compute, region, doubt, vain: Vain::default(), ..*kind };
+        }
+    }
+
+    /// Notes the work in the loop that is about to be merged from `first` on.
+    fn note_merged_work(&mut self, first: usize) {
+        let mut from = first;
+        for pause in self.pauses.iter().filter(|pause| pause.until > first) {
+            let between = &self.held[std::mem::replace(&mut from, pause.until) + 1..pause.until];
+            let blocks = between.iter().filter(|call| call.kind.op == Op::Compute);
+            let longest = blocks.max_by_key(|block| block.end_ns - block.start_ns);
+            if let Some(block) = longest.filter(|_| pause.length_ns > 0 && !pause.naps) {
+                match self.merged_work.iter_mut().find(|it| it.0 == block.kind.region) {
+                    Some((_, ns)) => *ns += pause.length_ns,
+                    None => self.merged_work.push((block.kind.region, pause.length_ns)),
+                }
+            }
+        }
     }
 
     fn count_errand(&mut self) {
@@ -211,10 +241,12 @@ impl Polling {
 
     /// Lets go of polls that led to nothing.
     fn give_up(&mut self, out: &mut Vec<Call>) {
+        self.unmerge();
         let last = self.held[self.last_poll()];
         if last.kind.op == Op::Probe {
             let first = self.held[self.loop_start()];
-            let has_several = first.start_ns < last.start_ns || last.kind.events > 1;
+            let has_several = first.kind.op != Op::Compute
+                && (first.start_ns < last.start_ns || last.kind.events > 1);
             if has_several && last.end_ns - first.start_ns >= LONG_NS {
                 self.vain_probing.add(last.end_ns - first.start_ns);
             }
@@ -226,6 +258,7 @@ impl Polling {
         out.append(&mut self.held);
         self.pauses.clear();
         self.front.clear();
+        self.merged_work.clear();
         self.loop_regions.clear();
         (self.errand, self.has_found, self.has_posted) = (None, false, false);
     }
@@ -491,6 +524,12 @@ impl Polling {
         let last_pause = self.pauses.last().filter(|pause| pause.until > first);
         let last_pause_us = last_pause.map_or(0, |it| rounded_us(it.elapsed_ns + it.flush_ns));
         let is_heard = self.held[first].kind.doubt.is_heard;
+        if first > 0 {
+            self.unmerge();
+        }
+        if self.held[self.held.len() - 1].kind.is_empty() {
+            self.note_merged_work(first);
+        }
         self.long_pauses +=
             self.pauses.drain(..).filter(|it| it.length_ns >= LONG_NS).count() as u64;
         out.extend(self.held.drain(..first));

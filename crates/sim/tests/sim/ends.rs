@@ -55,6 +55,39 @@ fn short_pieces_between_polls_may_be_work_or_waiting() {
     }
 }
 
+/// However many there are, and so whether or not they were merged before that was known.
+#[test]
+fn pieces_between_polls_of_which_none_succeeds_are_work() {
+    let sum = Part { bytes: 8, ..Part::new(PartKind::Collective(Collective::Allreduce)) };
+    for pieces in [100, 2048, 2049, 9000] {
+        let (mut trace, step_ns) = (TraceBuilder::new(2), (pieces + 1) * 100 * US);
+        for step in 0..4 {
+            let start_ns = step * step_ns;
+            trace.rank(0).step(step as u32).compute_until(start_ns + US);
+            for at_ns in (1..=pieces).map(|piece| start_ns + piece * 100 * US) {
+                trace.rank(1).step(step as u32).compute_until(at_ns - 200).test(&[], at_ns);
+            }
+            for rank in 0..2 {
+                trace.rank(rank).call(
+                    Op::Collective(Collective::Allreduce),
+                    &[sum],
+                    start_ns + step_ns,
+                );
+            }
+        }
+        let trace = trace.finish();
+        for window_events in [None, Some(70)] {
+            let graph = laid_out(&trace, window_events, 1);
+            let added = added_ns(&graph, "--slow-compute rank=1,by=100%", 1, Protocol::Ahead);
+            let work_ns = 4 * pieces * 100 * US;
+            assert!(
+                added.iter().all(|ns| (ns - work_ns).abs() < work_ns / 100),
+                "{pieces}: {added:?}"
+            );
+        }
+    }
+}
+
 /// The same twins with five pieces of 4 ms, which count as work. The one that idles absorbs a delay.
 #[test]
 fn long_pieces_between_polls_may_be_work_or_waiting() {
