@@ -17,10 +17,8 @@ These are known from the journal's pages, from reviews and from testers (models)
 
 | When | What happens |
 |---|---|
-| The load drifts | In 3 of 1,241 jobs `diagnose` calls sound ranks slow, for 1 to 2% of the run. 0.7.0 called it uneven load |
-| Most ranks lose time in one long piece outside the steps | It is [not judged](bugs/loss-in-second-loop-is-denied.md) |
 | Writes are slow, or most ranks lose time | `lost_ns` is too low |
-| A clock jumps within calls, or a run has random jitter | The time is told as time in calls |
+| A clock jumps within calls | The time is told as time in calls |
 | Sleeps overrun beside a slow network | The network's finding has too many steps |
 | Two switches are slow, or a job has only collectives | No switch is named |
 | Ranks share a core | The gain can be a quarter too low, and `watch` does not find it in a large job |

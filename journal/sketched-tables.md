@@ -41,7 +41,6 @@ Of 764 answers about what-ifs of fresh programs (seeds 142000100 to 142000299), 
 
 - **`split` and `solver` miss the second that was the aim.** A step has 79 and 98 million events, and one server replays it with and without the stall. Moving its tiles would cost more than that, so only their holders could share the work.
 - **Under random jitter, `solver` asks for the recording's [flights](cost-of-measuring.md),** since detours lengthen its calls. Its first `why` then took 12 to 14 s for 490 million events. Servers share that pass, and it is made once.
-  The answer also reports those detours as time in calls that nothing explains.
 - `stalls`, `diagnose` and `waits` make a what-if's own table, and so does `why` after a mend or model costs.
 - A healthy step of a run with a slow node cites that node's level in all steps, which took 1.1 s on `ocean` and `hotspot`.
 - A server that has not answered about a trace first loads its table, about 12 MB for the hour.

@@ -9,8 +9,9 @@ This is the part of time-outside-steps-is-misread that concerns `diagnose`.
 **Fix.** `denial/outside.rs` judges regions with eight pieces or more outside the steps, if they take 1% of the run. Ranks are held to the quickest eighth, and the median rank's rounds to its quickest eight in a row.
 The result is a doubt with both readings, since the rows are the same if those ranks have more to do.
 
-**Not covered.** A single long piece of most ranks outside the steps looks like set-up or output, and is no doubt. The loss has no replayed price.
+**One long piece.** Most ranks that take 25% longer than the quickest eighth, in any pieces outside the steps, are a doubt too, if a replay without that gains 1%. A few such ranks already have a delay, or are a bottleneck.
+Taking those too was tried: a rank that reads the input then made 4 of 60 of the judge's answers undecided. The doubt states the measured time, and has no flags.
 
 **Cost.** The ranks' sums are in the table. An answer that would deny a loss reads one rank's start-up and shut-down, if it has such a loop.
 
-**Test.** `start_up::a_loss_in_a_loop_after_the_steps_is_not_denied` in `crates/blame/tests`.
+**Tests.** `start_up::a_loss_in_a_loop_after_the_steps_is_not_denied` and `start_up::a_loss_of_most_ranks_in_one_long_piece_is_not_denied` in `crates/blame/tests`.

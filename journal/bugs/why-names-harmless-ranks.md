@@ -1,9 +1,14 @@
-# `why` names ranks that cost nothing (open)
+# `why` named ranks that cost nothing
 
-**Found by** a tester (a model) that had not written the code. In `generate solver --ranks 256 --steps 20 --seed 2`, ordinary steps say that ranks 0..15 "are slow, or they have more to do". Halving all their work gains under 10 us of the job's 171 ms. In a recording of MITgcm on one node, ordinary steps say that the network was slow.
+**Found by** a tester (a model) that had not written the code. In `generate solver --ranks 256 --steps 20 --seed 2`, ordinary steps said that ranks 0..15 "are slow, or they have more to do". Halving all their work gains under 10 us of the job's 171 ms. In a recording of MITgcm on one node, ordinary steps said that the network was slow.
 
-**Cause.** Not traced. The remark is a *doubt*, which compares the ranks' work with that of like ranks. It seems to be given without a replay that prices it.
+**Cause.** Both remarks are *doubts*, which were measured and never priced. Ranks 0..15 do take 2% longer than their like, but other ranks are as late. The second doubt had one sentence for all messages.
 
-**No fix has been tried yet.** The likeliest prices a doubt as a cause is priced, and drops it below the step's least gain.
+**Fix.** A doubt about the slowest ranks stays only if a replay without their excess shortens the steps in question by 0.5%. That holds for `stalls` and `diagnose` too.
+On one node, the doubt about messages says that they were slower within the node, and names no network. Its time, about 2% of those steps, is as measured.
 
-**Expected failure.** `why-names-harmless-ranks` in `tests/known_issues`.
+**Failed attempt.** The ranks' compute on the step's critical path bounds their cost without a replay. But in that job they are on the path, only just. The bound now only spares the replay where it is too small.
+
+**Cost.** An answer that would have had that doubt replays the segments that hold its steps, once. In a job without global collectives that is the whole run. No other answer pays anything.
+
+**Test.** `doubts::ranks_that_cost_nothing_are_no_doubt` in `crates/blame`.

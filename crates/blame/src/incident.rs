@@ -232,6 +232,11 @@ impl<'a> Incident<'a> {
             && self.size_ns() <= PAUSE_NS
     }
 
+    /// Whether it may be only a longer pause between two polls.
+    pub fn may_be_a_pause(&self) -> bool {
+        self.entries[0].column().kind == TimeKind::Polling && self.size_ns() <= PAUSE_NS
+    }
+
     pub fn all_entries(&self) -> impl Iterator<Item = Entry<'a>> {
         self.entries.iter().chain(&self.held).copied()
     }

@@ -24,6 +24,7 @@ mod losses;
 mod members;
 mod mend_tables;
 mod mended;
+mod openings;
 mod path;
 mod ranges;
 mod read_ahead;

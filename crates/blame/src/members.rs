@@ -38,7 +38,7 @@ impl Run {
     /// The usual step of the quickest other member, if that is clearly shorter than the usual step of `summary`.
     pub(crate) fn quicker_member_ns(&self, table: &LossTable, summary: &Summary) -> Option<i64> {
         let (plan, group) = (&*summary.plan, summary.group_index);
-        let may_lack_steps = self.chunks.as_ref().is_some_and(|trace| trace.is_cut_off());
+        let may_lack_steps = self.is_cut_off();
         let own = regions(plan, group);
         let has_names = own.iter().any(|region| !plan.regions[region.index()].path.is_empty());
         let is_member = |other: &usize| {

@@ -219,8 +219,11 @@ impl Run {
 
     /// Whether the trace ends before the job did, and has several groups, with steps or without.
     pub(crate) fn ends_amid_groups(&self) -> bool {
-        self.summary.plan.groups.len() > 1
-            && self.chunks.as_ref().is_some_and(|trace| trace.is_cut_off())
+        self.summary.plan.groups.len() > 1 && self.is_cut_off()
+    }
+
+    pub(crate) fn is_cut_off(&self) -> bool {
+        self.chunks.as_ref().is_some_and(|trace| trace.is_cut_off())
     }
 
     /// The same run with a cache of its own, for a sweep that would empty the shared one.

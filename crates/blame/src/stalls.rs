@@ -753,7 +753,7 @@ impl<'a> Listing<'a> {
         // Without steps, nothing shows whether other ranks' messages held up a call at that time.
         let may_have_queued = !peers.has_steps && 2 * size_ns < self.run.summary.lengths.usual_ns;
         let lengths = &self.run.summary.of_group(plan.group_at(phase)).lengths;
-        let is_late_poll = incident.may_be_late_poll(self.table)
+        let is_late_poll = (incident.may_be_late_poll(self.table) || incident.may_be_a_pause())
             && group.step_index(phase).is_some_and(|step| !lengths.is_long(step));
         // Start-up and shut-down have no like, so only a record tells a stall there from reading input.
         Ok(size_ns >= least_ns

@@ -9,17 +9,19 @@ mod pieces;
 mod unproven;
 mod words;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
 use itertools::Itertools;
-use ripplecast_sim::loss::{LossTable, PeerGroup, Surplus, TimeKind};
+use ripplecast_sim::SimError;
+use ripplecast_sim::loss::{LossTable, PeerGroup, Slowdown, Surplus, TimeKind};
 use ripplecast_tile::Phase;
 use ripplecast_trace::{Nanos, RankId, Step};
 
 use crate::answer::{Doubt, DoubtKind, Finding, Interval};
 use crate::diagnose::LEAST_PARTS;
-use crate::{Result, Run, Summary, evidence};
+use crate::path::Piece;
+use crate::{Mend, Result, Run, Summary, evidence};
 
 /// A doubt names a region that holds all but one part in so many of it.
 const REGION_PARTS: i64 = 5;
@@ -32,8 +34,8 @@ pub(crate) struct Scope {
     judged_ns: i64,
     /// `None` is the whole run.
     steps: Option<Interval>,
-    /// For one step, the ranks that work on its critical path. The others have slack.
-    on_path: Option<BTreeSet<RankId>>,
+    /// For one step, the ranks on its critical path, each with its compute there. The others have slack.
+    on_path: Option<BTreeMap<RankId, i64>>,
 }
 
 impl Scope {
@@ -63,8 +65,13 @@ impl Scope {
         Ok(Self { phases: phases.collect(), judged_ns, steps, on_path: None })
     }
 
-    pub fn along(self, path: impl Iterator<Item = RankId>) -> Self {
-        Self { on_path: Some(path.collect()), ..self }
+    pub fn along(self, path: &[Piece], span_ns: &Range<i64>) -> Self {
+        let mut on_path = BTreeMap::new();
+        for piece in path.iter().filter(|piece| piece.within_ns(span_ns) > 0) {
+            *on_path.entry(piece.rank()).or_default() +=
+                if piece.is_compute() { piece.within_ns(span_ns) } else { 0 };
+        }
+        Self { on_path: Some(on_path), ..self }
     }
 
     fn has_phase(&self, summary: &Summary, phase: Phase) -> bool {
@@ -74,7 +81,7 @@ impl Scope {
     /// Takes ascending ranks.
     fn has_any(&self, ranks: &[RankId]) -> bool {
         let path = self.on_path.as_ref();
-        path.is_none_or(|path| path.iter().any(|rank| ranks.binary_search(rank).is_ok()))
+        path.is_none_or(|path| path.keys().any(|rank| ranks.binary_search(rank).is_ok()))
     }
 
     fn counts(&self, ns: i64) -> bool {
@@ -119,6 +126,7 @@ impl Run {
         let mut doubts = self.above_quickest(table, scope, surpluses);
         doubts.extend(self.slower_members(table, scope));
         doubts.extend(self.slower_outside(table, scope));
+        doubts.extend(self.work_of_openings(table, scope));
         if claim == Claim::Healthy {
             doubts.extend(self.slower_majorities(table, scope)?);
             doubts.extend(self.above_quickest(
@@ -137,13 +145,42 @@ impl Run {
             let surpluses = self.surpluses_within_steps(table, scope)?;
             doubts.extend(self.above_quickest(table, scope, surpluses));
             doubts.extend(self.above_quickest(table, scope, self.surpluses_outside(table, scope)?));
-            doubts.extend(self.slowest_ranks(table, scope, claim));
+            doubts.extend(self.slowest_ranks(table, scope, claim)?);
+            doubts.extend(self.longer_outside(table, scope)?);
             doubts.extend(self.slower_flights(scope)?);
             doubts.extend(self.slower_listeners(table, scope));
             doubts.extend(self.few_steps(table));
         }
         let largest = doubts.into_iter().max_by_key(|doubt| doubt.excess_ns);
-        Ok(largest.map(|doubt| Doubt { text: words::readings(&doubt), ..doubt }))
+        let has_network = self.summary.plan.nodes.len() > 1;
+        Ok(largest.map(|doubt| Doubt { text: words::readings(&doubt, has_network), ..doubt }))
+    }
+
+    /// Whether the scope's steps would be shorter without a share of some ascending ranks' compute. So slight a share
+    /// is only known roughly, so half of what counts is enough.
+    fn may_cost(
+        &self,
+        (table, scope): (&LossTable, &Scope),
+        ranks: &[RankId],
+        share: f64,
+    ) -> Result<bool> {
+        if let Some(path) = &scope.on_path {
+            let theirs = path.iter().filter(|(rank, _)| ranks.binary_search(rank).is_ok());
+            // That is the most, and takes no replay.
+            if !scope.counts((2. * share * theirs.map(|(_, ns)| ns).sum::<i64>() as f64) as i64) {
+                return Ok(false);
+            }
+        }
+        let plan = &self.summary.plan;
+        let steps = plan.groups.iter().zip(&scope.phases).filter_map(|(group, phases)| {
+            let (first, last) = phases.clone()?.into_inner();
+            let steps = first.0.max(group.start_up.0 + 1)..=last.0.min(group.shut_down().0 - 1);
+            (!steps.is_empty()).then(|| Phase(*steps.start())..=Phase(*steps.end()))
+        });
+        let mend = Mend::scenario(&[Mend::by(share).ranks(plan, ranks)]);
+        let cuts = table.cuts(plan, &mend).map_err(SimError::from)?;
+        let gains_ns = self.gains_to_phases(cuts.into(), &steps.collect_vec())?;
+        Ok(gains_ns.into_iter().any(|ns| scope.counts(2 * ns)))
     }
 
     /// One for the work of each group of peers, and one for its calls.
@@ -321,6 +358,28 @@ impl Run {
                 && table.has_ranks_in(plan, it.peers, summary.group_index)
                 && scope.has_phase(summary, it.phase)
         });
+        self.of_slowdowns(table, scope, slowdowns)
+    }
+
+    /// `why` has that among its causes.
+    fn work_of_openings(&self, table: &LossTable, scope: &Scope) -> Vec<Doubt> {
+        if scope.on_path.is_some() {
+            return Vec::new();
+        }
+        let openings = self.openings(table);
+        let slowdowns = table
+            .slowdowns
+            .iter()
+            .filter(|it| openings.is_work(it) && scope.has_phase(&self.summary, it.phase));
+        self.of_slowdowns(table, scope, slowdowns)
+    }
+
+    fn of_slowdowns<'t>(
+        &self,
+        table: &LossTable,
+        scope: &Scope,
+        slowdowns: impl Iterator<Item = &'t Slowdown>,
+    ) -> Vec<Doubt> {
         let surpluses = slowdowns.map(|it| Surplus {
             peers: it.peers,
             column: it.column,

@@ -10,7 +10,7 @@ use ripplecast_trace::{Nanos, RankId};
 use super::{Claim, Scope};
 use crate::answer::{Doubt, DoubtKind};
 use crate::stats::median_ns;
-use crate::{Run, evidence};
+use crate::{Result, Run, evidence};
 
 /// A rank's compute as a share of what its like take, and the share by which scatter could move that.
 #[derive(Clone, Copy)]
@@ -67,12 +67,13 @@ fn comparisons(table: &LossTable, peers: &PeerGroup) -> Vec<Vec<Paced>> {
 
 impl Run {
     /// The slowest ranks, if they lie clear of their like and yet are not slow to the table, which begins at 2%.
+    /// Ranks that have the slack for it cost nothing under either reading.
     pub(super) fn slowest_ranks(
         &self,
         table: &LossTable,
         scope: &Scope,
         claim: Claim,
-    ) -> Vec<Doubt> {
+    ) -> Result<Vec<Doubt>> {
         let slow = table.slow_ranks();
         let doubt = |(peers, like): (&PeerGroup, Vec<Paced>)| {
             let slowest = slowest(like)?;
@@ -85,17 +86,22 @@ impl Run {
             let &Paced { rank, pace, .. } = slowest.last()?;
             let usual_ns = self.compute_in_ns(table, scope, rank);
             let excess_ns = (usual_ns as f64 * (pace - 1.)) as i64;
-            (is_unnamed && scope.counts(excess_ns) && scope.has_any(&ranks)).then(|| Doubt {
+            let doubt = Doubt {
                 kind: DoubtKind::Rank,
                 ranks: evidence::runs_of(&ranks),
                 spent_ns: Nanos(usual_ns + excess_ns),
                 excess_ns: Nanos(excess_ns),
                 ..Doubt::default()
-            })
+            };
+            (is_unnamed && scope.counts(excess_ns)).then_some((doubt, ranks, 1. - 1. / pace))
         };
         let stepping = table.peers.iter().filter(|peers| peers.has_steps);
         let each = stepping.flat_map(|peers| repeat(peers).zip(comparisons(table, peers)));
-        each.filter_map(doubt).collect()
+        let mut costly = Vec::new();
+        for (doubt, ranks, share) in each.filter_map(doubt) {
+            costly.extend(self.may_cost((table, scope), &ranks, share)?.then_some(doubt));
+        }
+        Ok(costly)
     }
 
     /// The last found step may have fewer rounds than the others. It is then short, though its pieces are long.

@@ -4,7 +4,7 @@ use ripplecast_trace::words::{ranks, time};
 
 use crate::answer::{Doubt, DoubtKind};
 
-pub(super) fn readings(doubt: &Doubt) -> String {
+pub(super) fn readings(doubt: &Doubt, has_network: bool) -> String {
     let who = ranks(doubt.ranks.iter().flat_map(|&[first, last]| first..=last));
     let excess = time(doubt.excess_ns);
     let name = doubt.region_path.as_ref().and_then(|path| path.rsplit('/').next());
@@ -18,6 +18,10 @@ pub(super) fn readings(doubt: &Doubt) -> String {
         (DoubtKind::Work | DoubtKind::Calls, None) => format!(
             "Over the run, the {what} of {who}{place} took {excess} longer than at the pace of the quickest \
              pieces: those had less to do, or the others were slow."
+        ),
+        (DoubtKind::Network, _) if !has_network => format!(
+            "Messages within the node held up {who} for {excess} longer than the quickest like ones: they were \
+             slower then, or they always are between those ranks."
         ),
         (DoubtKind::Network, _) => format!(
             "Messages held up {who} for {excess} longer than like ones did at other times or on other links: \

@@ -55,7 +55,7 @@ fn at_period(line: &Line) -> Option<Vec<u32>> {
 
 impl Case<'_> {
     /// For each step of some peers, their median compute and what it usually is.
-    fn paces_ns(&self, peers: u32, region: Option<RegionId>) -> Vec<[f64; 2]> {
+    pub(super) fn paces_ns(&self, peers: u32, region: Option<RegionId>) -> Vec<[f64; 2]> {
         let own = &self.table.peers[peers as usize];
         let group = &self.plan.groups[own.group];
         let of_step = |step: usize| {
@@ -124,7 +124,11 @@ impl Case<'_> {
             Entries::Delays(Some(Stage::Steps)) => {
                 let each_ns =
                     suspect.ranks.iter().map(|&it| paces.below_peers_ns(it, &suspect.line));
-                let (below_ns, line) = (each_ns.fold(0, i64::max), &suspect.line);
+                let (most_ns, line) = (each_ns.max().unwrap_or(0), &suspect.line);
+                // Among uneven loads, ranks may lie above their peers at other times too.
+                let is_uneven = paces.are_uneven(suspect.ranks[0]) && line.steps >= SPELL_STEPS;
+                let (below_ns, less_ns) =
+                    (most_ns.max(0), if is_uneven { -most_ns.min(0) } else { 0 });
                 // A loss that only just stands out does not in some of its steps.
                 let bar_ns =
                     self.table.bound.share * self.table.peers_of(suspect.ranks[0]).step_ns as f64;
@@ -133,7 +137,7 @@ impl Case<'_> {
                     all.as_ref().map_or(0, |all| all.len() as i64 - i64::from(line.steps));
                 let more_ns =
                     below_ns + (line.lost_ns + below_ns) * lacking / i64::from(line.steps);
-                Beneath { less_ns: 0, more_ns, phases: all.map(runs) }
+                Beneath { less_ns, more_ns, phases: all.map(runs) }
             }
             _ => Beneath::default(),
         }

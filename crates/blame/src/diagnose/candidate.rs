@@ -17,7 +17,7 @@ use super::lines::Line;
 use super::suspects::{Entries, Spared, Suspect};
 use super::thresholds::{FEWEST, ONE_REGION, OWN_WORK};
 use super::{farm, words};
-use crate::answer::{Evidence, Finding, FindingKind, LeastEvidence, TimeSpent};
+use crate::answer::{Evidence, Finding, FindingKind, LeastEvidence, OffCpuCause, TimeSpent};
 use crate::ranges::runs;
 use crate::stats::period;
 use crate::{Mend, Result, evidence};
@@ -394,6 +394,31 @@ impl Case<'_> {
         Ok(errors_ns)
     }
 
+    /// Compute that stands out in one or two found steps may be the program's own, since those are cut by calls alone.
+    fn add_other_reading(&self, finding: &mut Finding, Suspect { line, .. }: &Suspect) {
+        let is_compute = finding.evidence.first().is_some_and(|it| it.time == TimeSpent::Compute);
+        if !self.plan.steps_are_found || !is_compute || line.steps as usize >= FEWEST {
+            return;
+        }
+        let phases = line.phases().into_iter().flatten().map(Phase).collect_vec();
+        let first_step = self.plan.groups[finding.group as usize].steps.first().copied();
+        let has_run = matches!(finding.cause, None | Some(OffCpuCause::Running));
+        if finding.kind == FindingKind::Stall
+            && has_run
+            && phases.iter().all(|&it| self.openings.has(it))
+        {
+            finding.kind = FindingKind::Bottleneck;
+            finding.text +=
+                ": a stall, or work of a longer loop of which the job finished too few rounds";
+        } else if finding.kind.is_fault()
+            && has_run
+            && first_step.is_some()
+            && finding.last_step == first_step
+        {
+            finding.text += ": a stall, or set-up that no call parts from the first found step";
+        }
+    }
+
     /// An echo is mended with it, but is not what its finding says.
     pub fn mend_of(&self, suspect: &Suspect) -> Scenario {
         Mend::scenario(self.mends(suspect).iter().chain(&self.echo_mend(suspect)))
@@ -475,6 +500,7 @@ impl Case<'_> {
         }
         let (mend, line) = (self.mend_of(suspect), Some(suspect.line.clone()));
         let is_work = finding.kind == FindingKind::Bottleneck && finding.farm_gain_ns.is_none();
+        self.add_other_reading(&mut finding, suspect);
         let found = Candidate {
             spells: if finding.first_step.is_some() { self.spells_of(suspect) } else { Vec::new() },
             finding,

@@ -9,6 +9,7 @@ use ripplecast_trace::{RankId, Step};
 
 use crate::answer::Interval;
 use crate::flights::Flights;
+use crate::openings::Openings;
 use crate::{Result, Run};
 
 /// A run, its table, and the steps that are judged.
@@ -18,6 +19,7 @@ pub(super) struct Case<'a> {
     pub plan: &'a GraphPlan,
     pub table: &'a LossTable,
     pub flights: Arc<Flights>,
+    pub openings: Openings,
     /// `None` is the whole run.
     pub steps: Option<Interval>,
     /// By step group.
@@ -53,7 +55,8 @@ impl<'a> Case<'a> {
         plan.rank_node.iter().for_each(|&node| node_sizes[node as usize] += 1);
         let judged_ns = judged_ns.unwrap_or(summary.outline.total().0);
         let (flights, phases) = (Arc::default(), phases.collect());
-        Ok(Self { run, plan, table, flights, steps, phases, judged_ns, node_sizes })
+        let openings = run.openings(table);
+        Ok(Self { run, plan, table, flights, openings, steps, phases, judged_ns, node_sizes })
     }
 
     /// The part of some phases that is judged.

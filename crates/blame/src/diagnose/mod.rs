@@ -46,8 +46,8 @@ use std::cmp::Reverse;
 
 use itertools::Itertools;
 use ripplecast_sim::Scenario;
-use ripplecast_sim::loss::LossTable;
-use ripplecast_tile::RegionId;
+use ripplecast_sim::loss::{LossTable, TimeKind};
+use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::Nanos;
 use ripplecast_trace::words::time;
 
@@ -59,6 +59,7 @@ pub(crate) use self::thresholds::LEAST_PARTS;
 use self::thresholds::MORE_WORK_PARTS;
 use crate::answer::{Bound, Diagnosis, Finding, Interval, MoreWork};
 use crate::denial::{Claim, Scope};
+use crate::ranges::runs;
 use crate::{Mend, Result, Run, evidence};
 
 /// So many suspects are priced one by one. The smaller delays of ranks are priced as one.
@@ -114,9 +115,31 @@ impl Case<'_> {
             .then_some(MoreWork { extra_ns: Nanos(sum(regions)), region_path })
     }
 
-    /// Takes all work back to its reference.
+    /// Takes all work back to its reference, but for that of [openings](crate::openings).
     fn ideal(&self) -> Vec<Mend> {
-        [self.in_judged_steps(Mend::all())].into_iter().chain(self.tracer_mend()).collect()
+        if !self.table.slowdowns.iter().any(|it| self.openings.is_work(it)) {
+            return [self.in_judged_steps(Mend::all())]
+                .into_iter()
+                .chain(self.tracer_mend())
+                .collect();
+        }
+        let others = TimeKind::ALL.into_iter().filter(|&it| it != TimeKind::Compute).collect_vec();
+        let plain = [Mend::delays(), Mend::levels(), Mend::slowdowns().kinds(&others)];
+        let of_groups = self.plan.groups.iter().enumerate().filter_map(|(at, group)| {
+            let phases = (0..group.steps.len()).map(|step| group.phase_at(step));
+            let left = phases.filter(|&it| self.judges(it.0) && !self.openings.has_work_in(it));
+            let left = runs(left.map(|it| it.0))
+                .into_iter()
+                .map(|it| Phase(*it.start())..=Phase(*it.end()));
+            let mend = Mend::slowdowns().ranks(self.plan, &self.plan.group_ranks(at).collect_vec());
+            (left.len() > 0).then(|| mend.steps(self.plan, left))
+        });
+        plain
+            .into_iter()
+            .map(|mend| self.in_judged_steps(mend))
+            .chain(of_groups)
+            .chain(self.tracer_mend())
+            .collect()
     }
 
     /// The mends of all that is lost, and what is no entry among that, such as bottlenecks.

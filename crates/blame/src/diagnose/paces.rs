@@ -10,6 +10,7 @@ use ripplecast_sim::loss::{Amount, Column, Delay, Stage, TimeKind};
 use ripplecast_trace::RankId;
 
 use super::case::Case;
+use super::change_points::mean;
 use super::lines::{Line, Span, sum};
 use super::thresholds::{ALIKE, DENSE_SHARE, FEWEST};
 
@@ -133,7 +134,6 @@ impl<'a> Paces<'a> {
         let steps = self.case.plan.group_of(rank).steps.len();
         if !(FEWEST.max(steps / 8)..(DENSE_SHARE * steps as f64) as usize)
             .contains(&(line.steps as usize))
-            || !self.are_uneven[self.case.table.peers_index(rank) as usize]
         {
             return false;
         }
@@ -141,7 +141,27 @@ impl<'a> Paces<'a> {
         let delays = delays.filter(|delay| delay.is_even() && line.has(delay.phases.start().0));
         let excess_ns = delays.clone().map(|delay| delay.excess_ns).sum::<i64>();
         let rise_ns = self.rises_ns(delays).iter().map(|rise| rise.1).sum::<i64>();
-        2 * excess_ns > line.lost_ns && 4 * rise_ns.abs() < excess_ns
+        2 * excess_ns > line.lost_ns
+            && 4 * rise_ns.abs() < excess_ns
+            && (self.are_uneven(rank) || 2 * self.fall_ns(rank, line) >= line.step_ns())
+    }
+
+    /// Whether the loads of a rank's peers differ.
+    pub fn are_uneven(&self, rank: RankId) -> bool {
+        self.are_uneven[self.case.table.peers_index(rank) as usize]
+    }
+
+    /// How much less the median of a rank's peers computes in each of a line's steps than in the others.
+    fn fall_ns(&self, rank: RankId, line: &Line) -> i64 {
+        let Case { plan, table, .. } = *self.case;
+        let paces_ns = self.case.paces_ns(table.peers_index(rank), None);
+        let group = &plan.groups[table.peers_of(rank).group];
+        let [within_ns, other_ns] = [true, false].map(|is_within| {
+            let own = paces_ns.iter().enumerate();
+            let own = own.filter(|(step, _)| line.has(group.phase_at(*step).0) == is_within);
+            mean(own.map(|(_, [ns, usual_ns])| ns - usual_ns))
+        });
+        (other_ns - within_ns) as i64
     }
 
     /// By how much more than their excess a rank's delays in a line's steps lie above its own other steps.

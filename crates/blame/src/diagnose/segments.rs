@@ -15,6 +15,9 @@ use super::thresholds::{ALIKE, FEWEST, OTHER_KIND};
 /// Among more steps than this, ends are first sought on a grid.
 const MOST_ENDS: usize = 512;
 
+/// Half of a normal distribution lies within so many standard deviations of its mean.
+const MIDDLE_DISTANCE: f64 = 0.6745;
+
 /// Some steps, and their mean.
 type Segment = (Range<usize>, f64);
 
@@ -68,6 +71,14 @@ fn as_ramp(values: &[f64], all: &[Segment], penalty: f64) -> Option<Vec<Segment>
     let further = all.len().saturating_sub(2) as f64 * penalty - penalty / DEVIATIONS;
     let steps = (foot..).zip(fitted).map(|(step, pace)| (step..step + 1, pace));
     (of_ramp < of_segments + further).then(|| steps.collect())
+}
+
+/// The standard deviation of some levels, from the middle one of their distances. So a few ranks may have faults.
+fn sound_spread(levels: Vec<f64>) -> f64 {
+    let middle = quantile(levels.iter().copied(), 0.5);
+    let mut distances = levels.iter().map(|own| (own - middle).abs()).collect_vec();
+    distances.sort_by(f64::total_cmp);
+    distances[distances.len() / 2] / MIDDLE_DISTANCE
 }
 
 /// Ranks' loads as shares of their median peer's.
@@ -134,6 +145,20 @@ impl Ratios {
         let length = parts.iter().map(|own| own.0.len()).sum::<usize>();
         let heavy = if is_heavy { ranks.clone() } else { Vec::new() };
         (length >= FEWEST).then(|| Turn { ranks, parts, error: error(length), heavy })
+    }
+
+    /// The standard deviation of the other ranks' loads in its steps, apart from their scatter.
+    pub fn drift_beside(&self, turn: &Turn) -> f64 {
+        let (others, steps) = (self.loads.others(&turn.ranks), turn.steps());
+        let others = others.iter().map(|&rank| &self.loads.0[rank]).collect_vec();
+        if others.len() < FEWEST {
+            return 0.;
+        }
+        let levels = others.iter().map(|own| mean(own[steps.clone()].iter().copied()));
+        // From one step to the next, a drift hardly shows beside the scatter.
+        let scatter = |own: &&Vec<f64>| mean(own.windows(2).map(|it| (it[1] - it[0]).powi(2) / 2.));
+        let by_scatter = quantile(others.iter().map(scatter), 0.5) / steps.len() as f64;
+        (sound_spread(levels.collect()).powi(2) - by_scatter).max(0.).sqrt()
     }
 
     /// The spell around the `suspect` steps of some ranks, with all ranks that rose alike in it. Only some ascending

@@ -554,7 +554,8 @@ impl Case<'_> {
             let kind = if it.column.kind.is_compute() { TimeKind::Compute } else { it.column.kind };
             (it.peers, kind, is_rare.then_some(it.column.region))
         };
-        let all = self.table.slowdowns.iter().filter(|it| !it.column.kind.is_call());
+        let all = self.table.slowdowns.iter();
+        let all = all.filter(|it| !it.column.kind.is_call() && !self.openings.is_work(it));
         let mut found = Vec::new();
         for ((peers, kind, region), slowdowns) in
             all.into_group_map_by(key).into_iter().sorted_by_key(|it| it.0)

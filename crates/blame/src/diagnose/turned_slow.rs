@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
 use itertools::Itertools;
-use ripplecast_sim::loss::thresholds::USUAL_PARTS;
+use ripplecast_sim::loss::thresholds::{DEVIATIONS, USUAL_PARTS};
 use ripplecast_sim::loss::{Amount, Column, Load, PeerGroup, Stage, TimeKind};
 use ripplecast_tile::{Phase, StepGroup};
 use ripplecast_trace::RankId;
@@ -42,6 +42,9 @@ const READ_PEERS: usize = 32;
 const LONGER_ERRORS: f64 = 3.;
 /// A loss that changes is mended in so many parts.
 const MOST_PARTS: usize = 8;
+/// A rise of so many times the loads' drift has the right price against the peers. A smaller one is better measured from
+/// its ranks' own pace.
+const PRICED_DRIFTS: f64 = 10.;
 /// A range allows for so many standard errors of the rise.
 const RANGE_ERRORS: f64 = 3.;
 
@@ -76,15 +79,17 @@ struct Turns<'a> {
 }
 
 impl Turns<'_> {
-    /// Whether one has most of another turn's steps, some of its ranks, and further ones.
-    fn have_more_than(&self, (cells, turn): (&Cells, &Turn)) -> bool {
+    /// Those that have most of another turn's steps and some of its ranks, each with whether it has further ones.
+    fn like(&self, (cells, turn): (&Cells, &Turn)) -> Vec<bool> {
         let ranks = BTreeSet::from_iter(turn.ranks.iter().map(|&at| cells.ranks[at]));
-        self.all.iter().any(|own| {
+        let each = self.all.iter().filter_map(|own| {
             let steps = turn.steps().filter_map(|step| self.cells.step(cells.phase(step)));
             let shared = own.ranks.iter().filter(|&&at| ranks.contains(&self.cells.ranks[at]));
-            2 * steps.filter(|step| own.steps().contains(step)).count() > own.steps().len()
-                && (1..own.ranks.len()).contains(&shared.count())
-        })
+            let (steps, shared) = (steps.filter(|step| own.steps().contains(step)), shared.count());
+            (2 * steps.count() > own.steps().len() && shared > 0)
+                .then_some(shared < own.ranks.len())
+        });
+        each.collect()
     }
 }
 
@@ -403,9 +408,14 @@ impl Case<'_> {
             let is_suspect = |step| line.has(cells.phase(step));
             let turn =
                 (steps.len() > FEWEST).then(|| ratios.spell(places.collect(), &steps, is_suspect));
-            let is_whole = |turn: &Turn| !turns.is_some_and(|it| it.have_more_than((&cells, turn)));
+            // Where the others' loads have drifted apart, its ranks may only have drifted furthest.
+            let is_sound = |turn: &Turn| {
+                let like = turns.map_or(Vec::new(), |it| it.like((&cells, turn)));
+                let drifts = if like.is_empty() { DEVIATIONS } else { PRICED_DRIFTS };
+                !like.contains(&true) && turn.rise() >= drifts * ratios.drift_beside(turn)
+            };
             let choose = |turn| self.choose((&cells, cells.steps.clone()), (&turn, true), suspects);
-            let chosen = turn.flatten().filter(is_whole).and_then(choose);
+            let chosen = turn.flatten().filter(is_sound).and_then(choose);
             let Some(chosen) = chosen else { continue };
             // The entries that gave way may also have stood for a further spell.
             let phases = cells.phase(0)..=cells.phase(cells.steps.len() - 1);

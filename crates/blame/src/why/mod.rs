@@ -225,6 +225,11 @@ impl<'a> Search<'a> {
         };
         causes.truncate(MOST_CAUSES);
         self.check_transfers(&mut causes)?;
+        if self.run.openings(self.table).has_work_in(self.target.phase) {
+            for cause in causes.iter_mut().filter(|it| it.kind == CauseKind::AllRanks) {
+                (cause.kind, cause.usual_events) = (CauseKind::WorkOrStall, 0);
+            }
+        }
         let transfers = causes.iter().filter(|cause| cause.kind == CauseKind::SlowTransfers);
         let is_told = transfers.map(|it| it.excess_ns.0).sum::<i64>() >= self.bounds.notable_ns;
         if !is_told
@@ -335,8 +340,8 @@ impl<'a> Search<'a> {
         };
         let step = Interval { first: why.step.0, last: why.step.0 };
         let scope = Scope::of_group(&self.run.summary, Some(step))?;
-        let path = self.path.iter().filter(|piece| piece.within_ns(&self.target.span_ns) > 0);
-        why.doubt = self.run.doubt(self.table, &scope.along(path.map(|it| it.rank())), claim)?;
+        let scope = scope.along(&self.path, &self.target.span_ns);
+        why.doubt = self.run.doubt(self.table, &scope, claim)?;
         if let (Verdict::Healthy, Some(doubt)) = (why.verdict, &why.doubt) {
             let is_uneven = matches!(doubt.kind, DoubtKind::Majority | DoubtKind::Rank);
             why.verdict = if is_uneven { Verdict::Imbalance } else { Verdict::Undecided };

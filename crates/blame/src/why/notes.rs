@@ -107,7 +107,7 @@ impl Search<'_> {
         let (mut unlinked, mut unexplained) = (BTreeMap::new(), BTreeMap::new());
         let is_call = |piece: &&Piece| piece.column().kind == TimeKind::Calls;
         for piece in self.path.iter().filter(is_call) {
-            let fixed_ns = piece.residual_ns.min(piece.within_ns(span_ns));
+            let fixed_ns = (piece.residual_ns - piece.noise_ns()).min(piece.within_ns(span_ns));
             if finding.is_some_and(|finding| finding.covers(piece)) {
             } else if piece.unlinked {
                 *unlinked.entry(piece.op).or_default() += fixed_ns;

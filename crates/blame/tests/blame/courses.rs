@@ -105,3 +105,18 @@ fn a_fault_that_spares_a_few_steps_has_one_price() {
     let wrong = cases.filter(|&case| !is_priced(5, &job(case), &job([case[0], 0])));
     assert_eq!(wrong.collect_vec(), [[0; 2]; 0]);
 }
+
+/// Each rank's load drifts at a rate of its own, and the rates spread evenly. Only a few ranks then get entries.
+#[test]
+fn ranks_that_only_drift_furthest_have_no_spell() {
+    let cases = itertools::iproduct!(0..20, [(300, 30), (400, 300), (600, 700)]);
+    let wrong = cases.filter(|&(seed, (most_us, scatter_us))| {
+        let found = in_regions([24, 60, 1], |[rank, step, _]| {
+            let drift_ns = scatter_ns([seed, rank, 99], most_us * US) * i64::from(step) / 60;
+            10 * MS + drift_ns + scatter_ns([seed, rank, step], scatter_us * US)
+        });
+        let mut faults = found.findings.iter().filter(|own| own.kind.is_fault());
+        faults.any(|own| own.scenario.iter().any(|clause| clause.contains("by=")))
+    });
+    assert_eq!(wrong.collect_vec(), []);
+}

@@ -1,7 +1,7 @@
 //! A loss is never denied, however the trace is cut into steps, and a sound job keeps its denial.
 
 use fastrand::Rng;
-use ripplecast_blame::answer::{Doubt, DoubtKind, Verdict};
+use ripplecast_blame::answer::{CauseKind, Doubt, DoubtKind, Verdict};
 use ripplecast_graph::build_with_steps;
 use ripplecast_judge::{Case, Disguise, Fault, Shape, execute};
 use ripplecast_sim::{MemoryGraph, Scenario};
@@ -203,4 +203,21 @@ fn a_stall_that_slack_absorbs_is_no_unexplained_loss() {
     let found = stalled.run.diagnose().unwrap();
     assert_eq!((found.lost_ns.0, found.doubt), (0, None));
     assert!(!found.answer.contains("lost time"), "{}", found.answer);
+}
+
+/// Ranks 0..15 take 2% longer than their like, and have the slack for it.
+#[test]
+fn ranks_that_cost_nothing_are_no_doubt() {
+    let built = Built::new(&Spec::new(Pattern::Solver, 256, 20, 2).in_memory());
+    let quicker = built.under(&[("slow-compute", "rank=0..15,by=-50%")]);
+    assert!(built.total_ns() - quicker.total_ns() < MS / 100);
+    assert_eq!((built.why(7).doubt, built.stalls().doubt), (None, None));
+}
+
+#[test]
+fn detours_in_calls_are_not_called_unexplained() {
+    let built = Built::new(&Spec::new(Pattern::Solver, 64, 8, 2).in_memory());
+    let why = built.under(&[("jitter", "share=5%")]).why(4);
+    assert_eq!(why.causes[0].kind, CauseKind::Noise);
+    assert!(why.notes.iter().all(|note| !note.contains("lies in calls")), "{:?}", why.notes);
 }

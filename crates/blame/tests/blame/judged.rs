@@ -740,3 +740,9 @@ fn a_chain_ends_at_the_work_that_released_it() {
         all.iter().all(|it| it.1 == Outcome::Right)
     });
 }
+
+/// Some of its ranks sleep longer between polls than others, and are in another step group than those.
+#[test]
+fn longer_pauses_of_another_group_are_no_stalls() {
+    assert_outcomes("148000224", |all| all[0].1 == Outcome::Right);
+}

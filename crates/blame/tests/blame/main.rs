@@ -24,6 +24,7 @@ mod layout;
 mod listening;
 mod losses;
 mod moving;
+mod openings;
 mod overlapping;
 mod real;
 mod regions;

@@ -76,3 +76,12 @@ fn a_loss_in_a_loop_after_the_steps_is_not_denied() {
         assert_near(doubt.excess_ns.0, lost_ns, lost_ns / 10);
     }
 }
+
+#[test]
+fn a_loss_of_most_ranks_in_one_long_piece_is_not_denied() {
+    let found = diagnosis(&swapping(|rank| if rank < 2 { 1000 } else { 1700 }));
+    let doubt = found.doubt.unwrap();
+    assert_eq!((doubt.kind, &doubt.ranks[..]), (DoubtKind::Majority, &[[2, 7]][..]));
+    assert_near(doubt.excess_ns.0, 700 * MS, 5 * MS);
+    assert_eq!(diagnosis(&swapping(|rank| 1000 + 20 * i64::from(rank))).doubt, None);
+}
