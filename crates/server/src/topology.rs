@@ -15,6 +15,8 @@ const FIRST_PROTOCOL: u8 = 7;
 /// The first with [`Command::WithTopology`].
 const ONE_COMMAND_PROTOCOL: u8 = 8;
 const KEPT_BYTES: usize = 8 << 20;
+/// The setting of `--place` that says so.
+const KNOWN_SWITCHES: [&str; 2] = ["switches", "known"];
 
 /// A topology, or why its text is none. An earlier release may have taken such a text.
 pub(crate) type Parsed = Result<Arc<Topology>, String>;
@@ -95,13 +97,30 @@ pub(crate) fn hash(catalogue: &Catalogue, trace: &Trace) -> Option<ChunkHash> {
     catalogue.topology_of(trace).map(|text| ChunkHash::of(text.as_bytes()))
 }
 
-/// Whether it names a switch, and brings no topology of its own.
+/// The scenario as it runs on a trace. A placement notes if it goes by a topology, since the trace may get one later.
+pub(crate) fn noted(catalogue: &Catalogue, trace: TraceId, mut scenario: Scenario) -> Scenario {
+    let is_known =
+        catalogue.traces.get(&trace).is_some_and(|it| catalogue.topology_of(it).is_some());
+    for clause in &mut scenario.place {
+        match is_known {
+            true => {
+                _ = clause.0.entry(KNOWN_SWITCHES[0].into()).or_insert(KNOWN_SWITCHES[1].into())
+            }
+            false => clause.0.retain(|key, value| [&**key, &**value] != KNOWN_SWITCHES),
+        }
+    }
+    scenario
+}
+
+/// Whether it has a placement that goes by the trace's topology, or names a switch and brings no topology of its own.
 pub(crate) fn is_needed_by(scenario: &Scenario) -> bool {
     let sweeps_switches =
         scenario.sweep.as_ref().is_some_and(|sweep| sweep.setting.ends_with("switch"));
-    scenario.network.iter().any(|clause| {
-        (sweeps_switches || clause.0.contains_key("switch")) && !clause.0.contains_key("topology")
-    })
+    scenario.place.iter().any(|clause| clause.0.contains_key(KNOWN_SWITCHES[0]))
+        || scenario.network.iter().any(|clause| {
+            (sweeps_switches || clause.0.contains_key("switch"))
+                && !clause.0.contains_key("topology")
+        })
 }
 
 /// A scenario's `identity`, with the trace's topology if it rests on that.

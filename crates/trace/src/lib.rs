@@ -48,5 +48,5 @@ pub use requests::RequestNumbers;
 pub use share::{BadPart, TracePart};
 pub use sink::{ChunkSink, MemoryTrace, SinkError, TraceHeader};
 pub use step_length::StepLength;
-pub use topology::{Crossing, Fabric, SlowPart, TimedPath, Topology};
+pub use topology::{Crossing, Fabric, Levels, SlowPart, TimedPath, Topology};
 pub use writer::{RankWriter, Reserved, WriteError};

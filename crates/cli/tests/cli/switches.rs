@@ -152,17 +152,63 @@ fn a_slower_network_names_no_switch() {
     }
 }
 
+/// Whether a run's figure is within a tenth of the change, and its range holds the truth.
+fn predicts(run: &Value, [recorded_ns, true_ns]: [i64; 2]) -> bool {
+    let [low_ns, high_ns] = [0, 1].map(|end| int(&run["range"]["total_ns"][end]));
+    let slack_ns = (recorded_ns - true_ns).abs() / 10;
+    (int(&run["total_ns"]) - true_ns).abs() <= slack_ns
+        && (low_ns - slack_ns..=high_ns).contains(&true_ns)
+}
+
+fn total_ns(site: &Site, run: &str) -> i64 {
+    int(&site.json(&format!("run {run}"))["total_ns"])
+}
+
 #[test]
-fn the_range_of_a_mended_switch_holds_the_sound_job() {
+fn mending_a_switch_gives_the_sound_job() {
     let site = Site::embedded();
     import(&site, "sound", 0..0, |_, _| false);
-    import(&site, "slowed", STEPS, |own, peer| own / 4 == 1 && peer / 4 != 1);
-    let [sound_ns, slowed_ns] =
-        ["sound", "slowed"].map(|it| int(&site.json(&format!("run {it}"))["total_ns"]));
-    for latency in ["-300us", "5us"] {
-        let run = site.json(&format!("run slowed --network switch=s1,latency={latency}"));
-        let [low_ns, high_ns] = [0, 1].map(|end| int(&run["range"]["total_ns"][end]));
-        let slack_ns = (slowed_ns - sound_ns) / 10;
-        assert!((low_ns - slack_ns..=high_ns).contains(&sound_ns), "{sound_ns}: {run}");
+    type Fault = (&'static str, &'static str, Range<usize>, fn(usize, usize) -> bool);
+    let faults: [Fault; 5] = [
+        ("uplink", "s1", STEPS, |own, peer| own / 4 == 1 && peer / 4 != 1),
+        ("leaf", "s1", STEPS, |own, _| own / 4 == 1),
+        ("spell", "s1", 10..25, |own, _| own / 4 == 1),
+        ("cable", "s3", STEPS, |own, _| own == 13),
+        ("spine", "top", STEPS, |own, peer| own / 4 != peer / 4),
+    ];
+    for (name, switch, steps, is_slow) in faults {
+        import(&site, name, steps, is_slow);
+        let totals_ns = [name, "sound"].map(|it| total_ns(&site, it));
+        for latency in ["-300us", "5us"] {
+            let run = site.json(&format!("run {name} --network switch={switch},latency={latency}"));
+            assert!(predicts(&run, totals_ns), "{name}, {totals_ns:?}: {run}");
+            // A question replays it to the same digests.
+            site.json(&format!("diagnose {}", run["run"].as_str().unwrap()));
+        }
+    }
+    let undone = "leaf --network switch=s1,latency=-50us --network switch=s1,latency=+50us";
+    assert_eq!(total_ns(&site, undone), total_ns(&site, "leaf"));
+    assert_eq!(total_ns(&site, &undone.replace("leaf", "sound")), total_ns(&site, "sound"));
+}
+
+#[test]
+fn a_placement_under_one_switch_is_rid_of_the_far_links_once_the_trace_has_a_topology() {
+    let site = Site::embedded();
+    import(&site, "near", 0..0, |_, _| false);
+    write(&site, "far", STEPS, |own, peer| own / 4 != peer / 4);
+    site.json("import t.csv --name far");
+    std::fs::write(site.path("wider.conf"), TOPOLOGY.replace("n[0-3]", "n[0-3],m[0-15]")).unwrap();
+    let hosts = String::from_iter((0..HOSTS).map(|rank| format!("m{rank}\n")));
+    std::fs::write(site.path("hosts"), hosts).unwrap();
+    let totals_ns = ["far", "near"].map(|it| total_ns(&site, it));
+
+    let blind = site.json("run far --place file=hosts");
+    assert_eq!(int(&blind["total_ns"]), totals_ns[0]);
+    site.json("restep far --name far --topology wider.conf");
+    let run = site.json("run far --place file=hosts");
+    assert!(predicts(&run, totals_ns), "{totals_ns:?}: {run}");
+    // The earlier run stays as it was.
+    for run in [blind, run] {
+        site.json(&format!("why {} --step 7", run["run"].as_str().unwrap()));
     }
 }

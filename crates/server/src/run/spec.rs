@@ -228,6 +228,7 @@ pub async fn submit_for(
         return Err(ApiError::invalid(format!("a run has 1 to {MAX_PARTITIONS} partitions"))
             .cure("leave the number out to let the planner choose"));
     }
+    let scenario = crate::topology::noted(&server.control.catalogue(), trace.id, scenario);
     let spec = Spec { scenario, partitions, protocol, ..Spec::default() };
     // The catalogue knows a repeat by its identity, which changes with the model's version.
     let keyed = key.as_ref().and_then(|key| server.control.catalogue().run_of_key(&by.user, key));
@@ -261,7 +262,8 @@ pub(crate) async fn published(
     trace: TraceId,
     scenario: &Scenario,
 ) -> Result<Option<RunId>, ApiError> {
-    let spec = Spec { scenario: scenario.clone(), ..Spec::default() };
+    let scenario = crate::topology::noted(&server.control.catalogue(), trace, scenario.clone());
+    let spec = Spec { scenario, ..Spec::default() };
     let identity = identity_of(server, trace, &spec).await?;
     let run =
         known::published(&server.control.catalogue(), trace, (&spec, &identity), Gives::Range)?;

@@ -101,7 +101,7 @@ impl Editor {
 
     /// Whether all entries keep their places and their lengths.
     pub fn only_relinks(&self) -> bool {
-        self.calls.is_empty() && !self.prices.moves_residuals()
+        self.calls.is_empty() && !self.prices.moves_residuals() && !self.prices.has_own_routes()
     }
 
     pub fn drops(&self) -> bool {

@@ -14,6 +14,7 @@ mod entry;
 mod handshake;
 mod hold;
 mod lines;
+mod links;
 mod merge;
 mod notes;
 mod overlap;
@@ -23,10 +24,14 @@ mod prices;
 mod progress;
 mod read;
 mod requests;
+mod route_fit;
+mod route_prices;
+mod routes;
 mod search;
 mod state;
 mod steps;
 mod survey;
+mod timed;
 mod window;
 mod workshop;
 mod write;
@@ -39,20 +44,21 @@ use rayon::prelude::*;
 use ripplecast_memo::Memo;
 use ripplecast_tile::remap::{Remap, write_shape};
 use ripplecast_tile::{Decoder, End, GraphPlan, Part, Phase, Reshaping, ShardId, WindowId};
-use ripplecast_trace::Topology;
+use ripplecast_trace::Crossing;
 use serde::{Deserialize, Serialize};
 
 use self::editor::Editor;
-use self::prices::{Links, Switch};
+use self::links::{Links, Switch};
+use self::routes::Routes;
 use self::state::hash;
 use self::steps::Stepper;
 use self::survey::Counted;
 pub use self::survey::{Ask, Survey, Told};
+use self::timed::Timed;
 use self::window::{Step, Tiles};
 pub use self::workshop::{Handling, Workshop};
 use crate::link_change::LinkChange;
 use crate::scenario::changes::Changes;
-use crate::scenario::refuse;
 use crate::scenario::reshaping::{Edits, SwitchChange};
 use crate::{Read, ReadTiles, Scenario, ScenarioError, SimError, Variants};
 
@@ -222,28 +228,34 @@ impl Reshaper {
         let end = self.end.filter(|_| !self.edits.calls.is_empty());
         let mut editor = Editor::new(&self.edits, &placed, (end, known.only_sure_edges()))?;
         if place.is_some() || !switches.is_empty() {
-            let switches =
-                switches.iter().map(|own| self.switch(own, &placed)).collect::<Result<_, _>>()?;
-            let (is_placed, rank_node, comms) =
-                (place.is_some(), placed.rank_node.clone(), known.comms.clone());
-            editor.prices.links =
-                Some(Links { is_placed, traffic: known.traffic, rank_node, switches, comms });
+            let has_switches = !switches.is_empty();
+            let routes_of = |plan| Routes::new(&self.edits, plan, self.topology.as_deref());
+            let routes = match place {
+                // New nodes are in no topology.
+                _ if has_switches => [routes_of(&self.recorded).ok(), Some(routes_of(&placed)?)],
+                Some(own) if own.has_topology => {
+                    [&*self.recorded, &placed].map(|it| routes_of(it).ok())
+                }
+                _ => [None, None],
+            };
+            let crossings = routes[1].iter().flat_map(|it| &it.crossings);
+            let switch =
+                |(SwitchChange { changes, .. }, crossing): (&SwitchChange, &Crossing)| Switch {
+                    changes: changes.clone(),
+                    has_twin: crossing.has_twin,
+                    ends: End::ALL.map(|end| LinkChange::new(&placed, changes.clone(), Some(end))),
+                };
+            editor.prices.links = Some(Links {
+                is_placed: place.is_some(),
+                traffic: known.traffic,
+                rank_node: placed.rank_node.clone(),
+                switches: switches.iter().zip(crossings).map(switch).collect(),
+                routes,
+                route_costs: known.route_costs.clone(),
+                comms: known.comms.clone(),
+            });
         }
         Ok((placed, editor))
-    }
-
-    fn switch(&self, change: &SwitchChange, placed: &GraphPlan) -> Result<Switch, ScenarioError> {
-        let Some(text) = change.topology.as_deref().or(self.topology.as_deref()) else {
-            return refuse(
-                "--network switch=: the trace has no topology; give it one with `ripplecast restep TRACE --name TRACE --topology FILE`, or add file=topology.conf",
-            );
-        };
-        let hosts = Vec::from_iter(placed.nodes.iter().map(|node| node.host.as_str()));
-        let crossing = Topology::read(text)
-            .and_then(|it| it.crossing(&change.name, &hosts))
-            .or_else(refuse)?;
-        let ends = End::ALL.map(|end| LinkChange::new(placed, change.changes.clone(), Some(end)));
-        Ok(Switch { crossing, network: change.changes.rival(placed.network), ends })
     }
 
     /// The phase from which a window's are counted.
@@ -317,6 +329,7 @@ impl Reshaper {
         let (mut plan, editor) = self.editor(&survey)?;
         let has_end = |end: End| {
             survey.findings.has_ends[end as usize]
+                || editor.prices.has_own_routes()
                 || self.recorded.windows.iter().any(|it| it.has_end(end))
         };
         let possible_deadlock = survey.possible_deadlock.as_deref().map(notes::possible_deadlock);
@@ -397,7 +410,8 @@ impl Reshaped {
                     .collect();
             }
         };
-        let lacks_detail = wanted.part < Part::Detail;
+        let has_own_routes = editor.prices.has_own_routes();
+        let lacks_detail = wanted.part < Part::Detail && !has_own_routes;
         let part = remaps
             .iter()
             .map(Remap::part_for_program)
@@ -421,8 +435,21 @@ impl Reshaped {
         }
         let (base, start) = (Phase(reshaper.base(window)), self.plan.window_start(wanted.window));
         let own = (base, reshaper.end);
-        let make = |(remap, sources): (&Remap, &Vec<Bytes>)| {
+        let make = |(at, (remap, sources)): (usize, (&Remap, &Vec<Bytes>))| {
             Ok(match lacks_detail {
+                false if has_own_routes => {
+                    let anchored = |source| {
+                        let timed = Timed::of(source, &self.plan.shards[first + at].ranks)?;
+                        Ok((
+                            route_prices::lengths(&editor.prices, &timed, reshaper.end),
+                            timed.tile,
+                        ))
+                    };
+                    let each = sources.iter().map(anchored).collect::<Result<_, SimError>>();
+                    let (lengths, tiles): (Vec<_>, Vec<_>) = each?;
+                    let tile = remap.tile_with((&tiles[0], &lengths), own, start)?;
+                    tile.slice(..wanted.part.min(Part::Detail).end(&tile)?)
+                }
                 true => {
                     remap.program(sources, own, (wanted.part == Part::Inputs).then_some(start))?
                 }
@@ -430,8 +457,9 @@ impl Reshaped {
             })
         };
         match remaps.len() > 1 && reshaper.workshop.threads() > 1 {
-            true => reshaper.in_workshop(0, || remaps.par_iter().zip(&sources).map(make).collect()),
-            false => remaps.iter().zip(&sources).map(make).collect(),
+            true => reshaper
+                .in_workshop(0, || remaps.par_iter().zip(&sources).enumerate().map(make).collect()),
+            false => remaps.iter().zip(&sources).enumerate().map(make).collect(),
         }
     }
 }

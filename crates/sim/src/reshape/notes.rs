@@ -56,10 +56,14 @@ pub(super) fn of(
             moved.filter(|&rank| recorded.node_of(rank).id != placed.node_of(rank).id).count();
         notes.push(format!(
             "--place moves {}, and the job has {}. Only the links change: compute takes as long as it did, \
-             whoever shares a node's memory and network card. Links between nodes cost the same under any switches, \
-             so neither the figure nor its range has what nearer or farther ones would change.",
+             whoever shares a node's memory and network card. {}",
             counted(moved as u64, "rank"),
-            counted(placed.nodes.len() as u64, "node")
+            counted(placed.nodes.len() as u64, "node"),
+            match editor.prices.links.iter().flat_map(|it| &it.routes).all(Option::is_some) {
+                true => "A link between nodes costs what recorded ones did that go as high in the switches.",
+                false => "Without a topology that has all hosts, links between nodes cost the same under any switches, \
+                    so neither the figure nor its range has what nearer or farther ones would change.",
+            }
         ));
         let is_new =
             |node: &&NodeInfo| recorded.nodes.binary_search_by_key(&node.id, |it| it.id).is_err();
@@ -99,7 +103,7 @@ pub(super) fn of(
                 .to_owned(),
             false => "No message of the job goes through that switch.".to_owned(),
         });
-        if links.switches.iter().any(|it| it.crossing.has_twin) {
+        if links.switches.iter().any(|it| it.has_twin) {
             notes.push(
                 "Another switch serves the same nodes, and the topology does not say which way a message \
                  takes. The figure sends all through the named one, and the range reaches to none."

@@ -3,26 +3,26 @@
 //! Each keeps its recorded cost, and gains what the model says of the change. At an end of the range that
 //! is the least or the most under any network that the trace allows.
 
-use std::collections::BTreeMap;
+use std::cmp::Ordering;
 
 use ripplecast_tile::remap::Readings;
 use ripplecast_tile::{
-    End, GraphPlan, Group, Link, LinkCosts, LinkKind, LogGps, Network, OwnCost, Parameter, Rival,
+    End, GraphPlan, Link, LinkCosts, LinkKind, LogGps, Network, OwnCost, Parameter, Rival,
 };
-use ripplecast_trace::Collective::{Bcast, Gather, Reduce, Scan, Scatter};
-use ripplecast_trace::{Crossing, RankId};
+use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
 use super::editor::{Findings, Nodes};
 use super::entry::Edge;
-use crate::link_change::LinkChange;
+use super::links::{Crossed, Links, Path, Switch};
+use super::route_fit::SCATTER_NS;
+use super::routes::Route;
 
 /// On a node and between nodes, the least and the most of a cost that the trace does not show.
 const UNKNOWN_LATENCY_NS: [[i64; 2]; 2] = [[100, 1_000], [800, 50_000]];
 const UNKNOWN_PER_BYTE_FS: [[i64; 2]; 2] = [[20_000, 400_000], [20_000, 1_000_000]];
 /// Each end moves out by one part in so many, for what even the true costs leave in residuals.
-const MARGIN: i64 = 8;
+pub(super) const MARGIN: i64 = 8;
 /// Flights are taken to grow with the traffic up to so many times, since a recording may have next to none.
 const MOST_TRAFFIC: f64 = 4.;
 
@@ -38,70 +38,6 @@ pub(super) struct Prices {
     /// By path: whether the trace shows a send that waited for its receive.
     shows_handshake: [bool; 2],
     pub links: Option<Links>,
-}
-
-/// The job's nodes and switches, if the scenario changes either.
-#[derive(Debug)]
-pub(super) struct Links {
-    pub is_placed: bool,
-    /// Where flights scatter: how many times the recording's traffic between nodes the placement has.
-    pub traffic: Option<f64>,
-    pub rank_node: Vec<u32>,
-    pub switches: Vec<Switch>,
-    pub comms: BTreeMap<u32, Spread>,
-}
-
-#[derive(Debug)]
-pub(super) struct Switch {
-    /// By node.
-    pub crossing: Crossing,
-    pub network: Rival,
-    /// The same change at each end of the range, as a few nodes' links have it.
-    pub ends: [LinkChange; 2],
-}
-
-/// Where a communicator's members lie.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Spread {
-    pub members: u32,
-    recorded_nodes: u32,
-    nodes: u32,
-    /// For each switch, the share of a tree's rounds between nodes that go through it.
-    crossing: Vec<f64>,
-}
-
-impl Spread {
-    pub fn of(
-        ranks: &[u32],
-        recorded: &GraphPlan,
-        (rank_node, switches): (&[u32], &[Switch]),
-    ) -> Self {
-        let nodes_of = |rank_node: &[u32]| {
-            let mut nodes = Vec::from_iter(ranks.iter().map(|&rank| rank_node[rank as usize]));
-            nodes.sort_unstable();
-            nodes.dedup();
-            nodes
-        };
-        let nodes = nodes_of(rank_node);
-        // A tree's first rounds stay within a branch, and the smallest branch has the fewest of those.
-        let crossing = |switch: &Switch| {
-            let mut sizes = BTreeMap::<u32, usize>::new();
-            for branch in nodes.iter().filter_map(|&node| switch.crossing.branches[node as usize]) {
-                *sizes.entry(branch).or_default() += 1;
-            }
-            let is_crossed = nodes.iter().any(|&node| switch.crossing.is_between(nodes[0], node));
-            match sizes.into_values().min().filter(|_| is_crossed) {
-                Some(size) => 1. - libm::log(size as f64) / libm::log(nodes.len() as f64),
-                None => 0.,
-            }
-        };
-        Self {
-            members: ranks.len() as u32,
-            recorded_nodes: nodes_of(&recorded.rank_node).len() as u32,
-            nodes: nodes.len() as u32,
-            crossing: switches.iter().map(crossing).collect(),
-        }
-    }
 }
 
 impl Prices {
@@ -184,6 +120,15 @@ impl Prices {
         [false, true].iter().any(|&off_node| self.eager_bytes(off_node, end) < u64::MAX)
     }
 
+    pub fn fitted(&self) -> &Network {
+        &self.costs.network
+    }
+
+    /// Whether tiles are [anchored anew](super::route_prices) as they are read.
+    pub fn has_own_routes(&self) -> bool {
+        self.links.as_ref().is_some_and(|it| !it.route_costs.are_fitted())
+    }
+
     pub fn end(&self) -> Option<End> {
         self.end
     }
@@ -239,40 +184,72 @@ impl Prices {
         }
     }
 
-    /// What a switch adds to a link that goes through it, in that share of its rounds if it is a collective's.
-    /// Unless it `is_sure`, the data that the call waits for may stay on one branch.
+    /// What a link may cost more or less than the flights have shown, if it gets another level of switches.
+    fn other_level_ns(&self, link: &Link, (old, new): (Option<Route>, Route)) -> Readings {
+        let shown = self.links.iter().flat_map(|it| &it.route_costs.shown).map(|it| it.level);
+        let order = old.map(|old| new.level.cmp(&old.level));
+        if order == Some(Ordering::Equal) || shown.clone().any(|it| it == new.level) {
+            // Flights do not tell levels apart that differ by less than their scatter.
+            let by_ns =
+                order.map_or(0, |it| it as i64) * (SCATTER_NS + self.costs.cost_ns(link) / MARGIN);
+            return [by_ns.min(0), by_ns.max(0), 0];
+        }
+        let change_ns = |end: End| {
+            let [latency_ns, per_byte_fs] =
+                [UNKNOWN_LATENCY_NS, UNKNOWN_PER_BYTE_FS].map(|all| all[1][end as usize]);
+            let off_node = LogGps { latency_ns, per_byte_fs, ..self.costs.off_node };
+            Network { off_node, ..self.costs.network }.change_ns(&self.costs, link)
+        };
+        // A nearer one is no slower, and a farther one no quicker.
+        let mut known = shown.chain(old.map(|it| it.level));
+        let has_nearer = known.clone().any(|it| it < new.level);
+        let low_ns = if has_nearer { 0 } else { change_ns(End::Low).min(0) };
+        let high_ns = if known.any(|it| it > new.level) { 0 } else { change_ns(End::High).max(0) };
+        [low_ns, high_ns, 0]
+    }
+
+    /// How many flights between nodes follow one another in an edge.
+    pub fn rounds_on(network: &Network, link: &Link) -> i64 {
+        let LinkKind::Collective(group) = link.kind else { return 1 };
+        let algorithm = network.algorithms[group.kind as usize];
+        i64::from(network.rounds(algorithm, group, link.bytes)[1].count.max(1))
+    }
+
+    /// How many of a link's flights go through a switch: likeliest, at least and at most.
+    pub fn crossings(&self, link: &Link, Crossed { share, is_sure }: Crossed) -> [i64; 3] {
+        let is_large = link.bytes > self.costs.off_node.eager_bytes;
+        match (share, link.kind) {
+            (Some(share), _) => {
+                let rounds = Self::rounds_on(&self.costs, link);
+                let each = self.possible.iter().map(|network| Self::rounds_on(network, link));
+                let likeliest = libm::round(share * rounds as f64) as i64;
+                [likeliest.max((share > 0.).into()), is_sure.into(), each.fold(rounds, i64::max)]
+            }
+            // A message pays once, whatever its handshake. A large one does so when its data move.
+            (None, LinkKind::Synchronous) if !is_large => [0, 0, 1],
+            (None, LinkKind::Probe) if is_large => [0, 0, 1],
+            (None, _) => [1; 3],
+        }
+    }
+
+    /// What a switch adds to a link that goes through it.
     fn switch_ns(
         &self,
         switch: &Switch,
-        link: &Link,
-        (share, is_sure): (f64, bool),
+        (link, crossed): (&Link, Crossed),
         findings: &mut Findings,
     ) -> Readings {
-        let Rival { recorded, changed } = switch.network;
+        let Rival { recorded, changed } = switch.changes.rival(self.costs.network);
+        let (flights, rounds) = match (crossed.share, link.kind) {
+            (Some(_), _) => (*link, Self::rounds_on(&recorded, link)),
+            (None, LinkKind::Probe) => (*link, 1),
+            (None, _) => (Link { kind: LinkKind::Progress, ..*link }, 1),
+        };
+        let mut counts = self.crossings(link, crossed);
+        counts[1] *= i64::from(!switch.has_twin);
         let under = |change_ns: &dyn Fn(&Link) -> i64| {
-            let whole_ns = change_ns(link);
-            let mut readings_ns = match link.kind {
-                LinkKind::Collective(group) if share.is_finite() => {
-                    let rounds_on = |network: &Network| {
-                        let algorithm = network.algorithms[group.kind as usize];
-                        i64::from(network.rounds(algorithm, group, link.bytes)[1].count.max(1))
-                    };
-                    let rounds = rounds_on(&recorded);
-                    let most = self.possible.iter().map(rounds_on).fold(rounds, i64::max);
-                    let crossing =
-                        (libm::round(share * rounds as f64) as i64).max((share > 0.).into());
-                    [crossing, is_sure.into(), most].map(|count| whole_ns * count / rounds)
-                }
-                // A message pays once, whatever its handshake. A large one does so when its data move.
-                LinkKind::Synchronous if link.bytes <= recorded.off_node.eager_bytes => {
-                    [0, 0, whole_ns]
-                }
-                LinkKind::Probe if link.bytes > recorded.off_node.eager_bytes => [0, 0, whole_ns],
-                LinkKind::Probe => [whole_ns; 3],
-                _ => [change_ns(&Link { kind: LinkKind::Progress, ..*link }); 3],
-            };
-            readings_ns[1] *= i64::from(!switch.crossing.has_twin);
-            readings_ns
+            let whole_ns = change_ns(&flights);
+            counts.map(|count| whole_ns * count / rounds)
         };
         let readings_ns =
             under(&|link| changed.change_ns(&recorded, &Link { own: OwnCost::default(), ..*link }));
@@ -293,7 +270,7 @@ pub(super) struct Priced<'a> {
     pub prices: &'a Prices,
     changes_ns: FxHashMap<([Link; 2], bool), Readings>,
     /// By link, switch and share.
-    switches_ns: FxHashMap<(Link, usize, u64, bool), Readings>,
+    switches_ns: FxHashMap<(Link, usize, Option<u64>, bool), Readings>,
 }
 
 impl<'a> Priced<'a> {
@@ -346,7 +323,8 @@ impl<'a> Priced<'a> {
         let left_node = leaves_node(edges);
         for edge in &mut *edges {
             let mut link = edge.link;
-            match links.path(rank, (comm, edge), nodes) {
+            let path = links.path(rank, [comm, nodes.source(edge).mark.comm], (&link, edge.peer));
+            match path {
                 Path::Unknown => continue,
                 Path::Among(spread) => {
                     if let LinkKind::Collective(group) = &mut link.kind {
@@ -376,6 +354,11 @@ impl<'a> Priced<'a> {
                 edge.cost.add(self.change_ns(&edge.link, link, by_mean));
                 edge.link = link;
             }
+            if let [old, Some(new)] = links.routes_of(path, [rank, edge.peer]) {
+                let more_ns = self.prices.other_level_ns(&link, (old, new));
+                (0..2).for_each(|end| findings.has_ends[end] |= more_ns[end] != 0);
+                edge.cost.add(more_ns);
+            }
         }
         left_node && self.prices.moves_residuals() && !leaves_node(edges)
     }
@@ -393,83 +376,22 @@ impl<'a> Priced<'a> {
         };
         let mut gains_ns = vec![0; edges.len()];
         for (edge, gain_ns) in edges.iter_mut().zip(&mut gains_ns).filter(|it| it.0.link.off_node) {
-            let path = links.path(rank, (comm, edge), nodes);
-            for (at, switch) in links.switches.iter().enumerate() {
-                let node = |rank: RankId| links.rank_node.get(rank.index());
-                let (share, is_sure) = match (path, edge.link.kind) {
-                    (Path::Among(spread), kind) if spread.crossing[at] > 0. => match kind {
-                        // A member waits for the root alone, and the root for whoever comes last.
-                        LinkKind::Collective(Group { kind: Bcast | Scatter, .. }) => {
-                            let is_apart =
-                                node(rank).zip(node(edge.peer)).is_none_or(|(&own, &other)| {
-                                    switch.crossing.is_between(own, other)
-                                });
-                            (if is_apart { spread.crossing[at] } else { 0. }, is_apart)
-                        }
-                        LinkKind::Collective(Group { kind: Reduce | Gather | Scan, .. }) => {
-                            (spread.crossing[at], false)
-                        }
-                        _ => (spread.crossing[at], true),
-                    },
-                    (Path::Between([own, other]), _) if switch.crossing.is_between(own, other) => {
-                        (f64::INFINITY, true)
-                    }
-                    _ => continue,
-                };
+            let (link, comms) = (&edge.link, [comm, nodes.source(edge).mark.comm]);
+            let path = links.path(rank, comms, (link, edge.peer));
+            for (at, crossed) in links.crossed(path, link, [rank, edge.peer]) {
                 findings.crosses_a_switch = true;
                 let price =
-                    || self.prices.switch_ns(switch, &edge.link, (share, is_sure), findings);
-                let known = self.switches_ns.entry((edge.link, at, share.to_bits(), is_sure));
-                let price_ns = *known.or_insert_with(price);
+                    || self.prices.switch_ns(&links.switches[at], (link, crossed), findings);
+                let key = (*link, at, crossed.share.map(f64::to_bits), crossed.is_sure);
+                let price_ns = *self.switches_ns.entry(key).or_insert_with(price);
                 edge.cost.add(price_ns);
                 *gain_ns -= price_ns[End::Low as usize];
             }
         }
-        // At the low end all of a slow call's edges have its open time, which may be that of the switch alone.
+        // The trace does not say how early the call's other messages came.
         let most_ns = gains_ns.iter().copied().fold(0, i64::max);
-        for (edge, gain_ns) in edges.iter_mut().zip(gains_ns) {
-            let left_ns = most_ns.min(edge.link.own.open_ns.into()) - gain_ns.max(0);
-            edge.cost.add([-left_ns.max(0), 0, 0]);
+        for (edge, gain_ns) in edges.iter_mut().zip(gains_ns).filter(|it| it.0.link.off_node) {
+            edge.cost.add([-(most_ns - gain_ns.max(0)).max(0), 0, 0]);
         }
-    }
-}
-
-#[derive(Clone, Copy)]
-enum Path<'a> {
-    Unknown,
-    /// Two nodes.
-    Between([u32; 2]),
-    Among(&'a Spread),
-}
-
-impl Links {
-    /// `comm` is that of the edge's call.
-    fn path(&self, rank: RankId, (comm, edge): (u32, &Edge), nodes: &Nodes) -> Path<'_> {
-        let peer = self.rank_node.get(edge.peer.index()).filter(|_| edge.peer != rank);
-        let between = peer.map(|&other| Path::Between([self.rank_node[rank.index()], other]));
-        match edge.link.kind {
-            LinkKind::File => Path::Unknown,
-            LinkKind::Collective(Group { members: 2, .. }) if let Some(between) = between => {
-                between
-            }
-            LinkKind::Collective(Group { members, nodes: count, .. }) => {
-                let named = [comm, nodes.source(edge).mark.comm, 0].map(|it| self.comms.get(&it));
-                let named = named.into_iter().flatten().find(|it| it.members == members);
-                // A wait for a member's move does not say which communicator that is for.
-                let alike = || {
-                    let is_alike = |it: &&Spread| {
-                        it.members == members && [it.recorded_nodes, it.nodes].contains(&count)
-                    };
-                    self.comms.values().find(is_alike)
-                };
-                named.or_else(alike).map_or(Path::Unknown, Path::Among)
-            }
-            _ => between.unwrap_or(Path::Unknown),
-        }
-    }
-
-    /// Whether a collective's edges must know that it is on this communicator.
-    pub fn must_know(&self, comm: u32) -> bool {
-        self.comms.get(&comm).is_some_and(|own| own.members as usize != self.rank_node.len())
     }
 }

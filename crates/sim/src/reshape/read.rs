@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use rayon::prelude::*;
 use ripplecast_tile::remap::{Cost, Places, Source, Table};
-use ripplecast_tile::{Arrival, Decoder, Edit, LinkKind, RegionId, ShardId, Tile, TileError};
+use ripplecast_tile::{Arrival, Decoder, Edit, Link, LinkKind, RegionId, ShardId, Tile, TileError};
 use ripplecast_trace::RankId;
 
 use super::entry::{
@@ -150,21 +150,21 @@ pub(super) fn slot_nodes(sources: &[Recorded], before: &State) -> Vec<Vec<Node>>
     sources.par_iter().enumerate().map(of_shard).collect()
 }
 
+/// Whether an edge may be from the other end of a pull's message.
+pub(super) fn is_other_end(other: &Link, pull: &Link) -> bool {
+    matches!(other.kind, LinkKind::Message | LinkKind::Rendezvous | LinkKind::Synchronous)
+        && (other.bytes, other.off_node) == (pull.bytes, pull.off_node)
+}
+
 /// A pull follows the edge from the other end of its message.
 pub(super) fn find_peers(edges: &mut [Edge], vertices: &Vertices) {
     for at in 0..edges.len() {
         let Edge { link, from, .. } = edges[at];
-        let is_other_end = |other: &&Edge| {
-            matches!(
-                other.link.kind,
-                LinkKind::Message | LinkKind::Rendezvous | LinkKind::Synchronous
-            ) && (other.link.bytes, other.link.off_node) == (link.bytes, link.off_node)
-        };
         (edges[at].peer, edges[at].is_sent) = match link.kind {
             LinkKind::Pull => edges[..at]
                 .iter()
                 .rev()
-                .find(is_other_end)
+                .find(|other| is_other_end(&other.link, &link))
                 .map_or((RankId::NONE, false), |it| (it.peer, it.is_sent)),
             kind => (
                 vertices.get(from).rank,

@@ -15,10 +15,12 @@ use serde::{Deserialize, Serialize};
 
 use super::counts::{Chain, Counters, Runs, Sums};
 use super::editor::{Deadlock, Editor, Findings};
-use super::prices::Spread;
+use super::links::Spread;
+use super::route_fit::{RouteCosts, Sample};
 use super::search::{self, Traffic};
 use super::state::hash;
 use super::steps::Stepper;
+use super::timed::Timed;
 use super::window::Outcome;
 use super::{Handling, Reshaper, placement};
 use crate::scenario::refuse;
@@ -28,6 +30,9 @@ use crate::{ReadTiles, SimError};
 /// The search for an order reads the most frequent kinds of window, up to so many events, or else so many windows.
 const TRAFFIC_EVENTS: u64 = 20_000_000;
 const TRAFFIC_WINDOWS: usize = 4;
+/// Routes are fitted to windows from all over the trace, up to so many events, or else so many windows.
+const FLIGHT_EVENTS: u64 = 4_000_000;
+const FLIGHT_WINDOWS: usize = 8;
 /// Counters are kept for every window until they have so many runs in all, and then only for every so many windows.
 const DENSE_RUNS: usize = 100_000;
 const SPARSE_WINDOWS: u32 = 64;
@@ -39,8 +44,9 @@ pub struct Survey {
     pub(super) shapes: Vec<u64>,
     /// For each rank, the node that the search gives it.
     pub(super) best: Option<Vec<u32>>,
-    /// As in its [`Links`](super::prices::Links).
+    /// As in its [`Links`](super::links::Links).
     pub(super) traffic: Option<f64>,
+    pub(super) route_costs: RouteCosts,
     pub(super) comms: BTreeMap<u32, Spread>,
     /// For each window that can be begun cold, its index into `counters`.
     pub(super) counters_of: Vec<Option<u32>>,
@@ -80,6 +86,7 @@ enum Question {
     Shapes(Range<u32>),
     /// Windows, each with how many it stands for.
     Traffic(Vec<(u32, i64)>),
+    Flights(Vec<u32>),
     Sums(Vec<u32>),
     /// With how many earlier windows to edit first.
     Steps(Range<u32>, u32),
@@ -92,6 +99,7 @@ pub struct Told(Answer);
 enum Answer {
     Shapes(Vec<u64>),
     Traffic(Traffic),
+    Flights(Sample),
     /// With the ranks that call collectives on each communicator but the world's.
     Sums(Vec<Sums>, BTreeMap<u32, BTreeSet<u32>>),
     Steps(Steps),
@@ -132,6 +140,7 @@ impl Reshaper {
             if leader.survey.shapes.is_empty() {
                 leader.find_shapes()?;
                 leader.search()?;
+                leader.fit_routes()?;
                 leader.count(&self.editor(&leader.survey)?.1)?;
             }
             let (_, editor) = self.editor(&leader.survey)?;
@@ -199,6 +208,20 @@ impl Reshaper {
                     all = search::summed(all);
                 }
                 Answer::Traffic(all)
+            }
+            Question::Flights(windows) => {
+                let (links, mut all) = (self.editor(known)?.1.prices.links, Sample::default());
+                let routes = links.as_ref().and_then(|it| it.routes[0].as_ref()).ok_or(MISFIT)?;
+                let of_tile = |(tile, shard): (&bytes::Bytes, &ripplecast_tile::Shard)| {
+                    Ok(Sample::of(&Timed::of(tile, &shard.ranks)?, routes, &self.recorded.network))
+                };
+                for &window in windows {
+                    let tiles = self.whole_window(window, None, read)?;
+                    let each = tiles.par_iter().zip(&self.recorded.shards).map(of_tile);
+                    let sample = || each.try_reduce(Sample::default, |a, b| Ok(a.and(b)));
+                    all = all.and(self.handle((Handling::Read, window), sample)?);
+                }
+                Answer::Flights(all)
             }
             Question::Sums(windows) => {
                 let ((_, editor), mut members) =
@@ -319,6 +342,31 @@ impl Leader<'_> {
         Ok(())
     }
 
+    fn fit_routes(&mut self) -> Result<(), SimError> {
+        let Reshaper { recorded, likeliest, .. } = self.reshaper;
+        if let Some(likeliest) = likeliest {
+            self.survey.route_costs = likeliest.route_costs.clone();
+            return Ok(());
+        }
+        let links = self.reshaper.editor(&self.survey)?.1.prices.links;
+        if !links.is_some_and(|it| it.routes.iter().all(Option::is_some)) {
+            return Ok(());
+        }
+        let all = recorded.windows.len();
+        let count = (all as u64 * FLIGHT_EVENTS / recorded.events().max(1)) as usize;
+        let count = count.max(FLIGHT_WINDOWS).min(all);
+        let windows = (0..count).map(|at| ((2 * at + 1) * all / (2 * count)) as u32);
+        let (asks, mut sample) = (self.by_part(windows.collect(), |&it| it), Sample::default());
+        for answer in
+            self.ask(asks.into_iter().map(|(part, own)| (part, Question::Flights(own))))?
+        {
+            let Answer::Flights(own) = answer else { return Err(MISFIT) };
+            sample = sample.and(own);
+        }
+        self.survey.route_costs = RouteCosts::fit(&sample, &recorded.network);
+        Ok(())
+    }
+
     /// Reads the most frequent kinds of window.
     fn traffic(&self) -> Result<Traffic, SimError> {
         let recorded = &self.reshaper.recorded;
@@ -372,9 +420,7 @@ impl Leader<'_> {
         }
         let survey = &mut self.survey;
         if let Some(links) = links {
-            let spread = |ranks| {
-                Spread::of(&Vec::from_iter(ranks), plan, (&links.rank_node, &links.switches))
-            };
+            let spread = |ranks| Spread::of(&Vec::from_iter(ranks), plan, links);
             survey.comms = members.into_iter().map(|(comm, ranks)| (comm, spread(ranks))).collect();
         }
         let (mut chain, mut known, mut runs) =

@@ -14,7 +14,8 @@ use super::entry::{Actions, ByNode, Dropped, Entry, Mark, Move, Node, Post, Vert
 use super::handshake::{self, Reply};
 use super::hold::{Reach, take_held};
 use super::lines::Lines;
-use super::prices::{Links, Priced};
+use super::links::Links;
+use super::prices::Priced;
 use super::read::{Recorded, find_peers, mark_joins, prune_joins, slot_nodes};
 use super::state::{Keeper, ShardState, State, TrackState};
 use super::write::{self, Edited};

@@ -133,6 +133,12 @@ impl PathChanges {
         self.0.iter().all(Vec::is_empty)
     }
 
+    /// Takes in another `--network` for the same links.
+    pub(super) fn add(&mut self, Self([_, more]): Self) -> Read<()> {
+        self.0[1].extend(more);
+        PathChange::put_in_order(&mut self.0[1], "network")
+    }
+
     pub fn rival(&self, recorded: Network) -> Rival {
         let mut changed = recorded;
         for (changes, path) in self.0.iter().zip([&mut changed.on_node, &mut changed.off_node]) {

@@ -79,6 +79,9 @@ pub(crate) struct Place {
     pub order: Option<Order>,
     /// One for each rank, on a line of its own.
     pub hosts: Option<String>,
+    /// Whether it goes by the trace's topology. A trace can get that later, and its earlier runs must stay as they are.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_topology: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -132,13 +135,21 @@ impl Edits {
                 ));
             }
             Reshape::Calls(own) => self.calls.push(CallEdit { text, ..own }),
-            Reshape::Switch(own) => self.switches.push(own),
+            Reshape::Switch(own) => {
+                let is_same =
+                    |it: &&mut SwitchChange| (&it.name, &it.topology) == (&own.name, &own.topology);
+                match self.switches.iter_mut().find(is_same) {
+                    Some(known) => known.changes.add(own.changes)?,
+                    None => self.switches.push(own),
+                }
+            }
             Reshape::Place(own) => {
                 let known = self.place.take().unwrap_or_default();
                 let place = self.place.insert(Place {
                     per_node: both(known.per_node, own.per_node)?,
                     order: both(known.order, own.order)?,
                     hosts: both(known.hosts, own.hosts)?,
+                    has_topology: known.has_topology || own.has_topology,
                 });
                 if place.hosts.is_some() && (place.per_node.is_some() || place.order.is_some()) {
                     return refuse(
@@ -215,12 +226,14 @@ pub(super) fn place(reader: &mut Reader<'_>) -> Read<Reshape> {
         per_node: reader.maybe("per-node", at_least_one)?,
         order: reader.choice("order", &orders)?,
         hosts: reader.maybe("hosts", |text| Ok(text.to_owned()))?,
+        has_topology: false,
     };
+    let has_topology = reader.choice("switches", &[("known", true)])?.is_some();
     no_file(reader, "hosts")?;
     if place == Place::default() {
         return Err(missing("per-node", "16, or order=cyclic, or file=MAP"));
     }
-    Ok(Reshape::Place(place))
+    Ok(Reshape::Place(Place { has_topology, ..place }))
 }
 
 /// The switch that a `--network` names, and the topology that it brings along.

@@ -144,15 +144,25 @@ impl Remap {
     pub fn tile(
         &self,
         sources: &[Bytes],
-        (base, end): (Phase, Option<End>),
+        own: (Phase, Option<End>),
         start: Nanos,
     ) -> Result<Bytes, TileError> {
         let tiles = sources.iter().map(Tile::decode).collect::<Result<Vec<_>, _>>()?;
         let lengths = Vec::from_iter(tiles.iter().map(Lengths::of));
+        self.tile_with((&tiles[0], &lengths), own, start)
+    }
+
+    /// The same from the source in its own window, and any lengths for all its sources.
+    pub fn tile_with(
+        &self,
+        (source, lengths): (&Tile, &[Lengths]),
+        (base, end): (Phase, Option<End>),
+        start: Nanos,
+    ) -> Result<Bytes, TileError> {
         let Lengths { gap_ns, residual_ns, cost_ns } =
-            self.sources.lengths((&self.backs, &lengths), reading(end))?;
+            self.sources.lengths((&self.backs, lengths), reading(end))?;
         let (began, slots) = self.inputs(start);
-        let first_events = tiles[0].tracks.iter().zip(&self.sources.earlier_events);
+        let first_events = source.tracks.iter().zip(&self.sources.earlier_events);
         Ok(self.template.encode(TileTimes {
             lengths_ns: [&gap_ns, &residual_ns, &cost_ns],
             phases: &self.phases(base),

@@ -68,6 +68,19 @@ impl Crossing {
     }
 }
 
+/// How high the paths between hosts go.
+#[derive(Debug)]
+pub struct Levels(Arc<Paths>);
+
+impl Levels {
+    /// That of the lowest switch above both. It is the greatest of all if none is.
+    pub fn between(&self, one: u32, other: u32) -> u16 {
+        let [one, other] =
+            [one, other].map(|host| &self.0.above[self.0.rack_of[host as usize] as usize]);
+        self.0.lowest_common(one, other).unwrap_or(u16::MAX)
+    }
+}
+
 impl Paths {
     fn lowest_common(&self, one: &[TwinsId], other: &[TwinsId]) -> Level {
         let common = one.iter().find(|twins| other.binary_search(twins).is_ok());
@@ -185,6 +198,10 @@ impl Topology {
 }
 
 impl Fabric<'_> {
+    pub fn levels(&self) -> Levels {
+        Levels(self.paths.clone())
+    }
+
     fn switches_above(&self, start: &[SwitchId]) -> Vec<SwitchId> {
         reach(start, |id| &self.parents[id])
     }

@@ -10,7 +10,7 @@ mod tests;
 use std::collections::{BTreeMap, HashMap};
 
 use self::conf::Entry;
-pub use self::fabric::{Crossing, Fabric};
+pub use self::fabric::{Crossing, Fabric, Levels};
 pub use self::suspects::{SlowPart, TimedPath};
 use crate::words;
 
