@@ -1,9 +1,14 @@
-# `--place order=best` can be slower than the recording (open)
+# `--place order=best` could be slower than the recording
 
 **Found by** a tester (a model) that had not written the code. A pencil decomposition has large all-to-alls in its columns, and each column has a node. The "best" order breaks them up, and its own prediction is 31% slower than the recording. With a row on each node, `order=cyclic` gains 22%, and `best` and `advise` find nothing. The predicted times themselves are not in doubt.
 
-**Cause.** `sim/src/reshape/search.rs` counts only messages and collectives of two members.
+**Cause.** `sim/src/reshape/search.rs` counted only messages and collectives of two members.
 
-**No fix has been tried yet.** The likeliest counts the bytes of larger collectives too, and keeps the recorded order where that is better.
+**Fix.** A member's time in the collectives of a communicator now ties it to the others: to the next four, and then to those at twice the distance each, so that a large one has no square of pairs.
+No sum knows which transfers work hides. So the survey also replays the order that it found, and keeps the one it began with unless the new one is quicker. The run says so.
 
-**Expected failure.** `best-order-is-worse` in `tests/known_issues`.
+**Not built.** Deciding after the run would be exact at any size, but would publish two runs for one request. Past 50 million events the trial has only a stretch from the middle, so a job whose phases differ can still get a slower order.
+
+**Cost.** One more question in the survey: two replays of up to 50 million events on one thread of one server, which reads those windows' programs from their holders. If the order loses, or other flags change the graph too, the graph is surveyed a second time.
+
+**Tests.** `orders::` in `crates/cli`.

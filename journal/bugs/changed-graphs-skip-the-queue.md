@@ -1,4 +1,4 @@
-# Changed graphs went ahead of other users, and were surveyed again (open)
+# Changed graphs went ahead of other users, and were surveyed again
 
 **Found by** a tester (a model) that had not written the code. A tiny `--overlap` took up to 2.7 s beside another user's `--merge`. In a home, a stored `diagnose` of an overlap took 2.5 s of CPU, and the same `run` again 5.
 
@@ -10,12 +10,12 @@
 
 **Test.** `reshaped::tests::a_graph_is_surveyed_once_and_not_at_all_for_a_run_that_is_published`. The pools' fairness is that of `pools::tests`.
 
-## Open: work grows as the square of a rank's peers
+## Work grew as the square of a rank's peers
 
-Each rank sends rank 0 a message. From 6,554 to 65,536 ranks, `--place order=best` goes from 0.2 to 8 s of CPU. `--merge` did the like, and no longer does: it goes from 0.5 to 3 s.
+Each rank sends rank 0 a message. From 6,554 to 65,536 ranks, `--place order=best` went from 0.2 to 8 s of CPU. `--merge` did the like, and no longer does: it goes from 0.5 to 3 s.
 
-**Cause.** `sim/src/reshape/search.rs` walks all of rank 0's peers for each rank that would like its node.
+**Cause.** `sim/src/reshape/search.rs` walked all of rank 0's peers for each rank that would like its node.
 
-**No fix has been tried yet.** The likeliest keeps each rank's weights by node.
+**Fix.** It keeps each rank's traffic by node, and updates that at a swap. That takes one more table entry for each pair of a rank and a node that it talks to.
 
-**Expected failure.** `changed-graphs-skip-the-queue` in `tests/known_issues`.
+**Test.** `reshape::search::tests::a_rank_with_very_many_peers_keeps_the_dearest`, which would take hours without it.

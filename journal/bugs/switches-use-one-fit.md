@@ -1,8 +1,8 @@
-# Changes at a switch are priced by one fit for all links (open)
+# Changes at a switch are priced by one fit for all links
 
-**Found by** a tester (a model) that had not written the code, with halos whose true costs are known. **The ranges are fixed, and the figures are not.**
+**Found by** a tester (a model) that had not written the code, with halos whose true costs are known.
 
-| What-if | True, ms | 0.7.0 | Now |
+| What-if | True, ms | 0.7.0 | With the first fix |
 |---|---|---|---|
 | Mend the switch that `diagnose` named, from 211.9 | 164.1 | 211.5, in a range 0.2 wide | 211.6 (159.6 to 211.6) |
 | A tenth of one switch's bandwidth, from 175.3 | 296.2 | 252 (242 to 261) | 251.7 (223.5 to 344.6) |
@@ -10,10 +10,22 @@
 
 **Cause.** The change was taken from the costs that are fitted to all links between nodes. A slow switch's extra time is not in that fit. It lies in the residuals of the calls that waited, which no change of a cost reached.
 
-**What was done.** Each end of the range now prices a switch's links as it prices one node's (`sim/src/link_change.rs`): under every rival fit, and at the low end with the slow calls' unexplained time. The first try gave that time only to the edges through the switch, and the range still missed, since a call's other edges held it just as long. They now lose it too.
+**The first fix, of ranges.** Each end of the range now prices a switch's links as it prices one node's (`sim/src/link_change.rs`): under every rival fit, and at the low end with the slow calls' unexplained time. The first try gave that time only to the edges through the switch, and the range still missed, since a call's other edges held it just as long. They now lose it too.
 
-**Left.** The figure for a mended switch is still next to nothing, and a placement still has two kinds of link. Both need costs that are fitted for each switch and for each number of hops, from the flights that `blame/src/switches.rs` already sorts by path.
+**The second, of figures.** The build knows no topology, which can also come later. So a changed graph's survey fits [each route](../../crates/sim/RESHAPE.md#routes) to its own flights, and tiles are anchored anew as they are read.
+Flags for one switch are now joined before they apply, so `+50us` and `-50us` cancel.
 
-**Cost.** Two more prices for each kind of link, which are remembered. It was not timed.
+| Option | Result |
+|---|---|
+| Use slow nodes' own costs for the figure | Not built. It misses uplinks, spines and spells, and any switch outside the 128 sampled ranks |
+| Move a share of each residual in the edit | Not built. An edit serves all windows of one shape, and the slow part of a call depends on its times |
+| Fit only links between nodes | A mend gained 1.3 ms for 26.5. The build had given the switch's 300 us to the message on the node that each wait also ended. That path is now held to its quickest flights too |
+| Call a route slow if three in four of its waits are unexplained | It missed far links under uneven load. The test is now that none of its flights is quick |
+| Take a hidden route's quickest flight for its cost | A placement gained 0.7 ms for 8.8. That flight is only a ceiling, so it now serves the high end alone |
 
-**Tests.** `switches::the_range_of_a_mended_switch_holds_the_sound_job` in `crates/cli`, and the expected failures under this name.
+**Left.** A figure is still too low where every call has a message on the slow route and it was slow only for a spell, since that looks like a slower network. A job of only collectives has no flights, and keeps the one fit.
+A collective's figure goes by the model's count of rounds between nodes.
+
+**Cost.** A what-if of a switch, or a placement with a topology, first reads the single events of up to 4 million events, or of 8 windows. Where a route differs from the fit, its passes read all single events too.
+
+**Tests.** `switches::mending_a_switch_gives_the_sound_job` and `switches::a_placement_under_one_switch_is_rid_of_the_far_links_once_the_trace_has_a_topology` in `crates/cli`.

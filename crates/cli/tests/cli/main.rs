@@ -37,6 +37,7 @@ mod looks;
 mod manual;
 mod monitoring;
 mod nodes;
+mod orders;
 mod own_work;
 mod plans;
 mod private;

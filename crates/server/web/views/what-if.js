@@ -19,7 +19,7 @@ const LABELS = {
   'shorten.by': 'Shorter by', 'mend.by': 'Shorter by', 'mend.over': 'If it lost over', under: 'If it lost under',
   event: 'Event', part: 'Part', to: 'Cut to', over: 'If longer than', of: 'Of', times: 'Goes by times',
   call: 'Calls', 'overlap.share': 'Share of the compute', keep: 'Keep every', comm: 'Communicators', every: 'Exchanges in one', 'per-node': 'Ranks to a node', order: 'Order',
-  hosts: 'A host for each rank', switch: 'Switch', topology: 'Topology',
+  hosts: 'A host for each rank', switch: 'Switch', switches: 'Switches', topology: 'Topology',
 };
 /** Stands for a setting that is given and empty, since an empty field leaves its setting out. */
 const EMPTY = '""';

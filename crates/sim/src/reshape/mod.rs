@@ -32,6 +32,7 @@ mod state;
 mod steps;
 mod survey;
 mod timed;
+mod trial;
 mod window;
 mod workshop;
 mod write;
@@ -166,6 +167,7 @@ pub struct Recording {
 }
 
 /// Makes one changed graph, once that has been surveyed.
+#[derive(Clone)]
 pub struct Reshaper {
     recorded: Arc<GraphPlan>,
     edits: Edits,
@@ -333,7 +335,7 @@ impl Reshaper {
                 || self.recorded.windows.iter().any(|it| it.has_end(end))
         };
         let possible_deadlock = survey.possible_deadlock.as_deref().map(notes::possible_deadlock);
-        let notes = notes::of((&self.edits, &editor), [&self.recorded, &plan], &survey.findings);
+        let notes = notes::of((&self.edits, &editor), [&self.recorded, &plan], &survey);
         let (has_ends, has_joins) =
             (End::ALL.map(has_end), survey.windows.iter().map(|it| it.1.has_joins).collect());
         plan.reshaping = Some(Reshaping { notes, has_ends, possible_deadlock, has_joins });

@@ -4,13 +4,14 @@ use ripplecast_tile::remap::Share;
 use ripplecast_tile::{GraphPlan, NodeInfo, Parameter};
 use ripplecast_trace::words::counted;
 
-use super::editor::{Editor, Findings};
+use super::Survey;
+use super::editor::Editor;
 use crate::scenario::reshaping::{CallChange, Edits, Order};
 
 pub(super) fn of(
     (edits, editor): (&Edits, &Editor),
     [recorded, placed]: [&GraphPlan; 2],
-    findings: &Findings,
+    Survey { findings, keeps_order, .. }: &Survey,
 ) -> Vec<String> {
     let (mut notes, [_, is_likely_attended]) = (Vec::new(), recorded.attendance.collectives);
     for calls in &editor.calls {
@@ -84,11 +85,15 @@ pub(super) fn of(
             );
         }
         if place.order == Some(Order::Best) {
-            notes.push(
-                "The order is the one found to spend least time on messages between nodes. \
-                 `ripplecast export RUN --format hostfile` writes it."
-                    .to_owned(),
-            );
+            let order = match keeps_order {
+                true => {
+                    "The order that was found to spend least time between nodes is no quicker, so the ranks keep theirs."
+                }
+                false => {
+                    "The order is the one found to spend least time on messages and collectives between nodes."
+                }
+            };
+            notes.push(format!("{order} `ripplecast export RUN --format hostfile` writes it."));
         }
         notes.extend(
             [false, true]

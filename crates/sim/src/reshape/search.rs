@@ -1,4 +1,4 @@
-//! `--place order=best`: looks for the order in which least time goes to messages between nodes.
+//! `--place order=best`: looks for the order in which least time goes to messages and collectives between nodes.
 //!
 //! Ranks that exchange most are joined, pair by pair, into groups that fit a node. Swaps then improve that
 //! order and the given one, and the better of the two is taken. All of it is in integers and in rank order.
@@ -6,15 +6,19 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use ripplecast_tile::{Arrival, Decoder, GraphPlan, Link, LinkKind, ShardId, TileError};
+use ripplecast_tile::{Arrival, Decoder, GraphPlan, Group, Link, LinkKind, ShardId, TileError};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 const MOST_SWAP_ROUNDS: usize = 8;
+/// A member of a communicator is tied to so many of the next ones, and then to those at twice the distance each.
+const NEAR_MEMBERS: usize = 4;
 
 /// Two ranks, the lower first, and the time that their messages take longer between nodes than on one.
 pub(super) type Traffic = Vec<([u32; 2], i64)>;
 
 /// Sums what is listed for the same ranks.
-pub(super) fn summed(mut all: Traffic) -> Traffic {
+fn summed(mut all: Traffic) -> Traffic {
     all.sort_unstable_by_key(|own| own.0);
     all.dedup_by(|next, own| {
         own.1 = own.1.saturating_add(if next.0 == own.0 { next.1 } else { 0 });
@@ -23,12 +27,50 @@ pub(super) fn summed(mut all: Traffic) -> Traffic {
     all
 }
 
-/// That of the messages which one tile receives.
-pub(super) fn traffic(
+/// What some tiles' transfers take longer between nodes than on one.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Transfers {
+    messages: Traffic,
+    /// By communicator and rank. The world has the same nodes in any order.
+    collectives: Traffic,
+}
+
+impl Transfers {
+    /// Takes others, each with how often it comes.
+    pub fn add(&mut self, others: impl IntoIterator<Item = (Self, i64)>) {
+        for (Self { messages, collectives }, count) in others {
+            let times = |(key, ns): (_, i64)| (key, ns.saturating_mul(count));
+            self.messages.extend(messages.into_iter().map(times));
+            self.collectives.extend(collectives.into_iter().map(times));
+        }
+        for all in [&mut self.messages, &mut self.collectives] {
+            *all = summed(std::mem::take(all));
+        }
+    }
+
+    /// Divides each member's time in collectives among its ties to the others.
+    pub fn into_traffic(mut self) -> Traffic {
+        for members in self.collectives.chunk_by(|a, b| a.0[0] == b.0[0]) {
+            let next = |&by: &usize| Some(if by < NEAR_MEMBERS { by + 1 } else { 2 * by });
+            let distances = std::iter::successors(Some(1), next);
+            let distances = Vec::from_iter(distances.take_while(|by| 2 * by <= members.len()));
+            for (at, &([_, rank], ns)) in members.iter().enumerate() {
+                self.messages.extend(distances.iter().map(|by| {
+                    let other = members[(at + by) % members.len()].0[1];
+                    ([rank.min(other), rank.max(other)], ns / distances.len() as i64)
+                }));
+            }
+        }
+        summed(self.messages)
+    }
+}
+
+/// Those that one tile's calls wait for.
+pub(super) fn transfers(
     plan: &GraphPlan,
     shard: usize,
     bytes: &bytes::Bytes,
-) -> Result<Traffic, TileError> {
+) -> Result<Transfers, TileError> {
     let (program, inputs) = Decoder::default().inputs(ShardId(0), bytes)?;
     let (tile, ranks) = (program.with_detail(bytes)?.tile, &plan.shards[shard].ranks);
     let (carried, inlets) = inputs.slots.split_at(tile.carried as usize);
@@ -54,7 +96,29 @@ pub(super) fn traffic(
             Some(([from.min(to), from.max(to)], savings_ns[link as usize]?))
         },
     );
-    Ok(summed(all.collect()))
+
+    let together_ns = |link: &Link| {
+        let LinkKind::Collective(group @ Group { members: 3.., .. }) = link.kind else { return 0 };
+        let on = |nodes| {
+            Link::new(LinkKind::Collective(Group { nodes, ..group }), nodes > 1, link.bytes)
+        };
+        let [apart_ns, together_ns] =
+            [group.members, 1].map(|nodes| plan.network.cost_ns(&on(nodes)));
+        if group.members < plan.ranks() { (apart_ns - together_ns).max(0) } else { 0 }
+    };
+    let savings_ns = Vec::from_iter(tile.links.iter().map(together_ns));
+    let (mut collectives, mut links) = (Traffic::new(), &tile.edge_link[..]);
+    // A wait does not say whose collective it ends, so that is taken for the rank's latest.
+    let mut latest = None;
+    for (at, rank) in tracks() {
+        let action = tile.action_of(at);
+        let own = links.split_off(..action.edges as usize).unwrap_or_default();
+        let ns = own.iter().map(|&link| savings_ns[link as usize]).fold(0, i64::max);
+        latest = if action.comm == 0 { latest } else { Some([action.comm, rank]) };
+        let counts = |key: &[u32; 2]| key[1] == rank && (ns > 0 || action.comm != 0);
+        collectives.extend(latest.filter(counts).map(|key| (key, ns)));
+    }
+    Ok(Transfers { messages: summed(all.collect()), collectives: summed(collectives) })
 }
 
 /// The part that is between nodes, given each rank's node.
@@ -132,31 +196,26 @@ fn packed(mut groups: Vec<Vec<usize>>, room: Vec<usize>, ranks: usize) -> Vec<u3
     order
 }
 
-/// Swaps ranks for as long as that takes traffic off the network.
+/// Swaps ranks for as long as that takes traffic off the network. Each rank's `peers` ascend.
 fn swapped(mut order: Vec<u32>, peers: &[Vec<(usize, i64)>]) -> Vec<u32> {
     let mut members = BTreeMap::<u32, Vec<usize>>::new();
     order.iter().enumerate().for_each(|(rank, &node)| members.entry(node).or_default().push(rank));
+    // For each rank, its traffic with each node.
+    let mut by_node = vec![FxHashMap::<u32, i64>::default(); order.len()];
+    for (own, peers) in by_node.iter_mut().zip(peers) {
+        peers.iter().for_each(|&(peer, ns)| *own.entry(order[peer]).or_default() += ns);
+    }
     for _ in 0..MOST_SWAP_ROUNDS {
         let mut has_swapped = false;
         for rank in 0..order.len() {
-            let (home, mut by_node) = (order[rank], BTreeMap::<u32, i64>::new());
-            peers[rank]
-                .iter()
-                .for_each(|&(peer, ns)| *by_node.entry(order[peer]).or_default() += ns);
-            let home_ns = by_node.remove(&home).unwrap_or(0);
-            let Some((node, ns)) =
-                by_node.into_iter().max_by_key(|own| own.1).filter(|it| it.1 > home_ns)
-            else {
-                continue;
-            };
+            let with_ns = |rank: usize, node| by_node[rank].get(&node).copied().unwrap_or(0);
+            let (home, home_ns) = (order[rank], with_ns(rank, order[rank]));
+            let dearest = by_node[rank].iter().map(|(&node, &ns)| (ns, node)).max();
+            let Some((ns, node)) = dearest.filter(|it| it.0 > home_ns) else { continue };
             let gain_ns = |&other: &usize| {
-                let each = peers[other].iter().map(|&(peer, ns)| match order[peer] {
-                    _ if peer == rank => -ns,
-                    own if own == home => ns,
-                    own if own == node => -ns,
-                    _ => 0,
-                });
-                (ns - home_ns + each.sum::<i64>(), other)
+                let between = peers[rank].binary_search_by_key(&other, |it| it.0);
+                let between_ns = between.map_or(0, |at| peers[rank][at].1);
+                (ns - home_ns + with_ns(other, home) - with_ns(other, node) - 2 * between_ns, other)
             };
             if let Some((_, other)) = members[&node].iter().map(gain_ns).max().filter(|it| it.0 > 0)
             {
@@ -167,7 +226,14 @@ fn swapped(mut order: Vec<u32>, peers: &[Vec<(usize, i64)>]) -> Vec<u32> {
                         .iter_mut()
                         .filter(|it| **it == from)
                         .for_each(|it| *it = to);
-                    order[to] = node;
+                    let left = std::mem::replace(&mut order[to], node);
+                    for &(peer, ns) in &peers[to] {
+                        *by_node[peer].entry(node).or_default() += ns;
+                        let own = by_node[peer].entry(left).and_modify(|all_ns| *all_ns -= ns);
+                        if *own.or_default() == 0 {
+                            by_node[peer].remove(&left);
+                        }
+                    }
                 }
                 has_swapped = true;
             }
@@ -199,5 +265,15 @@ mod tests {
         order.sort_unstable();
         given.sort_unstable();
         assert_eq!(order, given);
+    }
+
+    /// Going through all of rank 0's peers for each of them would take hours.
+    #[test]
+    fn a_rank_with_very_many_peers_keeps_the_dearest() {
+        const RANKS: u32 = 1 << 19;
+        let traffic =
+            Vec::from_iter((1..RANKS).map(|rank| ([0, rank], 1 + i64::from(rank == 777))));
+        let order = best_order(&traffic, &Vec::from_iter((0..RANKS).map(|rank| rank / 2)));
+        assert_eq!(order[0], order[777]);
     }
 }

@@ -36,8 +36,10 @@ impl Stepper<'_> {
             is_unique.then_some(window),
             reshaper.next_base_by(window),
         );
-        let (cut, edges) =
-            (reshaper.recorded.windows[window as usize].cut, (end, survey.only_sure_edges()));
+        let (cut, edges) = (
+            reshaper.recorded.windows[window as usize].cut,
+            (end, survey.only_sure_edges(), survey.keeps_order),
+        );
         hash(&(
             reshaper.edits_key,
             edges,

@@ -17,12 +17,12 @@ use super::counts::{Chain, Counters, Runs, Sums};
 use super::editor::{Deadlock, Editor, Findings};
 use super::links::Spread;
 use super::route_fit::{RouteCosts, Sample};
-use super::search::{self, Traffic};
+use super::search::{self, Traffic, Transfers};
 use super::state::hash;
 use super::steps::Stepper;
 use super::timed::Timed;
 use super::window::Outcome;
-use super::{Handling, Reshaper, placement};
+use super::{Handling, Reshaper, placement, trial};
 use crate::scenario::refuse;
 use crate::scenario::reshaping::Order;
 use crate::{ReadTiles, SimError};
@@ -44,6 +44,8 @@ pub struct Survey {
     pub(super) shapes: Vec<u64>,
     /// For each rank, the node that the search gives it.
     pub(super) best: Option<Vec<u32>>,
+    /// Whether the search's order replayed no quicker than the one that it began with.
+    pub(super) keeps_order: bool,
     /// As in its [`Links`](super::links::Links).
     pub(super) traffic: Option<f64>,
     pub(super) route_costs: RouteCosts,
@@ -77,7 +79,11 @@ pub struct Ask(Question);
 
 impl Ask {
     pub fn handling(&self) -> Handling {
-        if matches!(self.0, Question::Steps(..)) { Handling::Edit } else { Handling::Read }
+        if matches!(self.0, Question::Steps(..) | Question::Trial(_)) {
+            Handling::Edit
+        } else {
+            Handling::Read
+        }
     }
 }
 
@@ -90,6 +96,8 @@ enum Question {
     Sums(Vec<u32>),
     /// With how many earlier windows to edit first.
     Steps(Range<u32>, u32),
+    /// How much longer some windows replay than they were recorded. It comes with a whole survey.
+    Trial(Range<u32>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -98,11 +106,12 @@ pub struct Told(Answer);
 #[derive(Debug, Serialize, Deserialize)]
 enum Answer {
     Shapes(Vec<u64>),
-    Traffic(Traffic),
+    Traffic(Transfers),
     Flights(Sample),
     /// With the ranks that call collectives on each communicator but the world's.
     Sums(Vec<Sums>, BTreeMap<u32, BTreeSet<u32>>),
     Steps(Steps),
+    Trial(i64),
 }
 
 /// They end early at a deadlock.
@@ -136,6 +145,28 @@ impl Reshaper {
         let (windows, findings) = Default::default();
         let survey = Survey { windows, findings, ..survey };
         let mut leader = Leader { reshaper: self, parts, ask, survey };
+        self.lead(&mut leader)?;
+        let place = self.edits.place.as_ref().filter(|_| self.end.is_none());
+        let given = place.map(|it| placement::first_order(it, &self.recorded)).transpose()?;
+        if leader.survey.best.is_none() || given.is_none() || leader.survey.best == given {
+            return Ok(leader.survey);
+        }
+        // The search does not know which transfers the job waits for, so its order must beat the given one in a replay.
+        let windows = trial::windows(&self.recorded, &leader.survey);
+        let found_ns = leader.try_out(&windows)?;
+        let is_recorded =
+            given.as_ref() == Some(&self.recorded.rank_node) && self.edits.only_places();
+        if is_recorded && found_ns < 0 {
+            return Ok(leader.survey);
+        }
+        let keeping = Survey { keeps_order: true, ..Survey::default() };
+        let found = std::mem::replace(&mut leader.survey, keeping);
+        self.lead(&mut leader)?;
+        let is_quicker = !is_recorded && found_ns < leader.try_out(&windows)?;
+        Ok(if is_quicker { found } else { leader.survey })
+    }
+
+    fn lead(&self, leader: &mut Leader) -> Result<(), SimError> {
         loop {
             if leader.survey.shapes.is_empty() {
                 leader.find_shapes()?;
@@ -144,13 +175,17 @@ impl Reshaper {
                 leader.count(&self.editor(&leader.survey)?.1)?;
             }
             let (_, editor) = self.editor(&leader.survey)?;
-            let Some((window, deadlock)) = leader.edit(&editor)? else { return Ok(leader.survey) };
+            let Some((window, deadlock)) = leader.edit(&editor)? else { return Ok(()) };
             let words = deadlock.in_words(&self.recorded, self.base(window));
             let is_sure = self.end.is_none() && matches!(deadlock, Deadlock::PartlyDropped { .. });
             if is_sure || leader.survey.only_sure_edges() {
                 refuse(format!("the job would deadlock: {words}{}", deadlock.cure()))?;
             }
-            leader.survey = Survey { possible_deadlock: Some(words), ..Survey::default() };
+            leader.survey = Survey {
+                possible_deadlock: Some(words),
+                keeps_order: leader.survey.keeps_order,
+                ..Survey::default()
+            };
         }
     }
 
@@ -192,10 +227,10 @@ impl Reshaper {
                     .collect::<Result<_, _>>()?,
             ),
             Question::Traffic(windows) => {
-                let mut all = Traffic::new();
+                let mut all = Transfers::default();
                 for &(window, count) in windows {
                     let tiles = self.whole_window(window, None, read)?;
-                    let of_tile = |(shard, tile)| search::traffic(&self.recorded, shard, tile);
+                    let of_tile = |(shard, tile)| search::transfers(&self.recorded, shard, tile);
                     let each = || {
                         Ok(tiles
                             .par_iter()
@@ -203,9 +238,8 @@ impl Reshaper {
                             .map(of_tile)
                             .collect::<Result<Vec<_>, _>>()?)
                     };
-                    let each = self.handle((Handling::Read, window), each)?.into_iter().flatten();
-                    all.extend(each.map(|(pair, ns)| (pair, ns.saturating_mul(count))));
-                    all = search::summed(all);
+                    let each = self.handle((Handling::Read, window), each)?;
+                    all.add(each.into_iter().map(|own| (own, count)));
                 }
                 Answer::Traffic(all)
             }
@@ -234,6 +268,12 @@ impl Reshaper {
                     Ok(counted.0.clone())
                 });
                 Answer::Sums(sums.collect::<Result<_, SimError>>()?, members)
+            }
+            Question::Trial(windows) => {
+                let changed = self.clone().finish(Arc::new(known.clone()))?;
+                let changed_ns =
+                    trial::length_ns(changed.plan(), windows, &|it| changed.read(it, read))?;
+                Answer::Trial(changed_ns - trial::length_ns(&self.recorded, windows, read)?)
             }
             Question::Steps(windows, depth) => {
                 let (_, editor) = self.editor(known)?;
@@ -319,6 +359,7 @@ impl Leader<'_> {
         let Reshaper { edits, recorded, likeliest, .. } = self.reshaper;
         if let Some(likeliest) = likeliest {
             (self.survey.best, self.survey.traffic) = (likeliest.best.clone(), likeliest.traffic);
+            self.survey.keeps_order = likeliest.keeps_order;
             return Ok(());
         }
         let Some(place) = &edits.place else { return Ok(()) };
@@ -330,7 +371,9 @@ impl Leader<'_> {
         let traffic = self.traffic()?;
         if searches {
             let given = placement::first_order(place, recorded)?;
-            self.survey.best = Some(search::best_order(&traffic, &given));
+            let keeps_order = self.survey.keeps_order;
+            self.survey.best =
+                Some(if keeps_order { given } else { search::best_order(&traffic, &given) });
         }
         if scatters {
             let placed = placement::placed(Some(place), recorded, self.survey.best.as_deref())?;
@@ -340,6 +383,14 @@ impl Leader<'_> {
                 (old_ns > 0 && old_ns != new_ns).then(|| new_ns as f64 / old_ns as f64);
         }
         Ok(())
+    }
+
+    fn try_out(&self, windows: &Range<u32>) -> Result<i64, SimError> {
+        let part = self.parts.partition_point(|own| own.end <= windows.start);
+        match self.ask([(part, Question::Trial(windows.clone()))].into_iter())?[..] {
+            [Answer::Trial(ns)] => Ok(ns),
+            _ => Err(MISFIT),
+        }
     }
 
     fn fit_routes(&mut self) -> Result<(), SimError> {
@@ -384,14 +435,16 @@ impl Leader<'_> {
                 at < TRAFFIC_WINDOWS || events <= TRAFFIC_EVENTS
             });
         let asks = self.by_part(read.map(|own| own.1).collect(), |own| own.0);
-        let mut traffic = Traffic::new();
+        let mut each = Vec::new();
         for answer in
             self.ask(asks.into_iter().map(|(part, own)| (part, Question::Traffic(own))))?
         {
             let Answer::Traffic(own) = answer else { return Err(MISFIT) };
-            traffic.extend(own);
+            each.push((own, 1));
         }
-        Ok(search::summed(traffic))
+        let mut all = Transfers::default();
+        all.add(each);
+        Ok(all.into_traffic())
     }
 
     /// Reads one window of each kind, for the counters and the communicators.

@@ -110,6 +110,10 @@ impl Edits {
         *self == Self::default()
     }
 
+    pub fn only_places(&self) -> bool {
+        self.calls.is_empty() && self.switches.is_empty()
+    }
+
     pub fn overlaps(&self) -> bool {
         self.calls.iter().any(|own| matches!(own.change, CallChange::Overlap { .. }))
     }
