@@ -70,7 +70,8 @@ fn cure(finding: &Finding, diagnosis: &Diagnosis) -> Option<(AdviceKind, String,
         }
         (Binding, _) => mend(
             "Give each busy thread a core of its own",
-            "The job has that many cores, and its threads' work is as even as their times suggest.",
+            "The job has that many cores, and its threads' work is as even as their times suggest, and takes as long side by side. \
+             Work that shares memory gains less, and can even lose.",
         ),
         (_, Some(OffCpuCause::Tracer | OffCpuCause::SharedCore))
         | (Tracer | Hang | Imbalance, _) => None,

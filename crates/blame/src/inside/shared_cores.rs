@@ -14,7 +14,6 @@ use ripplecast_trace::setup::SHORT_OF_CORES;
 use ripplecast_trace::words::{self, counted, time};
 use ripplecast_trace::{Nanos, RankId};
 
-use super::stretch::Stretch;
 use super::{Recording, of_ms, with_share};
 use crate::answer::{Diagnosis, Finding, FindingKind, Interval, OffCpuCause, SharedCores};
 use crate::{Mend, Result, Run};
@@ -28,9 +27,6 @@ const LEAST_PARTS: i64 = 20;
 const SHARE_STEP: f64 = 0.04;
 /// Where ranks take turns, nearly all of a call is waiting for a partner's turn.
 const OF_CALLS_BETWEEN_RANKS: f64 = 0.95;
-/// Side by side, threads share memory, and perhaps a physical core. A trace in which they took turns cannot
-/// show what that costs, so the least gain lets their work take so many times as long.
-const SIDE_BY_SIDE: f64 = 1.5;
 const MOST_LISTED: usize = 64;
 const COMPUTE: [TimeKind; 2] = [TimeKind::Compute, TimeKind::Polling];
 const CALLS: [TimeKind; 3] = [TimeKind::Calls, TimeKind::Transfers, TimeKind::OffCpu];
@@ -101,7 +97,8 @@ impl<'a> Crowd<'a> {
     }
 
     /// What a core for each thread would take off a rank's compute, which was this part of its time.
-    fn compute_share(&self, totals: &ThreadTotals, computing: f64) -> f64 {
+    /// Its work stays so many times as long by `stretch`.
+    fn compute_share(totals: &ThreadTotals, computing: f64, stretch: f64) -> f64 {
         let (main_ms, compute_ms) =
             (f64::from(totals.each[0].cpu_ms), computing * f64::from(totals.over_ms));
         let on_core_ms =
@@ -118,9 +115,9 @@ impl<'a> Crowd<'a> {
                 let spun_ms = 2. * spin_ms + mpi_ms.min(4. * spin_ms);
                 let waited_ms = spin_ms + f64::from(sampled.joining_ms);
                 let held_ms = (other_ms - spun_ms - work_ms).clamp(0., waited_ms);
-                self.stretch(totals) * (work_ms + held_ms) + f64::from(sampled.blocked_ms)
+                stretch * (work_ms + held_ms) + f64::from(sampled.blocked_ms)
             }
-            None => self.stretch(totals) * main_ms.max(other_ms) * computing,
+            None => stretch * main_ms.max(other_ms) * computing,
         };
         (1. - needed_ms / compute_ms.max(1.)).max(0.)
     }
@@ -217,7 +214,7 @@ enum Scope {
 struct Part<'a> {
     scope: Scope,
     span_ns: Range<i64>,
-    stretches: &'a [Option<Stretch>],
+    stretches: &'a [Option<ThreadTotals>],
     hosts: Hosts<'a>,
     crowds: Vec<(&'a str, Crowd<'a>)>,
 }
@@ -273,24 +270,22 @@ impl Run {
     /// `crowds` are those that it tells of.
     fn shared_core_finding(&self, parts: &[Part], crowds: &[(&str, Crowd)]) -> Result<Finding> {
         let (plan, total_ns) = (&self.summary.plan, self.summary.outline.total());
-        let (mut least, mut likely, mut ranks, mut unhindered_ns) =
-            (vec![], vec![], BTreeSet::new(), 0);
+        let (mut likely, mut ranks, mut unhindered_ns) = (vec![], BTreeSet::new(), 0);
         for part in parts.iter().filter(|part| !part.crowds.is_empty()) {
             let (mut shares, mut longest_ns) = (BTreeMap::new(), 0f64);
             let members =
                 part.crowds.iter().flat_map(|(_, it)| it.ranks().map(move |rank| (it, rank)));
             for (crowd, rank) in members {
-                let Some(stretch @ Stretch { totals, .. }) = &part.stretches[rank.index()] else {
+                let Some(totals) = &part.stretches[rank.index()] else {
                     continue;
                 };
                 let computing = self.computing(rank, part.scope)?;
-                let share = crowd.compute_share(totals, computing);
-                let sure = stretch.sure_part_of((1. - SIDE_BY_SIDE * (1. - share)).max(0.));
-                let [share, ..] =
-                    *shares.entry(rank).or_insert([share, crowd.call_share(totals), sure]);
+                let [share, most] = [crowd.stretch(totals), 1.]
+                    .map(|by| Crowd::compute_share(totals, computing, by));
+                shares.entry(rank).or_insert([share, crowd.call_share(totals)]);
                 let span_ns =
                     part.span_ns.end - part.span_ns.start.max(plan.rank_start[rank.index()].0);
-                longest_ns = longest_ns.max((1. - share) * computing * span_ns as f64);
+                longest_ns = longest_ns.max((1. - most) * computing * span_ns as f64);
             }
             let mends = |at: usize, kinds: &[TimeKind]| {
                 self.mends_by_share(
@@ -299,12 +294,10 @@ impl Run {
                 )
             };
             likely.extend([mends(0, &COMPUTE)?, mends(1, &CALLS)?].concat());
-            least.extend(mends(2, &COMPUTE)?);
             ranks.extend(shares.into_keys());
             unhindered_ns += part.span_ns.end - part.span_ns.start - longest_ns as i64;
         }
-        let cuts = [&least, &likely].map(|mends| self.cuts(mends));
-        let gains_ns = self.gains_of_cuts(cuts.into_iter().try_collect()?)?;
+        let gain_ns = self.gains_of_cuts(vec![self.cuts(&likely)?])?[0];
         let node_of = |rank| (plan.node_of(rank).id, plan.node_of(rank).host.clone());
         let finding = Finding::of_ranks(FindingKind::Binding, ranks.into_iter().collect(), node_of);
         let binding = crowds.iter().take(MOST_LISTED).map(|(host, crowd)| SharedCores {
@@ -315,15 +308,16 @@ impl Run {
             cpu_ns: of_ms(crowd.sum_ms(|it| it.cpu_ms)),
             queued_ns: of_ms(crowd.sum_ms(|it| it.queued_ms)),
         });
-        // The replay shortens all blocks alike, though turns fell on only some. At best, no rank would wait.
-        let most_ns = (gains_ns[1] / 100 * 115).max(unhindered_ns);
-        let range_ns = [gains_ns[0], most_ns.min(total_ns.0)];
+        // The replay shortens all blocks alike, though turns fell on only some. At best no rank would wait, for the
+        // job or for strangers. Nothing bounds the gain from below: side by side, the work may fight over memory.
+        let most_ns = (gain_ns / 100 * 115).max(unhindered_ns);
+        let range_ns = [0, most_ns.min(total_ns.0)];
         Ok(Finding {
             text: text(crowds),
             cause: Some(OffCpuCause::SharedCore),
             binding: binding.collect(),
-            gain_ns: Nanos(gains_ns[1]),
-            alone_ns: Nanos(gains_ns[1]),
+            gain_ns: Nanos(gain_ns),
+            alone_ns: Nanos(gain_ns),
             gain_range_ns: Some(range_ns.map(Nanos)),
             scenario: Mend::scenario(&likely).words(),
             ..finding
@@ -359,7 +353,7 @@ impl Run {
         let parts = Vec::from_iter(each.map(|(scope, ends_ns, stretches)| {
             let mut hosts = Hosts::new();
             for (rank, stretch) in (0..).map(RankId).zip(stretches) {
-                let own = stretch.as_ref().map(|it| (rank, &it.totals));
+                let own = stretch.as_ref().map(|totals| (rank, totals));
                 hosts.entry(&plan.node_of(rank).host).or_default().extend(own);
             }
             Part {
@@ -398,7 +392,12 @@ fn insert(finding: Finding, diagnosis: &mut Diagnosis) {
     let (mut text, others) = (finding.text.clone(), &diagnosis.findings);
     text[..1].make_ascii_uppercase();
     let gain = format!(
-        "core for each would give back about {}",
+        "core for each would give back at most {}. A replay in which the work takes as long side by side gains {}. \
+         Work that shares memory gains less, and can even lose, which only a recording with those cores shows",
+        with_share(
+            finding.gain_range_ns.map_or(finding.gain_ns, |[_, most]| most),
+            diagnosis.judged_ns
+        ),
         with_share(finding.gain_ns, diagnosis.judged_ns)
     );
     let place = others.iter().take_while(|it| it.shown_gain_ns() > finding.gain_ns).count();
@@ -484,7 +483,8 @@ mod tests {
     fn the_gain_leaves_the_longest_threads_work_and_what_strangers_took() {
         let share = |threads: &[_], sampled| {
             let totals = ThreadTotals { sampled: Some(sampled), ..rank(threads) };
-            (100. * Crowd::all_among(&[(RankId(0), &totals)])[0].compute_share(&totals, 1.)).round()
+            let stretch = Crowd::all_among(&[(RankId(0), &totals)])[0].stretch(&totals);
+            (100. * Crowd::compute_share(&totals, 1., stretch)).round()
         };
         let working = MainThread { working_ms: 1000, ..MainThread::default() };
         assert_eq!(share(&[([0, 0], 1000, 2000); 3], working), 67.);

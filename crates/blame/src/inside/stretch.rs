@@ -7,13 +7,6 @@ use ripplecast_trace::inside::{MainThread, ThreadTotals, ThreadUse};
 use super::Recording;
 use crate::{Result, Run};
 
-/// A rank's threads over a stretch that stands for a part of the run.
-pub struct Stretch {
-    pub totals: ThreadTotals,
-    /// How much of it lies outside that part.
-    pub beyond_ms: u32,
-}
-
 fn since(earlier: &ThreadTotals, later: &ThreadTotals) -> ThreadTotals {
     // Threads keep their order, and one is listed once it has run. So the later list has all of the earlier.
     let mut known = earlier.each.iter().peekable();
@@ -43,29 +36,20 @@ fn since(earlier: &ThreadTotals, later: &ThreadTotals) -> ThreadTotals {
     }
 }
 
-impl Stretch {
-    /// Of the totals around both ends of `span_ms`, takes the two between which the time is most like it.
-    fn nearest(span_ms: Range<u32>, around: [[Option<ThreadTotals>; 2]; 2]) -> Option<Self> {
-        let [[before, after], ends] = around;
-        let starts = [before.or_else(|| Some(ThreadTotals::default())), after];
-        let pairs = itertools::iproduct!(starts.iter().flatten(), ends.iter().flatten());
-        let within_ms = |(first, last): (&ThreadTotals, &ThreadTotals)| {
-            last.over_ms.min(span_ms.end).saturating_sub(first.over_ms.max(span_ms.start))
-        };
-        let likeness = |pair: (&ThreadTotals, &ThreadTotals)| {
-            let either_ms = pair.1.over_ms.max(span_ms.end) - pair.0.over_ms.min(span_ms.start);
-            (u64::from(within_ms(pair)) << 20) / u64::from(either_ms.max(1))
-        };
-        let best = pairs.filter(|it| it.0.over_ms < it.1.over_ms).max_by_key(|&it| likeness(it))?;
-        let totals = since(best.0, best.1);
-        Some(Self { beyond_ms: totals.over_ms - within_ms(best), totals })
-    }
-
-    /// The least part of the time within that a change takes off, which takes `share` off the whole stretch.
-    pub fn sure_part_of(&self, share: f64) -> f64 {
-        let [all_ms, beyond_ms] = [self.totals.over_ms, self.beyond_ms].map(f64::from);
-        ((share * all_ms - beyond_ms) / (all_ms - beyond_ms).max(1.)).max(0.)
-    }
+/// Of the totals around both ends of `span_ms`, takes the two between which the time is most like it.
+fn nearest(span_ms: Range<u32>, around: [[Option<ThreadTotals>; 2]; 2]) -> Option<ThreadTotals> {
+    let [[before, after], ends] = around;
+    let starts = [before.or_else(|| Some(ThreadTotals::default())), after];
+    let pairs = itertools::iproduct!(starts.iter().flatten(), ends.iter().flatten());
+    let within_ms = |(first, last): (&ThreadTotals, &ThreadTotals)| {
+        last.over_ms.min(span_ms.end).saturating_sub(first.over_ms.max(span_ms.start))
+    };
+    let likeness = |pair: (&ThreadTotals, &ThreadTotals)| {
+        let either_ms = pair.1.over_ms.max(span_ms.end) - pair.0.over_ms.min(span_ms.start);
+        (u64::from(within_ms(pair)) << 20) / u64::from(either_ms.max(1))
+    };
+    let best = pairs.filter(|it| it.0.over_ms < it.1.over_ms).max_by_key(|&it| likeness(it))?;
+    Some(since(best.0, best.1))
 }
 
 impl Run {
@@ -74,7 +58,7 @@ impl Run {
         &self,
         recording: &dyn Recording,
         times_ns: &[i64],
-    ) -> Result<Vec<Vec<Option<Stretch>>>> {
+    ) -> Result<Vec<Vec<Option<ThreadTotals>>>> {
         let starts = &self.summary.plan.rank_start;
         let bound = |&time_ns: &i64| {
             let of = |start_ns: i64| ((time_ns - start_ns).max(0) / 1_000_000) as u32;
@@ -90,7 +74,7 @@ impl Run {
         };
         let bounds = times_ns.iter().map(bound).collect::<Result<Vec<_>>>()?;
         let between = |(first, last): (&(u32, [_; 2]), &(u32, [_; 2]))| {
-            Stretch::nearest(first.0..last.0, [first.1.clone(), last.1.clone()])
+            nearest(first.0..last.0, [first.1.clone(), last.1.clone()])
         };
         Ok(bounds
             .windows(2)
@@ -107,10 +91,5 @@ fn a_part_goes_by_the_saves_nearest_to_its_ends() {
     };
     let start = [saved(1000, &[500, 500]), saved(2000, &[1100, 900])];
     let end = [saved(3000, &[2100, 900]), saved(4000, &[3100, 5, 900])];
-    let stretch = Stretch::nearest(1800..3750, [start, end]).unwrap();
-    assert_eq!(
-        (Some(&stretch.totals), stretch.beyond_ms),
-        (saved(2000, &[2000, 5, 0]).as_ref(), 250)
-    );
-    assert_eq!([0.125, 1.].map(|share| stretch.sure_part_of(share)), [0., 1.]);
+    assert_eq!(nearest(1800..3750, [start, end]), saved(2000, &[2000, 5, 0]));
 }

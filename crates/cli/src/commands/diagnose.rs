@@ -99,9 +99,11 @@ pub fn list_findings<'a>(
         let gain = finding.shown_gain_ns();
         let about = if finding.gain_range_ns.is_some() { "~" } else { "" };
         let share = 100. * gain.0 as f64 / judged.0 as f64;
-        let range = finding.gain_range_ns.map_or(String::new(), |[least, most]| {
-            format!(" (the real job gains {} to {})", time(least), time(most))
-        });
+        let range =
+            finding.gain_range_ns.map_or(String::new(), |[least, most]| match finding.kind {
+                FindingKind::Binding => format!(" (the real job gains at most {})", time(most)),
+                _ => format!(" (the real job gains {} to {})", time(least), time(most)),
+            });
         match finding.kind {
             FindingKind::Hang => table.row(&[&number, &"-", &"-", &finding.text]),
             _ => table.row(&[

@@ -46,7 +46,7 @@ export function findingList(findings, judgedNs, actions) {
       text,
       facts: [
         KINDS[kind] ?? kind, hostsOf(finding),
-        range && `the real job gains ${range.map(time).join(' to ')}`,
+        range && `the real job gains ${kind === 'binding' ? `at most ${time(range[1])}` : range.map(time).join(' to ')}`,
         alone_ns > 1.1 * finding.gain_ns && `costs ${time(alone_ns)} once the others are mended`,
       ],
       actions: actions(finding, index),

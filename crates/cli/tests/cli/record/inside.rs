@@ -49,6 +49,9 @@ fn threads_on_one_core_are_found_with_their_binding_and_priced_by_their_flags() 
             "{diagnosis}"
         );
         assert_eq!(diagnosis["exclude"], json!([]));
+        // Threads that would fight over memory give the same trace.
+        assert_eq!(finding["gain_range_ns"][0], 0, "{finding}");
+        assert!(diagnosis["answer"].as_str().unwrap().contains("can even lose"), "{diagnosis}");
         assert_eq!(list(&finding["binding"]).iter().map(|it| int(&it["threads"])).sum::<i64>(), 6);
         for rank in list(&site.json("profile bound")["threads"]) {
             let shared = list(&finding["binding"])
