@@ -1,6 +1,7 @@
 //! Judges a recording against several earlier ones, whose scatter shows what chance does between runs.
 
 use distrs::StudentsT;
+use itertools::Itertools;
 use ripplecast_trace::words::counted;
 use ripplecast_wire::{Baseline, BaselineRun, GateVerdict};
 
@@ -10,6 +11,10 @@ use crate::{NEW, OLD};
 const TAIL: f64 = 0.025;
 /// A run that is like the baseline's is called slower at most so often, however low the limit is.
 const FALSE_ALARMS: f64 = 0.008;
+/// So often, one of a baseline's like runs is called disturbed.
+const FALSE_OUTLIERS: f64 = 0.002;
+/// Up to one recording in so many may be.
+const OUTLIER_PARTS: usize = 4;
 
 /// One earlier recording's mean step and NEW's, over the steps that the two have in common.
 #[derive(Clone, Debug, Default)]
@@ -93,8 +98,34 @@ impl Slowdown {
         [0, 1].map(|end| sum(end) / self.samples.len() as f64)
     }
 
-    /// None with only one recording, or if the gate closes under only some readings.
+    /// The recordings that lie far from all the rest, and the slowdown against that rest.
+    fn disturbed(&self) -> Option<(Vec<&str>, Self)> {
+        let middle = crate::stats::median(self.samples.iter().map(Sample::slowdown));
+        let distance = |sample: &Sample| (sample.slowdown() - middle).abs();
+        let all = self.samples.iter().sorted_by(|a, b| distance(b).total_cmp(&distance(a)));
+        let all = all.collect_vec();
+        (1..=all.len() / OUTLIER_PARTS).rev().find_map(|count| {
+            let (far, rest) = all.split_at(count);
+            let rest = Self::new(rest.iter().copied().cloned().collect());
+            let margin = rest.margin(FALSE_OUTLIERS / (2 * all.len()) as f64)?;
+            let are_far = far.iter().all(|sample| (sample.slowdown() - rest.mean).abs() > margin);
+            are_far.then(|| (far.iter().map(|sample| &*sample.trace).collect(), rest))
+        })
+    }
+
+    /// None with only one recording, or if the gate closes under only some readings. Where it closes only without
+    /// the disturbed recordings, NEW may be slower, or disturbed as they were.
     pub fn verdict(&self, most_percent: f64) -> Option<GateVerdict> {
+        let verdict = self.verdict_of_all(most_percent)?;
+        let closes = |rest: Self| {
+            rest.verdict_of_all(most_percent).is_none_or(|own| own == GateVerdict::Slower)
+        };
+        let is_hidden =
+            verdict != GateVerdict::Slower && self.disturbed().is_some_and(|own| closes(own.1));
+        (!is_hidden).then_some(verdict)
+    }
+
+    fn verdict_of_all(&self, most_percent: f64) -> Option<GateVerdict> {
         let (margin, chance) = (self.margin(TAIL)?, self.margin(FALSE_ALARMS)?);
         let [least, most] = self.possible_means();
         match [least, most].map(|mean| percent(mean - margin) > most_percent && mean > chance) {
@@ -126,7 +157,7 @@ impl Slowdown {
                 "Only one recording has {label}, so the scatter between runs is unknown."
             );
         };
-        let verdict = most_percent.map_or_else(String::new, |most| match self.verdict(most) {
+        let verdict = most_percent.map_or_else(String::new, |most| match self.verdict_of_all(most) {
             Some(GateVerdict::Slower) => format!(" That is slower, by more than the limit of {most}%."),
             Some(GateVerdict::Ok) => format!(" That is within the limit of {most}%."),
             Some(GateVerdict::Inconclusive) if low > most => format!(
@@ -141,9 +172,18 @@ impl Slowdown {
                 format!(" By how the runs' other steps are read, it changed by {least:+.1}% to {most:+.1}%.")
             }
         });
+        let disturbed = self.disturbed().and_then(|(names, rest)| {
+            let [low, high] = rest.interval_percent()?;
+            Some(format!(
+                " The rest agree far better without {}, which may have been disturbed, as {new} may. Against that rest it changed by {:+.1}% ({low:+.1}% to {high:+.1}%).",
+                names.join(", "),
+                percent(rest.mean)
+            ))
+        });
+        let disturbed = disturbed.unwrap_or_default();
         format!(
             "Against the {} with {label}, which scatter by {:.1}%, a step of {new} changed by {:+.1}%, \
-             with a 95% interval of {low:+.1}% to {high:+.1}%.{verdict} The most typical of them is {}.",
+             with a 95% interval of {low:+.1}% to {high:+.1}%.{verdict}{disturbed} The most typical of them is {}.",
             counted(self.samples.len() as u64, "recording"),
             percent(self.deviation),
             percent(self.mean),
@@ -165,7 +205,7 @@ mod tests {
             let new_ns = step_ns() * (1. + slowdown);
             let sample = |_| Sample { mean_steps_ns: [step_ns(), new_ns], ..Sample::default() };
             let verdict = Slowdown::new((0..count).map(sample).collect()).verdict(most_percent);
-            verdict == Some(GateVerdict::Slower)
+            verdict.is_none_or(|verdict| verdict == GateVerdict::Slower)
         });
         failed.count() as f64 / 20_000.
     }
@@ -194,6 +234,26 @@ mod tests {
             [0., 0.02].map(verdict),
             [Some(GateVerdict::Slower), Some(GateVerdict::Inconclusive)]
         );
+    }
+
+    #[test]
+    fn disturbed_recordings_are_named_and_let_no_slowdown_pass() {
+        for sick in [&[300.][..], &[180., 200.], &[20.]] {
+            let slowdown = |new_ns| {
+                let sound = (0..10).map(|at| ("sound", 99. + f64::from(at % 3)));
+                let all = sound.chain(sick.iter().map(|&ns| ("sick", ns)));
+                let sample = |(name, old_ns): (&str, f64)| Sample {
+                    trace: name.to_owned(),
+                    mean_steps_ns: [old_ns, new_ns],
+                    ..Sample::default()
+                };
+                Slowdown::new(all.map(sample).collect())
+            };
+            assert_eq!(slowdown(150.).verdict(3.), None, "{sick:?}");
+            assert!(slowdown(150.).words("", "", Some(3.)).contains("without sick"), "{sick:?}");
+            assert_eq!(slowdown(101.).verdict(3.), Some(GateVerdict::Inconclusive));
+            assert_eq!(slowdown(2000.).verdict(3.), Some(GateVerdict::Slower));
+        }
     }
 
     #[test]
