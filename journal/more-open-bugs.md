@@ -21,11 +21,10 @@ These are known from the journal's pages, from reviews and from testers (models)
 | A clock jumps within calls | The time is told as time in calls |
 | Sleeps overrun beside a slow network | The network's finding has too many steps |
 | Two switches are slow, or a job has only collectives | No switch is named |
-| Ranks share a core | The gain can be a quarter too low, and `watch` does not find it in a large job |
+| Ranks share a core | The replay's gain can be a quarter too low, within its range, and `watch` does not find it in a large job |
 | A rank has been slow since the first steps | `watch` can miss it |
-| A call is added only in a job's long steps | `diff` calls the work before it new |
 | Several causes meet | In about one pair of runs in ten, `diff` has under 90% on the right ones |
-| A slowdown has no finding, or one baseline is disturbed | `--max-slowdown` can pass it as `inconclusive` |
+| An output lies once in the steps that two runs have in common | `--max-slowdown` can pass it at up to twice its rate |
 | An unmarked trace has unrelated jobs, or added barriers | Its found steps can be far too few or too many |
 
 ## Predictions

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use ripplecast_sim::{Clause, Scenario};
 
+use crate::stats::median;
 use crate::summary::{Kind, Role, SeriesKey, TraceSummary};
 use crate::thresholds::LEAST_SHARE;
 
@@ -214,5 +215,38 @@ pub fn lengthenings(runs: [&TraceSummary; 2], cuts: &[Cut]) -> (Scenario, f64) {
             scenario.add_clause(flag, clause).expect("it is a flag");
         }
     }
-    (scenario, left_ns.into_values().fold(0., f64::max))
+    (scenario, left_ns.into_values().fold(delays_in_turn_ns(runs[0], cuts), f64::max))
+}
+
+/// What the delays among some cuts add to the mean step. Those of several ranks add up where they fall in
+/// different steps, as far as those steps are long.
+fn delays_in_turn_ns(run: &TraceSummary, cuts: &[Cut]) -> f64 {
+    let mut cells_ns = BTreeMap::<_, f64>::new();
+    for cut in cuts.iter().filter(|cut| cut.taken == Taken::Delays) {
+        let all = run.series(&cut.series).map_or(&[][..], |series| &series.departures);
+        for (rank, mean_ns) in cut.measured_ns(run) {
+            let own = all[all.partition_point(|delay| delay.rank < rank)..].iter();
+            let own = own.take_while(|delay| delay.rank == rank).filter(|delay| delay.ns > 0);
+            // Steps are weighed, so that a rank's sum may be less than its delays.
+            let listed_ns = own.clone().map(|delay| delay.ns as f64).sum::<f64>();
+            let weight = (mean_ns * run.step_count() / listed_ns).min(1.);
+            let group = run.groups.of_ranks.get(rank as usize).map_or(0, |&group| group as usize);
+            for delay in own {
+                for at in delay.places(run.step_numbers_of(rank)) {
+                    *cells_ns.entry(((group, at), rank)).or_default() += weight * delay.step_ns();
+                }
+            }
+        }
+    }
+    let longest = cells_ns.into_iter().map(|((step, _), ns)| (step, ns));
+    let longest =
+        longest.coalesce(|a, b| if a.0 == b.0 { Ok((a.0, a.1.max(b.1))) } else { Err((a, b)) });
+    let usual_ns = Vec::from_iter(
+        run.groups.steps_ns.iter().map(|all| median(all.iter().map(|&ns| ns as f64))),
+    );
+    let each = longest.filter_map(|((group, at), ns)| {
+        let over_ns = *run.groups.steps_ns.get(group)?.get(at)? as f64 - usual_ns[group];
+        Some((group, ns.min(over_ns.max(0.))))
+    });
+    each.into_grouping_map().sum().into_values().fold(0., f64::max) / run.step_count()
 }

@@ -41,6 +41,15 @@ fn share_of_steps(run: &TraceSummary, path: &str) -> f64 {
     times.map(share).fold(0., f64::max).min(1.)
 }
 
+/// The most of some regions' compute that can lie in a share of the steps, since those may be the longest.
+fn share_of_time(run: &TraceSummary, paths: &[&str], share_of_steps: f64) -> f64 {
+    let series = paths.iter().filter_map(|&path| run.series(&(path.to_owned(), Kind::Compute)));
+    let steps = series.flat_map(|series| &series.steps).map(|step| (step.step, step.ns));
+    let times_ns = steps.into_grouping_map().sum().into_values().sorted().rev().collect_vec();
+    let longest = times_ns.iter().take((share_of_steps * run.step_count()).round() as usize);
+    (longest.sum::<i64>() as f64 / times_ns.iter().sum::<i64>().max(1) as f64).max(share_of_steps)
+}
+
 /// The regions that calls which only one run makes have given work to, and those that have less there.
 fn moved(runs: &[TraceSummary; 2], side: usize) -> BTreeSet<String> {
     let all = runs.iter().flat_map(|run| &run.series).map(|series| &*series.region);
@@ -74,9 +83,9 @@ fn moved(runs: &[TraceSummary; 2], side: usize) -> BTreeSet<String> {
     // Work moves only within a rank and a step. What is mostly not such work is new.
     let is_mostly_old = |paths: &[&str], share_of_steps: f64| {
         let taken_ns = growth(side, paths);
-        let moved_ns = izip!(&taken_ns, &given_ns, &had_ns).map(|(taken_ns, given_ns, had_ns)| {
-            taken_ns.min(*given_ns).min(share_of_steps * had_ns)
-        });
+        let share = share_of_time(&runs[1 - side], &givers, share_of_steps);
+        let moved_ns = izip!(&taken_ns, &given_ns, &had_ns)
+            .map(|(taken_ns, given_ns, had_ns)| taken_ns.min(*given_ns).min(share * had_ns));
         2. * mean(&Vec::from_iter(moved_ns)) >= mean(&taken_ns)
     };
     takers.retain(|path| is_mostly_old(&[path], share_of_steps(&runs[side], path)));

@@ -241,7 +241,7 @@ impl LayoutSearch {
             notes.push(format!("{cause}, which widens the range. A recording of a few steps with the split {} would narrow it.", split.iter().join(",")));
         }
         notes.push(format!(
-            "Each component's compute, calls and file calls are scaled as the recordings show, in a replay of {}. The model must allow those numbers of ranks. \
+            "Each component's compute, calls and file calls are scaled as the recordings show, in a replay of {} on its nodes. The model must allow those numbers of ranks. \
              Such replays miss the recordings by up to {:.1}%, which the range includes.",
             first.trace,
             100. * most_miss

@@ -97,3 +97,21 @@ fn more_iterations_stay_so_beside_a_call_that_only_one_run_makes() {
     assert!((step_ns(&diff, DiffCause::Iterations) - 3_000_000).abs() < 300_000, "{diff:#?}");
     assert!(!diff.notes.iter().any(|note| note.contains("one region")), "{diff:#?}");
 }
+
+#[test]
+fn a_call_that_is_added_only_in_long_steps_makes_no_work_new() {
+    let [old, new] = [false, true].map(|has_check| {
+        job(40, has_check.into(), |step| match step % 5 {
+            0 if has_check => vec![
+                Op::Compute("before check", all(40.)),
+                Op::Collective("allreduce", "check", 0.005),
+                Op::Compute("before sum", all(2.)),
+            ],
+            at => vec![Op::Compute("before sum", all(if at == 0 { 42. } else { 2. }))],
+        })
+    });
+    for runs in [[&old, &new], [&new, &old]] {
+        let diff = diff(runs, [true; 2]);
+        assert!(diff.findings.is_empty(), "{diff:#?}");
+    }
+}

@@ -3,6 +3,7 @@
 use ripplecast_judge::{Fault, Scale};
 use ripplecast_wire::DiffCause;
 
+use crate::jobs::{Op, all, job};
 use crate::{diff, record, step_ns};
 
 #[test]
@@ -35,5 +36,20 @@ fn what_no_replay_can_price_is_marked() {
         let [finding] = &diff.findings[..] else { panic!("{diff:?}") };
         assert_eq!((finding.ranks[0].0, finding.replayed), (3, false));
         assert!((finding.gain_ns.0 + 300_000_000).abs() < 3_000_000);
+    }
+}
+
+#[test]
+fn stalls_of_several_ranks_add_up_only_in_different_steps() {
+    let sound = job(20, 2, |_| vec![Op::Compute("work", all(20.))]);
+    for (steps, true_ms) in [([5, 15], 30), ([5, 5], 15)] {
+        let stalled = job(20, 1, |step| {
+            let mut ms = all(20.);
+            (0..2).filter(|&at| steps[at] == step).for_each(|at| ms[1 + 4 * at] += 300.);
+            vec![Op::Compute("work", ms)]
+        });
+        let diff = diff([&stalled, &sound], [false, true]);
+        let found_ns = step_ns(&diff, DiffCause::Nodes);
+        assert!((found_ns + 1_000_000 * true_ms).abs() < 500_000, "{diff:#?}");
     }
 }
