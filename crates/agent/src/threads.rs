@@ -1,4 +1,6 @@
 //! Adds up what each of a rank's threads has had of its cores, and where it may run.
+//!
+//! A thread that is made after another has ended takes that one's place in the team, and adds to its counts.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -8,10 +10,11 @@ use ripplecast_trace::Nanos;
 use ripplecast_trace::inside::{CoreSet, MainThread, ThreadTotals, ThreadUse};
 
 use crate::cores::{affinity, allocation, idle_ticks};
+use crate::process::process_cpu_time;
 use crate::quota::Quotas;
 use crate::watch;
 
-/// A program that keeps making threads has only its first ones counted.
+/// A larger team has only its first threads counted.
 const MOST_THREADS: usize = 512;
 /// A rank has been short of cores if its threads waited for one for this part of their time on one.
 const QUEUED_PARTS: u64 = 20;
@@ -20,6 +23,13 @@ const IDLE_TICK_MS: f64 = 10.;
 /// each time that its age has grown by this part.
 const AGE_PARTS: i64 = 4;
 const YOUNG: std::ops::Range<Nanos> = Nanos(50_000_000)..Nanos(2_000_000_000);
+/// Nor does a thread that has ended. So while threads come and go, they are read with this pause for each.
+const PAUSE_A_THREAD: Nanos = Nanos(4_000_000);
+/// That goes on for so long after one has, and a place shares what nobody was seen to use for so long.
+const WATCHED_FOR: Nanos = Nanos(10_000_000_000);
+const SHARES_FOR: Nanos = Nanos(1_000_000_000);
+/// Less than this may be a matter of when the counts were read.
+const LEAST_UNSEEN_NS: u64 = 1_000_000;
 
 /// A thread's time on a core, and its time waiting for one.
 pub fn schedstat(file: &File) -> Option<[u64; 2]> {
@@ -28,31 +38,109 @@ pub fn schedstat(file: &File) -> Option<[u64; 2]> {
     Some([counts.next()??, counts.next()??])
 }
 
+/// A place in the rank's team of threads.
 #[derive(Default)]
-struct Thread {
-    /// Its counts at the end of `MPI_Init`, and at the last reading.
-    first_ns: [u64; 2],
-    last_ns: [u64; 2],
+struct Member {
+    /// The thread that has it, with its counts at the last reading.
+    thread: Option<(u32, [u64; 2])>,
+    /// When one that had it was found to have ended.
+    vacated: Option<Nanos>,
+    /// What its threads were seen to use since the end of `MPI_Init`, and its part of what was not seen.
+    seen_ns: [u64; 2],
+    unseen_ns: [u64; 2],
     cores: Vec<usize>,
 }
 
-impl Thread {
+impl Member {
     fn used(&self) -> ThreadUse {
-        let [cpu_ms, queued_ms] = [0, 1]
-            .map(|at| (self.last_ns[at].saturating_sub(self.first_ns[at]) / 1_000_000) as u32);
+        let [cpu_ms, queued_ms] =
+            [0, 1].map(|at| ((self.seen_ns[at] + self.unseen_ns[at]) / 1_000_000) as u32);
         let cores = CoreSet::of_ascending(self.cores.iter().map(|&core| core as u16));
         ThreadUse { cores, cpu_ms, queued_ms }
     }
 }
 
+/// The main thread comes first.
+#[derive(Default)]
+struct Team {
+    members: Vec<Member>,
+    /// The process's time on a core that members have.
+    counted_ns: u64,
+    /// When threads were last found to come and go.
+    changed: Option<Nanos>,
+}
+
+impl Team {
+    /// Takes in the process's time on a core, and the counts of its threads, which were read after that.
+    fn update(
+        &mut self,
+        (now, process_ns): (Nanos, u64),
+        mut threads: BTreeMap<u32, [u64; 2]>,
+        cores_of: impl Fn(u32) -> Vec<usize>,
+    ) {
+        let mut take = |member: &mut Member, id, counts: [u64; 2]| {
+            let before = member.thread.replace((id, counts)).map(|it| it.1);
+            let more = [0, 1].map(|at| counts[at].saturating_sub(before.unwrap_or_default()[at]));
+            member.seen_ns = [0, 1].map(|at| member.seen_ns[at] + more[at]);
+            self.counted_ns += more[0];
+            if before != Some(counts)
+                && let cores @ [_, ..] = &cores_of(id)[..]
+            {
+                member.cores = cores.into();
+            }
+        };
+        for member in &mut self.members {
+            match member.thread.map(|(id, _)| (id, threads.remove(&id))) {
+                Some((id, Some(counts))) => take(member, id, counts),
+                Some(_) => {
+                    (member.thread, member.vacated, self.changed) = (None, Some(now), Some(now))
+                }
+                None => {}
+            }
+        }
+        let has_ended = Vec::from_iter(self.members.iter().map(|it| it.thread.is_none()));
+        for (id, counts) in threads {
+            let (cores, all) = (cores_of(id), self.members.len());
+            let free = (1..all).filter(|&at| self.members[at].thread.is_none());
+            let place = free.min_by_key(|&at| self.members[at].cores != cores).unwrap_or(all);
+            if place == all && all < MOST_THREADS {
+                self.members.push(Member::default());
+            }
+            self.members.get_mut(place).into_iter().for_each(|member| take(member, id, counts));
+        }
+        let unseen_ns = process_ns.saturating_sub(self.counted_ns);
+        if unseen_ns >= LEAST_UNSEEN_NS && self.members.len() < MOST_THREADS {
+            self.changed = Some(now);
+            self.share(now, unseen_ns, &has_ended);
+        }
+    }
+
+    /// Gives what threads used after they were last read, or without ever being read, to the places whose
+    /// threads have lately ended. It is taken to have waited for a core as much as what was seen there.
+    fn share(&mut self, now: Nanos, unseen_ns: u64, has_ended: &[bool]) {
+        let is_recent = |it: &Member| it.vacated.is_some_and(|at| now - at <= SHARES_FOR);
+        let heirs = self.members.iter_mut().zip(has_ended).skip(1);
+        let heirs = Vec::from_iter(heirs.filter(|it| *it.1 && is_recent(it.0)).map(|it| it.0));
+        let seen_ns = [0, 1].map(|at| heirs.iter().map(|it| it.seen_ns[at]).sum::<u64>());
+        let cpu_ns = unseen_ns / heirs.len().max(1) as u64;
+        let queued_ns = cpu_ns as f64 * seen_ns[1] as f64 / seen_ns[0].max(LEAST_UNSEEN_NS) as f64;
+        for heir in heirs {
+            heir.unseen_ns = [heir.unseen_ns[0] + cpu_ns, heir.unseen_ns[1] + queued_ns as u64];
+        }
+        self.counted_ns += unseen_ns;
+    }
+}
+
 pub struct Threads {
     folder: PathBuf,
+    process: u32,
     main_thread: u32,
     began: Nanos,
     next_read_at_age: Nanos,
     allocation: u16,
     quotas: Quotas,
-    all: BTreeMap<u32, Thread>,
+    team: Team,
+    read_at: Nanos,
     idle_ticks: BTreeMap<usize, u64>,
     idle_ms: f64,
     was_short_of_cores: bool,
@@ -61,57 +149,71 @@ pub struct Threads {
 impl Threads {
     /// To be made before the agent narrows its own choice of cores.
     pub fn new(process: u32, main_thread: u32, now: Nanos) -> Self {
+        let main = Member { thread: Some((main_thread, [0; 2])), ..Member::default() };
         let mut threads = Self {
             folder: format!("/proc/{process}/task").into(),
+            process,
             main_thread,
             began: now,
             next_read_at_age: YOUNG.start,
             allocation: allocation() as u16,
             quotas: Quotas::of(process),
-            all: BTreeMap::new(),
+            team: Team { members: vec![main], ..Team::default() },
+            read_at: now,
             idle_ticks: idle_ticks(),
             idle_ms: 0.,
             was_short_of_cores: false,
         };
-        threads.read();
-        threads.all.values_mut().for_each(|thread| thread.first_ns = thread.last_ns);
+        threads.read(now);
+        threads.team.members.iter_mut().for_each(|member| member.seen_ns = [0; 2]);
+        threads.team.changed = None;
         threads
     }
 
-    fn read(&mut self) {
-        for entry in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
-            let id = entry.file_name().to_str().and_then(|name| name.parse().ok());
-            let counts =
-                File::open(entry.path().join("schedstat")).ok().as_ref().and_then(schedstat);
-            let Some((id, counts)) = id.zip(counts) else { continue };
-            if self.all.len() < MOST_THREADS || self.all.contains_key(&id) {
-                let thread = self.all.entry(id).or_default();
-                if std::mem::replace(&mut thread.last_ns, counts) != counts {
-                    let cores = Some(affinity(id)).filter(|cores| !cores.is_empty());
-                    thread.cores = cores.unwrap_or(std::mem::take(&mut thread.cores));
-                }
-            }
+    /// A thread that has been joined may stay listed for a while, beside its successor.
+    fn is_ending(&self, id: u32) -> bool {
+        const EXITING: usize = 4;
+        let stat = File::open(self.folder.join(format!("{id}/stat"))).ok();
+        watch::field(watch::read(stat.as_ref(), &mut [0; 512]), 9)
+            .is_none_or(|it| it & EXITING != 0)
+    }
+
+    fn read(&mut self, now: Nanos) {
+        let process_ns = process_cpu_time(self.process).0 as u64;
+        let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        let ids = Vec::from_iter(entries.filter_map(|it| it.file_name().to_str()?.parse().ok()));
+        let counts = |id: u32| {
+            let file = File::open(self.folder.join(format!("{id}/schedstat"))).ok()?;
+            (id == self.main_thread || !self.is_ending(id)).then_some((id, schedstat(&file)?))
+        };
+        let threads = BTreeMap::from_iter(ids.into_iter().filter_map(counts));
+        if !threads.is_empty() {
+            self.team.update((now, process_ns), threads, affinity);
         }
+        self.read_at = now;
     }
 
     pub fn look(&mut self, now: Nanos) {
         let age = now - self.began;
         if (self.next_read_at_age..YOUNG.end).contains(&age) {
             self.next_read_at_age = age + Nanos(age.0 / AGE_PARTS);
-            self.read();
+            self.read(now);
+        } else if self.team.changed.is_some_and(|at| now - at < WATCHED_FOR)
+            && (now - self.read_at).0 >= PAUSE_A_THREAD.0 * self.team.members.len() as i64
+        {
+            self.read(now);
         }
     }
 
     /// None if the kernel does not count them.
     pub fn totals(&mut self, now: Nanos, sampled: Option<MainThread>) -> Option<ThreadTotals> {
-        self.read();
-        let main = self.all.get(&self.main_thread).filter(|main| !main.cores.is_empty())?;
+        self.read(now);
+        let (main, others) = self.team.members.split_first().filter(|it| !it.0.cores.is_empty())?;
         let before = std::mem::replace(&mut self.idle_ticks, idle_ticks());
         let idle = |core| Some(self.idle_ticks.get(core)?.saturating_sub(*before.get(core)?));
         let ticks = main.cores.iter().filter_map(idle).sum::<u64>();
         self.idle_ms += IDLE_TICK_MS * ticks as f64 / main.cores.len() as f64;
-        let others = self.all.iter().filter(|(id, _)| **id != self.main_thread);
-        let others = others.map(|(_, thread)| thread.used()).filter(|thread| thread.cpu_ms > 0);
+        let others = others.iter().map(Member::used).filter(|thread| thread.cpu_ms > 0);
         Some(ThreadTotals {
             over_ms: ((now - self.began).0 / 1_000_000) as u32,
             each: [main.used()].into_iter().chain(others).collect(),
@@ -139,5 +241,25 @@ fn a_thread_that_ends_before_the_first_save_is_counted() {
         own.file_name().unwrap().to_str().unwrap().parse::<u32>().unwrap()
     };
     let id = std::thread::scope(|scope| scope.spawn(look_from_a_new_thread).join().unwrap());
-    assert!(threads.all.contains_key(&id));
+    assert!(threads.team.members.iter().any(|it| it.thread.is_some_and(|it| it.0 == id)));
+}
+
+#[test]
+fn threads_that_are_made_in_each_step_are_one_team_with_all_their_time() {
+    const MS: u64 = 1_000_000;
+    let main = Member { thread: Some((1, [0; 2])), ..Member::default() };
+    let mut team = Team { members: vec![main], ..Team::default() };
+    let mut read = |at_ms: u64, threads: &[(u32, u64)]| {
+        let threads = threads.iter().map(|&(id, ms)| (id, [ms * MS, 2 * ms * MS])).collect();
+        team.update((Nanos((at_ms * MS) as i64), at_ms * MS), threads, |_| vec![0]);
+    };
+    // Three threads work for 30 ms a step on one core. They are read at 20 ms, and only in every other step.
+    for step in (0..20).step_by(2) {
+        let id = 2 + 2 * step as u32;
+        read(90 * step + 60, &[(1, 30 * step + 20), (id, 20), (id + 1, 20)]);
+    }
+    read(1800, &[(1, 600)]);
+    let used =
+        Vec::from_iter(team.members.iter().map(Member::used).map(|it| (it.cpu_ms, it.queued_ms)));
+    assert_eq!(used, [(600, 1200); 3]);
 }

@@ -1,7 +1,9 @@
 /* Three threads a rank share each step's work. With "bound" they have one core, and with "late" rank 1 comes late to MPI.
- * With "bound-early" they share only start-up's work. With a second word, rank 1 dies in step 25. */
+ * With "bound-early" they share only start-up's work. With "bound-anew" two are made in each step.
+ * With a second word, rank 1 dies in step 25. */
 #define _GNU_SOURCE
 #include <mpi.h>
+#include <pthread.h>
 #include <sched.h>
 #include <signal.h>
 #include <stdlib.h>
@@ -20,6 +22,8 @@ static void work_for(double seconds) {
     do work(100000), clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
     while (now.tv_sec - began.tv_sec + 1e-9 * (now.tv_nsec - began.tv_nsec) < seconds);
 }
+
+static void *take_part(void *unused) { return work_for(0.04), unused; }
 
 int main(int argc, char **argv) {
     int rank, given, is_late = !strcmp(argv[1], "late");
@@ -46,6 +50,11 @@ int main(int argc, char **argv) {
         ripplecast_next_step();
         if (is_early) {
             work_for(0.1);
+        } else if (!strcmp(argv[1], "bound-anew")) {
+            pthread_t team[2];
+            for (int at = 0; at < 2; at++) pthread_create(team + at, 0, take_part, 0);
+            take_part(0);
+            for (int at = 0; at < 2; at++) pthread_join(team[at], 0);
         } else {
 #pragma omp parallel num_threads(3)
             work(8000000);
