@@ -15,6 +15,20 @@ The answer no longer stretches samples beyond chance. If they fall short of a bl
 
 **Cost.** Without privileges, a function's page faults and the kernel's part of its writes no longer have its name. Each sample is unwound to the end of its 8 KiB.
 
-**Left.** A rank that formats strings while it moves many pages otherwise has that called file I/O, for that tenth of a second.
+## What a later tester (a model) found
 
-**Tests.** `a_function_gets_no_time_of_its_neighbours_and_only_what_is_done_names_an_activity` in `record::inside`, and `samples_are_not_stretched_beyond_chance` in `blame`.
+| How it showed | Cause | Fix | Now |
+|---|---|---|---|
+| Fortran's internal writes were 2.5 s of file I/O for 0.04, beside a log of 5 KB a step. So was `fprintf` to `open_memstream` | Any page that the thread moved paid for a tick of any formatting | The stream says what it is (`profiler/streams.rs`). It is found in the registers that the runtime's frames hold: a `FILE`, a C++ type's name, or gfortran's parameters | Under 1% |
+| `fprintf` to an unbuffered stream went to `libc.so.6+0x5e841` | Its frame has a buffer of 8 KiB, which was all of a sample's stack | Samples have 12 KiB. If the program's frame is still out of reach, the code is unknown | 1.79 s for 1.91 |
+| With `-static-libgfortran`, `report` had 0.01 s for 2.3 | A runtime was known only by its file, and its inner functions have no prefix | All beneath a call to a reserved name in the same file is the runtime's | 2.32 s for 2.30 |
+
+**Rejected.** A stricter count of bytes for each tick still fails beside a binary checkpoint. A search of the whole stack would find the pointers that earlier calls left in buffers.
+
+**A failed attempt.** Trying all three kinds of stream on every pointer risks taking a structure of `printf`'s for gfortran's: a C function then had 8% of its file I/O as compute. Now the runtime's entry says which kind to look for.
+
+**Cost.** The kernel copies half as much again for each tick, into a buffer of the same size. So the agent reads that every 80 ms for 100, and may be 0.2 s late for 0.3 before ticks are lost.
+
+**Left.** Pages still decide under Intel's Fortran, for a C++ stream of the program's own type, and for C and C++ where `ptrace_scope` forbids reading the rank. A static runtime of Intel's, and a static OpenMP, keep their own names.
+
+**Tests.** `a_function_gets_no_time_of_its_neighbours_and_only_what_is_done_names_an_activity` and `fortrans_text_is_its_callers_time_and_only_a_files_is_file_io_however_it_is_linked` in `record::inside`, and `samples_are_not_stretched_beyond_chance` in `blame`.

@@ -49,6 +49,18 @@ pub fn needs_mpi(elf: &Elf) -> bool {
     needs.any(|name| name.get(..4).is_some_and(|start| start.eq_ignore_ascii_case("mpi_")))
 }
 
+/// Whether only a language's runtime can have a function of this name: Fortran's, or that of C++'s streams.
+pub fn is_of_runtime(symbol: &str) -> bool {
+    let starts = "_gfortran_ _gfortrani_ _ZNSo _ZNSi _ZSt16__ostream_insert _ZNSt13basic_filebuf \
+        _ZNSt14basic_ifstream _ZNSt14basic_ofstream";
+    starts.split(' ').any(|start| symbol.starts_with(start))
+}
+
+/// Whether a runtime has been linked into a file.
+pub fn holds_runtime(elf: &Elf) -> bool {
+    elf.symbols().filter(Symbol::is_definition).any(|it| it.name().is_ok_and(is_of_runtime))
+}
+
 /// Whether a file has this name, but for a version or a packager's hash.
 pub fn has_name(path: &str, name: &str) -> bool {
     let is_version =

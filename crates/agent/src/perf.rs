@@ -23,7 +23,8 @@ pub const TASK_CLOCK: Event = (1, 1);
 
 const USER_MODE_ONLY: u64 = 1 << 5 | 1 << 6;
 const REGISTERS_AND_STACK: u64 = 1 << 12 | 1 << 13;
-const RBP_RSP_RIP: u64 = 0b111 << 6;
+/// `rbx`, `rbp`, `rsp`, `rip`, and `r12` to `r15`: all that outlast a call.
+const REGISTERS: u64 = 1 << 1 | 0b111 << 6 | 0b1111 << 20;
 
 /// `perf_event_attr` as of Linux 4.1.
 #[derive(Default)]
@@ -58,14 +59,14 @@ fn open(_: Event, _: &Attributes, _: u32) -> Option<File> {
     None
 }
 
-/// A timer that, once [fired](Records::fire_once), records `rbp`, `rsp`, `rip` and the top of the stack.
+/// A timer that, once [fired](Records::fire_once), records the registers and the top of the stack.
 pub fn open_stack_timer(thread: u32, after: Duration, stack_bytes: usize) -> Option<File> {
     const DISABLED: u64 = 1;
     let attributes = Attributes {
         sample_period: after.as_nanos() as u64,
         sample_type: REGISTERS_AND_STACK,
         flags: DISABLED | USER_MODE_ONLY,
-        sample_regs_user: RBP_RSP_RIP,
+        sample_regs_user: REGISTERS,
         sample_stack_user: stack_bytes as u32,
         ..Attributes::default()
     };
@@ -88,7 +89,7 @@ pub fn open_ticks(
         sample_period: period_ns,
         sample_type: TIME_AND_COUNT | REGISTERS_AND_STACK,
         flags: HAS_CLOCK | TELLS_MAPPINGS | if hides_kernel { USER_MODE_ONLY } else { 0 },
-        sample_regs_user: RBP_RSP_RIP,
+        sample_regs_user: REGISTERS,
         sample_stack_user: stack_bytes as u32,
         clock: MONOTONIC,
         ..Attributes::default()

@@ -194,7 +194,13 @@ impl TailCalls {
         self.files.get(path, Code::of).map(|code| &*code)
     }
 
-    /// The function of another file that the call which returns to `address` in `path` leads to.
+    /// The function of the same file that the call which returns to `address` in `path` leads to.
+    pub fn own_callee(&mut self, path: &str, address: u64) -> Option<&'static str> {
+        let code = self.code(path)?;
+        code.name(code.called(address).filter(|it| matches!(it, Target::Code(_)))?)
+    }
+
+    /// The same for one of another file.
     pub fn callee(&mut self, path: &str, address: u64) -> Option<&'static str> {
         if let Target::Named(name) = self.code(path)?.called(address)? { Some(name) } else { None }
     }

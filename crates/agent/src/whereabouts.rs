@@ -32,6 +32,8 @@ type Place = (u8, u32, RegionKey);
 
 pub struct Whereabouts {
     pub posts: Posts,
+    /// The start of a call that the main thread's slot shows, though the thread has jumped out of it.
+    pub left_call: Option<Nanos>,
     meetings: Meetings,
     headway: Headway,
     main_thread: u32,
@@ -109,6 +111,7 @@ impl Whereabouts {
     pub fn new(hello: &Hello) -> Self {
         Self {
             posts: Posts::new(hello),
+            left_call: None,
             meetings: Meetings::new(hello.rank),
             headway: Headway::new(hello.process),
             main_thread: hello.main_thread,
@@ -234,6 +237,7 @@ impl Whereabouts {
     /// The rank's waits, with the one that speaks for it first, and the calls of its other threads.
     fn waits(&self, slots: &[Slot], now: Nanos) -> [Vec<Wait>; 2] {
         let all = slots.iter().enumerate().filter_map(|(at, slot)| Wait::read(slot, at == 0));
+        let all = all.filter(|wait| !wait.is_main || Some(wait.since) != self.left_call);
         let (mut own, others): (Vec<_>, _) = all.partition(|wait| {
             let is_current = wait.since >= self.stepped.max(self.moved - LEFT_BEHIND);
             let listens = matches!(

@@ -5,6 +5,7 @@
 
 mod batches;
 mod classify;
+mod streams;
 mod ticks;
 
 use std::fs::File;
@@ -29,8 +30,8 @@ const PERIOD: Nanos = Nanos(9_973_000);
 const LOOK_EVERY_NS: u64 = 19_700_000;
 /// Both are doubled in a job of this age, which has samples enough.
 const GROWN: Nanos = Nanos(3_000_000_000);
-/// The kernel's buffer holds the ticks of three times as many looks.
-const LOOKS_A_READING: u64 = 5;
+/// The kernel's buffer holds the ticks of over twice as many looks.
+const LOOKS_A_READING: u64 = 4;
 /// Blocked time that no look has met goes to the next that does, up to this.
 const MOST_UNSEEN: Nanos = Nanos(120_000_000);
 /// The main thread has company if the others have run for this part of its time.
@@ -222,10 +223,10 @@ impl Worker {
             let found = classifier.classify(&state, at).map(|(frame, doing)| {
                 let activity = match doing {
                     Doing::Surely(activity) => activity,
-                    // So long a time of formatting makes more than a page.
-                    Doing::Formatting if file_pages > 0 => (file_pages -= 1, Activity::FileIo).1,
+                    // Its stream is not known. So long a time of formatting makes more than a page.
+                    Doing::Formatting(_) if file_pages > 0 => (file_pages -= 1, Activity::FileIo).1,
                     Doing::Meeting if has_company => Activity::ThreadWait,
-                    Doing::Formatting | Doing::Meeting => Activity::Compute,
+                    Doing::Formatting(_) | Doing::Meeting => Activity::Compute,
                 };
                 Found { frame, activity }
             });

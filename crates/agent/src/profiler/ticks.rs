@@ -13,8 +13,9 @@ use crate::threads::schedstat;
 use crate::watch;
 use crate::wire::READ_EVERY_NS;
 
-/// Enough for the frames of a language's runtime above the program's own.
-const STACK_BYTES: usize = 8 << 10;
+/// Enough for the frames of a language's runtime above the program's own, with the buffer of 8 KiB that
+/// the C library has there for an unbuffered stream.
+const STACK_BYTES: usize = 12 << 10;
 const RING_PAGES: usize = 64;
 /// Only so many hidden ticks in a row are made up for, which is a minute.
 const MOST_HIDDEN: u64 = 6000;

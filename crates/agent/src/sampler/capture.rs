@@ -17,6 +17,8 @@ pub struct State<'a> {
     pub rsp: u64,
     /// The kernel does not tell that of a blocked thread.
     pub rbp: Option<u64>,
+    /// The same for `rbx`, and `r12` to `r15`.
+    pub preserved: [Option<u64>; 5],
     /// The number of the one in which it is blocked, or -1 if it is blocked outside any.
     pub system_call: Option<i64>,
     /// From `rsp` up. Older frames change slowly enough to be read later.
@@ -27,11 +29,15 @@ pub struct State<'a> {
 impl<'a> State<'a> {
     /// Takes a timer's record from its registers on.
     pub fn of_sample(words: &[u64], memory: Option<&'a File>) -> Option<Self> {
-        let &[perf::ABI_64, rbp, rsp, rip, _, ref stack @ .., filled_bytes] = words else {
+        let (&[perf::ABI_64, rbx, rbp, rsp, rip, r12, r13, r14, r15], rest) =
+            words.split_first_chunk()?
+        else {
             return None;
         };
+        let &[_, ref stack @ .., filled_bytes] = rest else { return None };
+        let preserved = [rbx, r12, r13, r14, r15].map(Some);
         let stack = stack.get(..filled_bytes as usize / 8)?.to_vec();
-        Some(Self { rip, rsp, rbp: Some(rbp), system_call: None, stack, memory })
+        Some(Self { rip, rsp, rbp: Some(rbp), preserved, system_call: None, stack, memory })
     }
 
     pub fn word_at(&self, address: u64) -> Option<u64> {
@@ -80,6 +86,7 @@ impl Blocked {
             rip,
             rsp,
             rbp: None,
+            preserved: [None; 5],
             system_call,
             stack,
             memory,

@@ -19,12 +19,15 @@ pub use self::capture::{Blocked, State};
 pub use self::modules::{Mapping, Modules};
 pub use self::unwind::{Frame, Unwinder};
 use crate::process::now;
+use crate::{libraries, loaded};
 
 /// Samples are this far apart, or a share of the time that the block has lasted.
 const LEAST_GAP: Nanos = Nanos(35_000_000);
 const GAPS_IN_BLOCK: i64 = 16;
 const FEWEST_SAMPLES: usize = 3;
 const MOST_KEPT: usize = 1024;
+/// A call is sampled once it has lasted so long, and then whenever its age has doubled.
+const LONG_CALL: Nanos = Nanos(500_000_000);
 
 pub struct Sampler {
     wake: SyncSender<()>,
@@ -32,12 +35,17 @@ pub struct Sampler {
     samples: VecDeque<Sample>,
     /// When the current block was first seen, and when its next sample is due.
     block: Option<(Nanos, Nanos)>,
+    /// When a call was last sampled, and when the thread was last seen to be in none.
+    call_sampled: Nanos,
+    outside_calls: Nanos,
 }
 
 struct Sample {
     at: Nanos,
     /// Outermost first.
     frames: Vec<Frame>,
+    /// When it was begun, if it has the whole stack and that has no frame of the recorder's.
+    outside_calls: Option<Nanos>,
 }
 
 impl Sampler {
@@ -51,18 +59,38 @@ impl Sampler {
             for () in woken {
                 let (target, unwinder) = tools
                     .get_or_insert_with(|| (Target::open(process, thread), Unwinder::new(process)));
+                let began = now();
                 if let Some(state) = target.capture() {
                     unwinder.modules.review(Vec::new());
-                    let _ = taken.send(Sample { at: now(), frames: unwinder.unwind(&state) });
+                    let (at, (frames, is_whole)) = (now(), unwinder.unwind(&state));
+                    let is_recorders = |it: &Frame| {
+                        libraries::has_name(loaded::path_of(&it.file), "libripplecast_recorder")
+                    };
+                    let outside_calls =
+                        (is_whole && !frames.iter().any(is_recorders)).then_some(began);
+                    let _ = taken.send(Sample { at, frames, outside_calls });
                 }
             }
         });
-        Self { wake, arriving, samples: VecDeque::new(), block: None }
+        let [call_sampled, outside_calls] = [Nanos::ZERO; 2];
+        Self { wake, arriving, samples: VecDeque::new(), block: None, call_sampled, outside_calls }
+    }
+
+    /// Whether the thread has jumped out of the call that its slot has shown `since` then, as from an error
+    /// handler. The library itself learns that only at the thread's next call.
+    pub fn has_left_call(&mut self, now: Nanos, since: Nanos) -> bool {
+        if now - self.call_sampled.max(since) >= LONG_CALL.max(self.call_sampled - since) {
+            self.call_sampled = now;
+            let _ = self.wake.try_send(());
+        }
+        self.outside_calls >= since + LONG_CALL
     }
 
     /// `is_in_block` says that the rank has been outside MPI ever since the last look.
     pub fn look(&mut self, now: Nanos, is_in_block: bool) {
         self.samples.extend(self.arriving.try_iter());
+        self.outside_calls =
+            self.samples.back().and_then(|it| it.outside_calls).unwrap_or(self.outside_calls);
         self.samples.drain(..self.samples.len().saturating_sub(MOST_KEPT));
         self.block = is_in_block.then(|| self.block.unwrap_or((now, now + Nanos(1))));
         if let Some((began, due)) = self.block.as_mut().filter(|(_, due)| now >= *due) {

@@ -34,11 +34,23 @@ struct Registers {
     rip: u64,
     rsp: u64,
     rbp: Option<u64>,
+    preserved: [Option<u64>; 5],
 }
 
 impl Registers {
     fn of(state: &State) -> Self {
-        Self { rip: state.rip.wrapping_add(1), rsp: state.rsp, rbp: state.rbp }
+        Self {
+            rip: state.rip.wrapping_add(1),
+            rsp: state.rsp,
+            rbp: state.rbp,
+            preserved: state.preserved,
+        }
+    }
+
+    /// What a function itself has put into those that it must give back to its `caller`.
+    fn held(&self, caller: &Self) -> impl Iterator<Item = u64> + use<> {
+        let all = |it: &Self| it.preserved.into_iter().chain([it.rbp]);
+        all(self).zip(all(caller)).filter(|(own, outer)| own != outer).filter_map(|it| it.0)
     }
 }
 
@@ -114,7 +126,9 @@ impl Module {
                 _ => None,
             };
             let (rip, rbp) = (saved(X86_64::RA, None)?, saved(X86_64::RBP, own.rbp));
-            Some(Caller::Found(Registers { rip, rsp, rbp }))
+            let numbers = [X86_64::RBX, X86_64::R12, X86_64::R13, X86_64::R14, X86_64::R15];
+            let preserved = std::array::from_fn(|at| saved(numbers[at], own.preserved[at]));
+            Some(Caller::Found(Registers { rip, rsp, rbp, preserved }))
         };
         let function = entry.initial_address().wrapping_add(self.bias);
         Some((
@@ -181,9 +195,18 @@ impl Unwinder {
         (frames, is_whole)
     }
 
-    /// Unwinds only as far as `take` wants, and searches for no frame.
-    pub fn go_outwards(&mut self, state: &State, mut take: impl FnMut(Frame) -> ControlFlow<()>) {
-        self.visit(Registers::of(state), state, |frame, _| take(frame));
+    /// Unwinds only as far as `take` wants, and searches for no frame. With each frame comes what the
+    /// functions beneath it hold in their registers, innermost first.
+    pub fn go_outwards(
+        &mut self,
+        state: &State,
+        mut take: impl FnMut(Frame, &[u64]) -> ControlFlow<()>,
+    ) {
+        let (mut inner, mut held) = (Registers::of(state), Vec::new());
+        self.visit(inner, state, |frame, own| {
+            held.extend(std::mem::replace(&mut inner, own).held(&own));
+            take(frame, &held)
+        });
     }
 
     /// The frames from that of `function` outwards, for which `known` lacks the frame pointer. Unused
@@ -211,14 +234,15 @@ impl Unwinder {
         })
     }
 
-    /// Outermost first, as far as they can be found.
-    pub fn unwind(&mut self, state: &State) -> Vec<Frame> {
-        let (mut frames, is_whole) = self.walk(Registers::of(state), state);
+    /// Outermost first, as far as they can be found, and whether that is all.
+    pub fn unwind(&mut self, state: &State) -> (Vec<Frame>, bool) {
+        let (mut frames, mut is_whole) = self.walk(Registers::of(state), state);
         if let Some((last, known)) = frames.last().filter(|it| !is_whole && it.1.rbp.is_none())
             && let Some(outer) = self.search(last.function, *known, state)
         {
             frames.extend(outer.into_iter().skip(1));
+            is_whole = true;
         }
-        frames.into_iter().rev().map(|(frame, _)| frame).collect()
+        (frames.into_iter().rev().map(|(frame, _)| frame).collect(), is_whole)
     }
 }

@@ -20,12 +20,17 @@ APART physics() { FOR_MS(50, SPIN) }
 APART packs() { FOR_MS(100, int at = 0; MPI_Pack(field, 1, column, packed, sizeof packed, &at, MPI_COMM_WORLD)) }
 APART maps() { FOR_MS(100, munmap(mmap(0, 4 << 20, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0), 4 << 20)) }
 APART formats(std::ostream &&out) { FOR_MS(100, for (int cell = 0; cell < 1000; cell++) out << cell * 1.37) }
+APART fills(FILE *out) { FOR_MS(100, for (int cell = 0; cell < 1000; cell++) fprintf(out, "%g %g %g %g", cell * 1.37, .1, .2, .3); rewind(out)) }
 APART deals() {
     FOR_MS(100, _Pragma("omp parallel for schedule(dynamic, 1) num_threads(1)") for (int cell = 0; cell < 100000; cell++) field[cell]++)
 }
 
 int main(int argc, char **argv) {
     std::string how = argv[1];
+    char *text;
+    size_t length;
+    FILE *memory = open_memstream(&text, &length), *unbuffered = fopen("/dev/null", "w");
+    setvbuf(unbuffered, 0, _IONBF, 0);
     MPI_Init(&argc, &argv);
     MPI_Type_vector(1 << 18, 1, 4, MPI_DOUBLE, &column), MPI_Type_commit(&column);
     for (int step = 0; step < 15; step++) {
@@ -36,6 +41,9 @@ int main(int argc, char **argv) {
         if (how == "maps") maps();
         if (how == "formats") formats(std::ostringstream());
         if (how == "prints") formats(std::ofstream("field.txt"));
+        if (how == "logs") formats(std::ostringstream()), std::ofstream("log").write((char *)field, 1 << 18);
+        if (how == "fills") fills(memory), std::ofstream("log").write((char *)field, 1 << 18);
+        if (how == "complains") fills(unbuffered);
         if (how == "deals") deals();
         MPI_Barrier(MPI_COMM_WORLD);
     }
