@@ -9,7 +9,7 @@ use std::os::fd::FromRawFd;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::{Relaxed, Release};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use ripplecast_api::check_trace_name;
@@ -25,7 +25,7 @@ use crate::repeats::Repeats;
 use crate::sampler::Sampler;
 use crate::settings::{share_of_limit, spool_root};
 use crate::source::Source;
-use crate::spool::{Arrival, slurm};
+use crate::spool::{Arrival, Backlog, slurm};
 use crate::suspension::Suspension;
 use crate::upload::{Name, Upload};
 use crate::wire::{LEAST_RING_BYTES, Ring, VERSION, stage};
@@ -218,14 +218,16 @@ fn serve(
     // Host files, `--exclude` and topologies need the name that Slurm has for it.
     let node = launch::of_slurm_task(hello.process, "SLURMD_NODENAME")
         .filter(|node| node != host::split(&host).0);
-    let mut rank = Rank::new(&hello, node.as_ref().unwrap_or(&host), &seat.file);
+    let file = Arc::new(seat.file);
+    let backlog = Backlog::start(file.clone(), source.leeway())?;
+    let mut rank = Rank::new(&hello, node.as_ref().unwrap_or(&host), &backlog);
     rank.sites.can_wait = Some(Box::new(source.leeway()));
     if let Some(name) =
         crate::setup::counter(&hello.mpi, hello.process, |name| std::env::var(name).ok())
     {
         rank.timeline.writer().count(name, 1);
     }
-    let sync_soon = seat.file.sync_behind()?;
+    let sync_soon = file.sync_behind()?;
     let mut observer = Observer::start((&hello, source.ring), start, rank.timeline.writer());
     let mut cores = Cores::new();
     let [began, mut uploaded] = [Instant::now(); 2];
@@ -248,7 +250,12 @@ fn serve(
         }
         let (events, is_in_block) =
             (&mut rank.timeline.line.output, source.is_silent && slots[0].is_computing(woken));
-        events.sampler.iter_mut().for_each(|sampler| sampler.look(woken, is_in_block));
+        if let Some(sampler) = &mut events.sampler {
+            let call = source.is_silent.then(|| slots[0].blocking_call()).flatten();
+            let left = call.map(|it| it.0).filter(|&since| sampler.has_left_call(woken, since));
+            sampler.look(woken, is_in_block || left.is_some());
+            rank.whereabouts.left_call = left;
+        }
         if let Some(work) = work.as_mut().and_then(|meter| meter.read(woken)) {
             events.measure(woken, Measure::Work(work));
         }
@@ -319,7 +326,8 @@ fn serve(
         true => rank.timeline.finish()?,
         false => rank.timeline.abandon()?,
     }
-    seat.file.sync()?;
+    backlog.flush()?;
+    file.sync()?;
     on_saved();
     upload.into_iter().for_each(|upload| upload.finish(source.time_to_warn()));
     Ok(())

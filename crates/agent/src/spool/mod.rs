@@ -3,6 +3,7 @@
 //! Sending one is repeatable: it gives the same chunks that the agents may have uploaded already.
 //! A trace can be deleted after it has acknowledged them, so agents shorten a file only to keep its limit.
 
+mod backlog;
 mod claim;
 mod file;
 mod flag;
@@ -20,6 +21,7 @@ use std::time::{Duration, Instant};
 
 use ripplecast_trace::{ChunkSink, RankId, SinkError, TraceHeader, TracePart};
 
+pub(crate) use self::backlog::Backlog;
 use self::claim::Claim;
 pub use self::file::RankFile;
 pub(crate) use self::file::{Extent, Frame, Frames, path_of};

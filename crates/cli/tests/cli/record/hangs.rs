@@ -104,6 +104,13 @@ fn side_by_side<T: Sync>(cases: &[T], check: impl Fn(&T) + Sync) {
 }
 
 #[test]
+fn a_rank_that_has_jumped_out_of_a_call_is_no_longer_in_it() {
+    if let Some(diagnosis) = killed(&Site::embedded(), "openmpi", "jumps", Kill::Terminate) {
+        assert_eq!(hang_of(&diagnosis, &[2], false)["places"][0]["state"], "outside_mpi");
+    }
+}
+
+#[test]
 fn a_rank_outside_mpi_is_named_however_the_others_wait_and_however_the_job_is_killed() {
     let cases = [
         ("openmpi", "requests", Kill::Terminate, &["0 MPI_Waitall", "MPI_Waitall 2"][..]),

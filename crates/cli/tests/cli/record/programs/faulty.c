@@ -1,5 +1,6 @@
 /* Preloaded, it gives the spool's file system the fault that FAULT names: "locks" has none, "hang"
- * never makes a folder, "slow" takes 0.1 s for a large write, and "stat" cannot examine a folder job-2. */
+ * never makes a folder, "slow" takes 0.1 s for a large write, "held" writes nothing while
+ * the file "is-held" exists, and "stat" cannot examine a folder job-2. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -19,6 +20,7 @@ int mkdir(const char *path, unsigned mode) {
 }
 
 ssize_t write(int file, const void *bytes, size_t count) {
+    while (is("held") && !access("is-held", F_OK)) usleep(10000);
     if (is("slow") && count > 1000) usleep(100000);
     return REAL(write)(file, bytes, count);
 }

@@ -2,6 +2,7 @@
    Each rank writes its process to the file "stuck-RANK" just before it does. */
 #include <mpi.h>
 #include <pthread.h>
+#include <setjmp.h>
 #include <signal.h>
 #include <stdio.h>
 #include <string.h>
@@ -92,6 +93,9 @@ static void *listen_for_ever(void *unused) {
     return unused;
 }
 
+static jmp_buf before_error;
+static void jump_back(MPI_Comm *comm, int *code, ...) { longjmp(before_error, 1); }
+
 static void sum(MPI_Comm comm) { MPI_Allreduce(&out, &in, 1, MPI_INT, MPI_SUM, comm); }
 
 /* Without marks. Rank 3 goes on sending, with tag 77 once the others have stood for five beats. */
@@ -152,6 +156,11 @@ int main(int argc, char **argv) {
     } else if (IS("threads")) {
         if (rank == 2) stand();
         for (;;) pthread_create(&thread, 0, halo, 0), pthread_join(thread, 0);
+    } else if (IS("jumps")) {
+        MPI_Errhandler handler;
+        MPI_Comm_create_errhandler(jump_back, &handler), MPI_Comm_set_errhandler(WORLD, handler);
+        if (setjmp(before_error)) stand();
+        if (rank == 2) MPI_Send(&out, -1, MPI_INT, 0, 1, WORLD);
     } else if (IS("pairs")) {
         if (rank == 2) stand();
         sum(pair);
