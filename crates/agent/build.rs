@@ -8,7 +8,8 @@ use std::process::Command;
 
 fn main() {
     println!("cargo::rerun-if-changed=../recorder/src");
-    let soname = "#".repeat(200);
+    // Room for any path.
+    let soname = "#".repeat(4096);
     println!("cargo::rustc-env=RECORDER_SONAME={soname}");
     let var = |name| env::var(name).expect("cargo sets this for build scripts");
     let library = Path::new(&var("OUT_DIR")).join("libripplecast_recorder.so");

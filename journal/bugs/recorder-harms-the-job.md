@@ -45,6 +45,8 @@ A tester (a model) found that this also took the copy of a `record` that was sti
 
 ## Open: a host without a copy
 
-A process still hangs if it has only the spool's copy to load: a rank that starts after its launcher's check or under another launcher, a lone rank's command, and any process where `/var/tmp` runs no programs, or where the spool's path has a space or over 170 bytes.
+A process still hangs if it has only the spool's copy to load: a rank that starts after its launcher's check or under another launcher, a lone rank's command, any process where neither `/var/tmp` nor `/dev/shm` runs programs, and any where the spool's path has a space. With a space the linker finds the library only by its search path, and then looks there for all others.
+
+A path of over 170 bytes was a cause too, until the soname got room for any (`under_record_a_script_goes_on_however_long_the_path_of_a_spool_that_gives_no_file`). So was a `/var/tmp` that runs no programs, for which `record` now has `/dev/shm`.
 
 **Expected failure.** `tests/known_issues/cluster/recorder-harms-the-job.library.py`.

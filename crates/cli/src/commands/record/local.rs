@@ -74,9 +74,13 @@ pub fn copy_for_job(spool: &Path) -> anyhow::Result<OsString> {
     let shared = spool.join(launch::LIBRARY_FILE);
     ensure!(!shared.as_os_str().as_encoded_bytes().contains(&b' '), "LD_PRELOAD splits at spaces");
     let library = library_in_place_of(&shared).context("the library has no room for a path")?;
-    let jobs = make_private(own_folder()?.join("jobs"))?;
-    remove_old_copies(&jobs)?;
-    Ok(provide_in(&jobs, ripplecast_api::request_key().as_ref(), &library)?.into())
+    let provide = |own: PathBuf| {
+        let jobs = make_private(own.join("jobs"))?;
+        remove_old_copies(&jobs)?;
+        provide_in(&jobs, ripplecast_api::request_key().as_ref(), &library)
+    };
+    let in_memory = |_| make_private(folder_in("/dev/shm")).and_then(provide);
+    Ok(own_folder().and_then(provide).or_else(in_memory)?.into())
 }
 
 /// Keeps a [job's copy](copy_for_job) from later jobs' tidying, and removes it when it is dropped.

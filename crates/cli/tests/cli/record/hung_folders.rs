@@ -5,10 +5,11 @@ use std::process::Command;
 
 use ripplecast_agent::spool::Spool;
 use ripplecast_agent::variable::{HELD_JOB, HELD_MS};
+use ripplecast_trace::Op;
 use rustix::fs::StatVfsMountFlags;
 
 use super::only_copy::{finish, site, start, wait_for_agents, with_fault};
-use super::{MPIS, build, launcher, script};
+use super::{MPIS, Recorded, build, launcher, script};
 use crate::support::{Site, eventually, succeeded};
 
 #[test]
@@ -33,6 +34,27 @@ fn a_spool_that_stays_too_slow_ends_the_recording() {
     let job = "mpirun.mpich -n 1 env RIPPLECAST_AGENT=./agent ./chatty 20000 0";
     site.text(&format!("record --name t --offline --spool s -- {job}"));
     assert!(!Spool::open(&site.path("s")).unwrap().is_whole().unwrap());
+}
+
+#[test]
+fn a_spool_that_blocks_for_more_calls_than_the_ring_holds_loses_none() {
+    let Some(site) = site(0).filter(|site| build(site, "mpich", "held")) else { return };
+    let tool = env!("CARGO_BIN_EXE_ripplecast");
+    script(&site, "agent", &format!("FAULT=held LD_PRELOAD=./faulty.so exec {tool} \"$@\""));
+    let job = "mpirun.mpich -n 1 env RIPPLECAST_AGENT=./agent ./held 2500000";
+    site.text(&format!("record --name t --offline --spool s -- {job}"));
+    let calls = Recorded::new(&site, "s", 0).calls;
+    assert_eq!(calls.iter().filter(|call| call.1 == Op::Send).count(), 2_500_000);
+}
+
+#[test]
+fn under_record_a_script_goes_on_however_long_the_path_of_a_spool_that_gives_no_file() {
+    let (site, spool) = (Site::embedded(), "s".repeat(250));
+    script(&site, "job", "mkfifo pipe; mv pipe $RIPPLECAST_SHARED_LIBRARY; touch ended");
+    let mut record = site.command(&format!("record --name t --offline --spool {spool} -- ./job"));
+    let mut record = record.spawn().unwrap();
+    eventually("the job ends", || site.path("ended").exists());
+    record.wait().unwrap();
 }
 
 #[test]
@@ -123,9 +145,11 @@ fn a_job_that_loses_either_of_its_hosts_copies_is_recorded_without_the_shared_on
     let runs_programs = |folder: &str| {
         rustix::fs::statvfs(folder).is_ok_and(|it| !it.f_flag.contains(StatVfsMountFlags::NOEXEC))
     };
+    if !["/var/tmp", "/dev/shm"].into_iter().all(runs_programs) {
+        return eprintln!("skipped: /var/tmp or /dev/shm runs no programs");
+    }
     for (lost, is_quiet) in [("${LD_PRELOAD%:*}", false), ("${LD_PRELOAD#*:}", true)] {
-        let site = site(0).filter(|_| ["/var/tmp", "/dev/shm"].into_iter().all(runs_programs));
-        let Some(site) = site else { return };
+        let Some(site) = site(0) else { return };
         let job = "env LD_PRELOAD=libm.so.6 mpirun.mpich -n 2 ./steps 3";
         let said =
             finish(&site, start(&site, &format!("rm {lost} spools/*/library-*/*.so; {job}")));
