@@ -78,6 +78,6 @@ A job with few events pays more in bytes, since it keeps six samples a second in
 ## Limits
 
 `profile` follows the path and reads every chunk twice on the one server that answers, so its time grows with the trace. It has not been timed on a large one. Only the main thread is sampled.
-On two cores, which two ranks shared with their agents, `timed.c`'s parts were over 8% of the path off its timers in nine tries of nine. A killed job's shared cores were not the first finding in five of six, beside three servers.
+On two cores, which two ranks shared with their agents, `timed.c`'s parts were over 8% of the path off its timers in nine tries of nine. A killed job's shared cores were not the first finding in five of six, beside three servers. The first is [traced](bugs/two-cores-profile-is-off.md).
 And the test that waits for `watch` to name one of three recorded ranks as slow did not end in 100 s there. None of the three was traced. The tests make those checks only with six cores or more.
 `watch` diagnoses excerpts, which do not look for shared cores. A snapshot does.

@@ -6,12 +6,10 @@ These are known from the journal's pages, from reviews and from testers (models)
 
 | When | What happens |
 |---|---|
-| An agent is held up for about a million of its rank's calls | The rest of that rank's recording is lost |
 | The program's file system stalls an agent for 30 s, or for 50,000 calls | Those calls have [addresses for regions](bugs/slow-open-unnames-a-rank.md), and a scenario misses them |
 | A coroutine that `makecontext` did not make yields within a call | It can be [taken for a jump](bugs/coroutine-taken-for-a-jump.md) |
-| The spool blocks for 3.5 s at the start, or a job hides all of the recorder's paths | The job is not recorded |
+| A job hides all of the recorder's paths | The job is not recorded |
 | An open trace loses chunks through several faults | `cluster status` says healthy until the seal |
-| Ranks and agents share two cores | `profile` is over 8% off, shared cores may not be the first finding, and `watch` may not name a slow rank. Their tests skip these checks there |
 
 ## Explanations
 
@@ -21,7 +19,7 @@ These are known from the journal's pages, from reviews and from testers (models)
 | A clock jumps within calls | The time is told as time in calls |
 | Sleeps overrun beside a slow network | The network's finding has too many steps |
 | Two switches are slow, or a job has only collectives | No switch is named |
-| Ranks share a core | The replay's gain can be a quarter too low, within its range, and `watch` does not find it in a large job |
+| Ranks share a core | The replay's gain can be a quarter too low, within its range |
 | A rank has been slow since the first steps | `watch` can miss it |
 | Several causes meet | In about one pair of runs in ten, `diff` has under 90% on the right ones |
 | An output lies once in the steps that two runs have in common | `--max-slowdown` can pass it at up to twice its rate |

@@ -1,4 +1,4 @@
-# A busy host made `record` give up a healthy spool
+# A busy host made `record` give up a healthy spool (partly open)
 
 **Found by** the project's own tests, on a loaded machine: in 3 of 132 runs, a job ran unrecorded since its spool "does not answer".
 
@@ -13,3 +13,10 @@ The prolog, the job's entry in the home and the checks after the job wait in the
 **Cost.** On a starved host a job starts later, by the recorder's wait for a core. Nothing was timed.
 
 **Tests.** `record::busy_hosts` in `crates/cli`. A rival on the same core starves the process for 5 s, which gave the same message before the fix.
+
+## Open: a spool that blocks at the start
+
+If it blocks for 3.5 s, the job runs unrecorded, and `record` says so and fails. Going on after the job's start was considered, and not built. Other hosts load the library from the spool, so the ranks could not start with it.
+And until the spool has answered, nobody knows whether it holds another job's recording.
+
+**Expected failure.** `tests/known_issues/cluster/busy-host-loses-recording.py`.

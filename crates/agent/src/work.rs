@@ -38,7 +38,9 @@ impl WorkMeter {
 fn counters_that_a_machine_lacks_are_absent_and_others_count_from_reading_to_reading() {
     assert!(WorkMeter::of([perf::TASK_CLOCK, (1, u64::MAX)], 0, Nanos(0)).is_none());
     // The thread's clock stands in for both, where the host allows any event.
-    let Some(mut meter) = WorkMeter::of([perf::TASK_CLOCK; 2], 0, Nanos(0)) else { return };
+    let Some(mut meter) = WorkMeter::of([perf::TASK_CLOCK; 2], 0, Nanos(0)) else {
+        return eprintln!("skipped: this host allows no performance events");
+    };
     assert_eq!(meter.read(Nanos(1)), None);
     let [first, second] = [1, 3].map(|turn| meter.read(Nanos(turn * READ_EVERY.0)).unwrap());
     assert!(first.instructions > 0 && second.over_ns.0 == 2 * first.over_ns.0);

@@ -117,6 +117,18 @@ fn answer(profile: &Profile) -> String {
     }
 }
 
+/// No sample finds a rank that is off its core, so nothing says in which function that was.
+fn waits_for_a_core(threads: &[RankThreads]) -> Option<String> {
+    let percent = |it: &ThreadTime| 100 * it.queued_ns.0 / (it.cpu_ns + it.queued_ns).0.max(1);
+    let each =
+        threads.iter().filter_map(|it| Some((percent(it.threads.first()?), Reverse(it.rank))));
+    let (percent, Reverse(rank)) = each.max().filter(|it| it.0 >= 10)?;
+    Some(format!(
+        "Rank {rank} waited for a core for {percent}% of the time that it could run. Samples cannot place such \
+         waits, so functions that alternate within 0.2 s share them by their time on a core."
+    ))
+}
+
 fn notes(profile: &Profile, recording: &dyn Recording) -> Vec<String> {
     let (refused, has_any) = (recording.counted(UNSAMPLED), !profile.functions.is_empty());
     let refused = (refused > 0).then(|| {
@@ -143,7 +155,8 @@ fn notes(profile: &Profile, recording: &dyn Recording) -> Vec<String> {
         profile.functions.iter().filter(|it| it.line.is_none() && it.file.is_some());
     let lineless = (2 * without_lines.map(|it| it.critical_ns.0).sum::<i64>() > profile.path_ns.0)
         .then(|| "Compile with -g to see source lines.".to_owned());
-    [refused, few, unsampled, lineless].into_iter().flatten().collect()
+    let queued = waits_for_a_core(&profile.threads).filter(|_| has_any);
+    [refused, few, unsampled, lineless, queued].into_iter().flatten().collect()
 }
 
 impl Run {

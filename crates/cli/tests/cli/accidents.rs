@@ -20,7 +20,8 @@ pub fn copy(from: &Path, to: &Path) {
 /// Runs a script with namespaces of its own, in which `ripplecast` is the binary under test.
 fn in_namespace(site: &Site, script: &str) -> Option<String> {
     if !Command::new("unshare").args(["-rmu", "true"]).status().is_ok_and(|it| it.success()) {
-        eprintln!("skipped: this system allows no user namespaces");
+        assert!(std::env::var("CI").as_deref() != Ok("true"), "there are no user namespaces");
+        eprintln!("skipped: there are no user namespaces");
         return None;
     }
     let prelude = "set -ex; ripplecast() { timeout -k 1 50 \"$0\" \"$@\"; }

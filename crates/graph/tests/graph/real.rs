@@ -13,7 +13,7 @@ pub fn shared(name: &str) -> Option<MemoryTrace> {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/traces").join(name);
     if !path.exists() {
         assert!(std::env::var("CI").as_deref() != Ok("true"), "{} is missing", path.display());
-        eprintln!("skipped, since {} is missing", path.display());
+        eprintln!("skipped: {} is missing", path.display());
         return None;
     }
     let step_region = name.starts_with("mitgcm-12").then(|| "forward_step_".into());

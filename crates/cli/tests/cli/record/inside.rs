@@ -5,7 +5,7 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 
-use super::{MPIS, PROGRAMS, RECORDER, compile, has_room, launcher};
+use super::{MPIS, PROGRAMS, RECORDER, compile, cores, launcher};
 use crate::support::{Site, int, succeeded};
 
 /// Records each of some traces' names with its arguments, unless the MPI is missing.
@@ -38,7 +38,7 @@ fn list(value: &Value) -> &[Value] {
 fn threads_on_one_core_are_found_with_their_binding_and_priced_by_their_flags() {
     for mpi in MPIS {
         let site = Site::embedded();
-        if !record(&site, (mpi, ""), "hybrid", &[("bound", "bound"), ("free", "free")]) {
+        if !record(&site, (mpi, ""), "hybrid", &[("bound", "bound")]) {
             continue;
         }
         let diagnosis = site.json("diagnose bound");
@@ -53,7 +53,9 @@ fn threads_on_one_core_are_found_with_their_binding_and_priced_by_their_flags() 
         assert_eq!(finding["gain_range_ns"][0], 0, "{finding}");
         assert!(diagnosis["answer"].as_str().unwrap().contains("can even lose"), "{diagnosis}");
         assert_eq!(list(&finding["binding"]).iter().map(|it| int(&it["threads"])).sum::<i64>(), 6);
-        for rank in list(&site.json("profile bound")["threads"]) {
+        let profile = site.json("profile bound");
+        assert!(profile["notes"].to_string().contains("waited for a core"), "{profile}");
+        for rank in list(&profile["threads"]) {
             let shared = list(&finding["binding"])
                 .iter()
                 .find(|it| list(&it["ranks"]).contains(&rank["rank"]));
@@ -72,7 +74,13 @@ fn threads_on_one_core_are_found_with_their_binding_and_priced_by_their_flags() 
         };
         assert!(has_it("diagnose bound --steps 10..20"));
         assert!(!has_it(&format!("diagnose {}", mended["run"].as_str().unwrap())));
-        assert!(!has_room() || !has_it("diagnose free"));
+        // The same job, or as much of it as has a core for each thread.
+        let cores = cores();
+        let launcher = launcher(mpi, if cores < 6 { 1 } else { 2 });
+        site.text(&format!(
+            "record --name free -- env OMP_THREAD_LIMIT={cores} {launcher} ./hybrid free"
+        ));
+        assert!(!has_it("diagnose free"));
     }
 }
 
@@ -88,6 +96,18 @@ fn threads_that_share_a_core_only_in_start_up_promise_no_quicker_steps() {
         assert_eq!(binding("diagnose t --steps 15..30"), None);
         let whole = binding("diagnose t").unwrap();
         assert!(whole["scenario"].to_string().contains("in=start-up"), "{whole}");
+    }
+}
+
+#[test]
+fn threads_that_are_made_in_each_step_count_as_the_team_of_one_step() {
+    let site = Site::embedded();
+    if record(&site, ("mpich", ""), "hybrid", &[]) {
+        site.text(&format!("record --name t -- {} ./hybrid bound-anew", launcher("mpich", 1)));
+        let diagnosis = site.json("diagnose t");
+        let finding = list(&diagnosis["findings"]).iter().find(|it| it["kind"] == "binding");
+        let shared = &finding.unwrap_or_else(|| panic!("{diagnosis}"))["binding"][0];
+        assert!(shared["threads"] == 3 && int(&shared["cpu_ns"]) > 3_000_000_000, "{diagnosis}");
     }
 }
 
@@ -111,11 +131,14 @@ fn the_profile_of_the_critical_path_agrees_with_the_programs_own_timers() {
         let timers: Value =
             serde_json::from_slice(&std::fs::read(site.path("timers.json")).unwrap()).unwrap();
         let named = |name: &'static str| functions.iter().filter(move |it| it["function"] == name);
+        // Where the ranks share cores, those waits go to all functions alike: `two-cores-profile-is-off`.
+        let first = list(&profile["threads"]).iter().find(|it| it["rank"] == 0).unwrap();
+        let queued_ns = if cores() < 6 { int(&first["threads"][0]["queued_ns"]) } else { 0 };
         let agrees = |ns: i64, names: &[&str]| {
             let timed_ns =
                 names.iter().map(|&name| 1e9 * timers[name].as_f64().unwrap()).sum::<f64>();
             assert!(
-                !has_room() || (ns as f64 - timed_ns).abs() < 0.08 * path_ns as f64,
+                (ns as f64 - timed_ns).abs() < 0.08 * path_ns as f64 + queued_ns as f64,
                 "{names:?} {timers} {profile}"
             );
         };
@@ -256,7 +279,7 @@ fn a_job_that_is_killed_has_its_threads_and_the_samples_of_its_whole_steps() {
             format!("record --name t --partial -- {} ./hybrid bound dies", launcher("mpich", 2));
         assert!(!site.command(&line).output().unwrap().status.success());
         let diagnosis = site.json("diagnose t");
-        assert!(!has_room() || diagnosis["findings"][0]["cause"] == "shared-core", "{diagnosis}");
+        assert!(diagnosis["findings"][0]["cause"] == "shared-core", "{diagnosis}");
         let profile = site.json("profile t");
         // On a busy core the main thread may wait longer for the other two than it works.
         let first = list(&profile["functions"]).iter().find(|it| it["activity"] != "thread_wait");
@@ -320,6 +343,9 @@ fn a_function_gets_no_time_of_its_neighbours_and_only_what_is_done_names_an_acti
         ("maps", "(unknown code", "kernel"),
         ("formats", "formats", "compute"),
         ("prints", "formats", "file_io"),
+        ("logs", "formats", "compute"),
+        ("fills", "fills", "compute"),
+        ("complains", "fills", "file_io"),
         ("deals", "deals", "compute"),
     ] {
         // As the host shows a user's samples, or hides them.
@@ -335,5 +361,23 @@ fn a_function_gets_no_time_of_its_neighbours_and_only_what_is_done_names_an_acti
             it["function"].as_str().unwrap().starts_with(function) && it["activity"] == activity
         });
         assert!(0. < physics && physics < 0.5 && other > physics, "{how} {profile}");
+    }
+}
+
+#[test]
+fn fortrans_text_is_its_callers_time_and_only_a_files_is_file_io_however_it_is_linked() {
+    for linking in ["-shared-libgcc", "-static-libgfortran"] {
+        let (site, source) = (Site::embedded(), format!("{PROGRAMS}/formats.f90"));
+        let arguments = ["-g", "-fno-inline", linking, &source, "-o", "job"];
+        if compile(&site, "/usr/bin/mpif90.mpich", &arguments) {
+            site.text(&format!("record --name t -- {} ./job", launcher("mpich", 1)));
+            let profile = site.json("profile t");
+            for (function, activity) in [("labels", "compute"), ("report", "file_io")] {
+                let all = share(&profile, |it| it["function"] == function);
+                let own =
+                    share(&profile, |it| it["function"] == function && it["activity"] == activity);
+                assert!(all > 0.1 && own > 0.75 * all, "{linking} {function} {profile}");
+            }
+        }
     }
 }

@@ -60,9 +60,8 @@ fn script(site: &Site, name: &str, text: &str) {
     fs::set_permissions(site.path(name), fs::Permissions::from_mode(0o755)).unwrap();
 }
 
-/// Whether ranks need not share their cores with each other, the agents or servers.
-fn has_room() -> bool {
-    std::thread::available_parallelism().unwrap().get() >= 6
+fn cores() -> usize {
+    std::thread::available_parallelism().unwrap().get()
 }
 
 /// The start of a command line. It works as root, on few cores, and without a fast network.

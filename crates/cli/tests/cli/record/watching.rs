@@ -10,7 +10,7 @@ use ripplecast_trace::{Nanos, SinkError};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
-use super::{build, has_room, launcher};
+use super::{build, cores, launcher};
 use crate::support::{Site, eventually, int, succeeded};
 
 fn start(site: &Site, line: &str) -> Child {
@@ -67,10 +67,22 @@ fn a_rank_that_turns_slow_is_named_on_a_home_that_others_use_meanwhile() {
     assert_eq!(fs::read_dir(site.path("home/recordings")).unwrap().count(), 0);
 }
 
+/// With fewer cores than ranks, `diagnose` also finds them shared. That `watch` does not is the known issue
+/// `watch-omits-shared-cores`.
+fn as_watched(mut diagnosis: Value) -> Value {
+    let findings = diagnosis["findings"].as_array_mut().unwrap();
+    if cores() < 6 {
+        findings.retain(|it| it["kind"] != "binding");
+        let causes = findings.iter_mut().filter_map(|it| it.get_mut("cause"));
+        causes.filter(|it| **it == "shared-core").for_each(|cause| *cause = "preempted".into());
+    }
+    diagnosis["findings"].take()
+}
+
 #[test]
 fn the_findings_on_a_recorded_job_are_those_that_diagnose_gives_for_the_same_events() {
     let site = Site::cluster(2);
-    if !has_room() || !build(&site, "openmpi", "told") {
+    if !build(&site, "openmpi", "told") {
         return;
     }
     fs::write(site.path("run"), "").unwrap();
@@ -93,7 +105,7 @@ fn the_findings_on_a_recorded_job_are_those_that_diagnose_gives_for_the_same_eve
         let judged = &look["trend"]["judged"];
         let steps = format!("{}..{}", judged["first_step"], judged["last_step"]);
         look["step"] == snapshot["last_step"]
-            && site.json(&format!("diagnose s --steps {steps}"))["findings"] == look["findings"]
+            && as_watched(site.json(&format!("diagnose s --steps {steps}"))) == look["findings"]
     });
     assert!(names_it(&look) && look["snapshot"].is_null(), "{look}");
     job.wait().unwrap();
