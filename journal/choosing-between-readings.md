@@ -40,7 +40,7 @@ Nothing was adjusted to seeds 9000000..9001599.
 | Now | 1,571 | 23 | 3 | 0 | 2 | 1 |
 
 Of the 29 misses, 21 have two spells. A second spell counts as misdated even if it costs under 1% and so is not listed.
-**Three of all 2,400 programs were right in 0.7.0 and are wrong now,** and none that was right in 0.6.0. Seed 9000460 is slow "throughout" for steps 10..95 of 100, at 9% of scatter. Seed 118 loses a second spell that costs about 1%. In 206 one rank of a node gets a false level.
+**Three of all 2,400 programs were right in 0.7.0 and are wrong now,** and none that was right in 0.6.0. Seed 9000460 was slow "throughout" for steps 10..95 of 100, at 9% of scatter, which is [mended](bugs/one-fault-is-told-as-another.md). Seed 118 loses a second spell that costs about 1%. In 206 one rank of a node gets a false level.
 The four misses among the test's seeds 0..199 are its expected failures: it fails if one of them comes right, or goes wrong in another way.
 
 Under moving loads (`RIPPLECAST_TURNED=300000..300239`, which guided one change), 0.7.0 missed, misdated or mispriced 13 of 187 costly faults. Before the last two changes of the last row, it was 10, all among those 13.

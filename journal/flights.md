@@ -65,5 +65,5 @@ A later snapshot reads under a fifth of its windows in `snapshot_flights::`, and
 
 ## Limits
 
-- Long calls without edges clear nothing, so beside them oversleeping can still add steps to a network finding (7 to the 22 of 120000015).
+- Long calls without edges clear nothing, so beside them oversleeping [could add steps](bugs/oversleep-joins-network-finding.md) to a network finding.
 - A what-if with a `--slow-comm` of some ranks or steps, `--mend`, `--shorten`, `--trim`, `--remove-stall` or model costs pays for both passes at its first such question, [unless its calls are too short to matter](cost-of-measuring.md).

@@ -15,9 +15,8 @@ These are known from the journal's pages, from reviews and from testers (models)
 
 | When | What happens |
 |---|---|
-| Writes are slow, or most ranks lose time | `lost_ns` is too low |
+| Most writes are slow, or most ranks lose time | `lost_ns` [leaves out](bugs/lost-ns-omits-losses.md) what only the doubt has |
 | A clock jumps within calls | The time is told as time in calls |
-| Sleeps overrun beside a slow network | The network's finding has too many steps |
 | Two switches are slow, or a job has only collectives | No switch is named |
 | Ranks share a core | The replay's gain can be a quarter too low, within its range |
 | A rank has been slow since the first steps | `watch` can miss it |

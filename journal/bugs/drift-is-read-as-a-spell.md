@@ -8,7 +8,9 @@
 2. A rank that keeps its own pace while the median falls is no fault. That rule had been narrowed to the same third, so a slight deal of the work escaped it.
 
 **Fix.** A spell's rise must be four times the spread of the other ranks' loads in its steps, less their scatter. Where change points have those ranks too, it must be ten times, or else their own pace gives the better price.
-The second rule now also holds wherever the median is measured to have fallen. And under an uneven load, a finding's range allows for its ranks lying above their peers at other times.
+The second rule now also holds wherever the median is measured to have fallen. And where the table's finding stays in the steps of a turn, its range reaches down to what the turn measured from the ranks' own pace.
+
+**Failed attempt.** Giving every finding under an uneven load a range for its ranks' other steps did not help the two mispriced jobs, and lifted two sound ranks' stretches over the bar for a finding.
 
 **Measured** on 1,500 seeded jobs of 8 to 32 ranks. Their loads are even, fixed, drawn, dealt, waves, sawteeth, linear drifts or random walks, and half have a fault.
 

@@ -81,27 +81,31 @@ An earlier build had run 145000000..145000399. It gave 145000063's slow rank as 
 | 132003609 | The first of three slow steps lost more, and the other two were too few to take it in | Right |
 | 132000657, 1219, 1745 | [The judge's error](../judge-errors.md#faults-that-meet-on-one-worker) | Still marked: the answers are right, but the judge's correction was taken back |
 
+## The misses of 0.7.0, traced
+
+[Its sample](../accuracy-of-0.7.0.md#random-programs) had 1,900 programs and 11 misses, and seven seeds of 0.6.0 still missed.
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 148000125 | A heavy role's flags went by its ranks' compute in each region with their stalls, and so left out the region with the fewest | Right |
+| 148000224 | Some ranks pause longer between polls than others. In another step group, `stalls` listed such pauses, and held them to its own group's lower bar | Right: a pause is listed only if its step is long |
+| 148001307, 148001324, 148003401, 132002077 | [`--steps` could not select a server's work](lost-ns-omits-losses.md) | Right |
+| 132000128, 132000692, and one range of 132004721 | A fault beside a slower network gained less than its excess in a replay, whose slack was slow flights | In range: the upper end is the excess, up to what the network took meanwhile |
+| 148000179, 132004292 | Five or six of a server's writes are slow, and only the first is quick | As it was. [Two truths](rare-write-called-ordinary.md) have those rows, and the answer gives both |
+| 148001221 | A found step has four of the program's. The stall is 1.8% of it, and the ranks scatter by 2.6% | As it was. `why` names the rank, and `stalls` has the step in its note |
+
 ## What is open
 
-[The latest sample](../accuracy-of-0.7.0.md#random-programs) has 1,900 programs. Three had a false statement, which is about 8 in 5,000 for an aim of 3. No fault was missed or invented, and no wrong rank was named.
-Each of these misses shows without the changes above too. None was traced.
+These were read from their findings and flags. No fix was tried.
 
-| Mark | Seeds, less 148000000 |
+| Seeds | What the answer shows |
 |---|---|
-| The checker rejects the flags of a heavy role, which take 11% too little | 125 |
-| It rejects the reference of pauses between polls, and `why` calls a step healthy that `stalls` lists for 80 us | 224 |
-| Without step marks, `stalls` lists nothing, and has the stall only in its note on slight steps | 1221 |
-| A range misses, for a slower network or in a job that polls | 329, 715, 785 |
-| A server's slow writes are left out of `lost_ns`, of the run or of five steps. In 179 and 3401 the answer gives them with both readings | 179, 1307, 1324, 3401 |
-| An early slow network in a pipeline is understated | 3289 |
-
-Of the seeds of 0.6.0, these missed before the changes above, which do not concern them. They were not traced.
-
-| Mark | Seeds, less 132000000 |
-|---|---|
-| A range misses beside a slower network | 128, 692, 2403, 4721 |
-| A range misses in a job that polls | 2527 |
-| The loss of a slower network and another fault is understated | 2859, 4088 |
+| 148003289, 132002859 | The network is slow from about step 12 on. The usual step's transfers already take 40% to 50% of a slow step's in the largest regions, so a mend to that step takes too little. The first one's range holds |
+| 148000715 | One slower network is two findings, in different steps of two coupled models, and each range misses their joint cost |
+| 148000329 | Beside a slow rank, the network's mend gains 239 ms for 153 |
+| 132004721, 132004088 | A network that is slow for a few steps costs more than all its calls' excess |
+| 132002403 | A stall in a pipeline comes just before a slower network, which would have absorbed it. A range allows for a network only in the finding's own steps |
+| 148000785, 132002527 | In a job that polls, the low end misses by 1% and by 13% |
 
 Eleven of the 13 missed ranges of 140000000..140003499, and seven of its understated losses, were never written down by seed.
 

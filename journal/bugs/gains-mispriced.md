@@ -72,7 +72,11 @@ The last two changes were made for those two seeds, so they prove little. `real:
 and `moving::twins_of_a_slowdown_that_begins_in_quick_steps_and_one_that_follows_are_both_in_range` builds both truths.
 
 On fresh seeds 148000000..148000029, in the same three traces, all 90 faults are named, 80 are priced and 86 held. The counts are the same without these changes, and were taken before the last of them.
-Not held are 148000018 on LAMMPS with 8 ranks, which is of the kind of 144000009, and 148000006, 148000015 and 148000019 on MITgcm. Those have 12 steps, and were not traced.
+Not held are 148000018 on LAMMPS with 8 ranks, which is of the kind of 144000009, and 148000006, 148000015 and 148000019 on MITgcm. Those have 12 steps.
+
+**Two of those, traced.** In 148000006 a rank shares its core, and two fifths of its detours fall within calls. Those are a finding of calls, "most of all on rank 7", which the benchmark does not count as that rank's.
+In 148000015 four of twelve ranks turn slow. The lightest of them goes into the uneven load, and then holds up the replay without the other three. 148000019 is held in a repeat with 0.7.0.
+Neither was mended. The same repeat showed [two faults that the new readings had made worse](turn-takes-more-than-its-steps.md).
 
 **Still open:** those, and 144000009. Besides, 144000003 and 144000023 on LAMMPS with 4 ranks are not named.
 

@@ -10,4 +10,4 @@ If some pieces were quicker, the answer [gives the time above them](../denials.m
 
 **Tests.** `doubts::a_servers_work_is_never_called_ordinary`, `judged::servers_that_are_slow_from_their_second_write_get_both_readings` and `judged::work_that_runs_twice_is_not_called_ordinary`.
 
-**Left.** `diagnose --steps` may list no bottleneck for a few such steps (130002635). Its `lost_ns` is then too low, and the doubt has the time of the whole run.
+**Left.** `diagnose --steps` listed no bottleneck for such steps, which has [its own page](lost-ns-omits-losses.md).

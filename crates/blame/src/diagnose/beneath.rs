@@ -124,11 +124,7 @@ impl Case<'_> {
             Entries::Delays(Some(Stage::Steps)) => {
                 let each_ns =
                     suspect.ranks.iter().map(|&it| paces.below_peers_ns(it, &suspect.line));
-                let (most_ns, line) = (each_ns.max().unwrap_or(0), &suspect.line);
-                // Among uneven loads, ranks may lie above their peers at other times too.
-                let is_uneven = paces.are_uneven(suspect.ranks[0]) && line.steps >= SPELL_STEPS;
-                let (below_ns, less_ns) =
-                    (most_ns.max(0), if is_uneven { -most_ns.min(0) } else { 0 });
+                let (below_ns, line) = (each_ns.fold(0, i64::max), &suspect.line);
                 // A loss that only just stands out does not in some of its steps.
                 let bar_ns =
                     self.table.bound.share * self.table.peers_of(suspect.ranks[0]).step_ns as f64;
@@ -137,7 +133,7 @@ impl Case<'_> {
                     all.as_ref().map_or(0, |all| all.len() as i64 - i64::from(line.steps));
                 let more_ns =
                     below_ns + (line.lost_ns + below_ns) * lacking / i64::from(line.steps);
-                Beneath { less_ns, more_ns, phases: all.map(runs) }
+                Beneath { less_ns: 0, more_ns, phases: all.map(runs) }
             }
             _ => Beneath::default(),
         }

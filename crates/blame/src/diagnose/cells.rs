@@ -4,12 +4,17 @@ use std::ops::{Range, RangeInclusive};
 
 use itertools::Itertools;
 use ripplecast_sim::loss::Load;
+use ripplecast_sim::loss::thresholds::DEVIATIONS;
 use ripplecast_tile::{Phase, StepGroup};
 use ripplecast_trace::RankId;
 
 use super::case::Case;
-use super::change_points::Loads;
+use super::change_points::{Loads, mean, quantile};
+use super::thresholds::ALIKE;
 use crate::Result;
+
+/// A load that drifts or is dealt anew lacks a level in one of so many parts of the steps.
+const LEVEL_PARTS: usize = 4;
 
 /// The compute of some ascending peers, in some steps of their group. Further pieces, and regions that most peers lack,
 /// are more work and do not count.
@@ -34,6 +39,19 @@ impl Cells<'_> {
 
     pub fn step(&self, phase: u32) -> Option<usize> {
         Some(phase.checked_sub(self.phase(0))? as usize).filter(|&step| step < self.steps.len())
+    }
+
+    /// Whether a rank, by its place, clearly keeps a level above its peers all through the steps beside some.
+    pub fn has_level_beside(&self, rank: usize, steps: &Range<usize>, level: f64) -> bool {
+        let beside = (0..self.steps.len()).filter(|step| !steps.contains(step));
+        let above =
+            beside.map(|step| ratio(self.spent_ns[rank][step], self.medians_ns[rank][step]) - 1.);
+        let above = above.collect_vec();
+        let middle = mean(above.iter().copied());
+        let variance = mean(above.iter().map(|own| (own - middle).powi(2))) / above.len() as f64;
+        let mut spells = above.chunks(above.len().div_ceil(LEVEL_PARTS).max(1));
+        middle >= DEVIATIONS * variance.sqrt()
+            && spells.all(|own| ALIKE * quantile(own.iter().copied(), 0.5) >= level - 1.)
     }
 
     /// As shares of the median peer's.

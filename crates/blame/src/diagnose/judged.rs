@@ -9,7 +9,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use ripplecast_sim::{Scenario, SimError};
 use ripplecast_tile::Phase;
-use ripplecast_trace::Nanos;
+use ripplecast_trace::{Nanos, RankId};
 
 use super::MOST_PRICED;
 use super::candidate::Candidate;
@@ -26,8 +26,8 @@ pub(super) struct StepsLoss {
     pub mend: Scenario,
     /// For each step group that has those steps.
     each_ns: Vec<i64>,
-    /// The whole run's slower networks, if the mend has them.
-    networks: Vec<Candidate>,
+    /// The whole run's slower networks and busy servers, if the mend has them.
+    of_run: Vec<Candidate>,
 }
 
 impl StepsLoss {
@@ -61,7 +61,7 @@ impl Case<'_> {
         let cuts = self.table.cuts(self.plan, &mend).map_err(SimError::from)?;
         let asked = self.run.summary.phases_in_all_groups(self.steps)?;
         let each_ns = self.run.gains_to_phases(Arc::new(cuts), &asked)?;
-        Ok(StepsLoss { each_ns, mend, networks: Vec::new() })
+        Ok(StepsLoss { each_ns, mend, of_run: Vec::new() })
     }
 
     /// Whether it is a step group's own ordinary work, which shortens mostly that group's steps. Nobody
@@ -95,11 +95,30 @@ impl Case<'_> {
         Ok(found)
     }
 
+    /// Whether it is the work of ranks without steps, which no choice of steps selects.
+    pub fn is_of_servers(&self, Candidate { finding, .. }: &Candidate) -> bool {
+        finding.kind == FindingKind::Bottleneck && self.has_no_steps(&finding.ranks)
+    }
+
+    fn has_no_steps(&self, ranks: &[RankId]) -> bool {
+        ranks.iter().all(|&rank| self.plan.group_of(rank).steps.is_empty())
+    }
+
+    fn whole_servers(&self) -> Result<Vec<Candidate>> {
+        let whole = Case::of_compute(self.run, self.table, None)?;
+        let mut work = whole.awaitable();
+        work.retain(|work| self.has_no_steps(&work.ranks));
+        let replay = self.run.mended(&whole.ideal(), Some(self.run.summary.phases(None)?))?;
+        whole.bottlenecks(work, &replay.account)
+    }
+
     /// Takes the mend of their own entries, which it keeps if the others add nothing.
     pub fn loss_of_steps(&self, own: &Scenario, bottlenecks: &[Candidate]) -> Result<StepsLoss> {
         let ideal = Mend::scenario(&Case::new(self.run, self.table, None)?.ideal());
+        let waits_for_servers = bottlenecks.iter().any(|it| self.is_of_servers(it));
+        let servers = if waits_for_servers { self.whole_servers()? } else { Vec::new() };
         let with = |others: &[Candidate]| {
-            let mends = bottlenecks.iter().chain(others).map(|it| &it.mend);
+            let mends = bottlenecks.iter().chain(&servers).chain(others).map(|it| &it.mend);
             self.taken_by(together([&ideal].into_iter().chain(mends)))
         };
         let (mut all, networks) = (with(&[])?, self.whole_networks(&ideal, bottlenecks)?);
@@ -107,9 +126,10 @@ impl Case<'_> {
             let more = with(&networks)?;
             // The judged steps' own flights would be mended twice, so only a large difference counts.
             if more.beyond_ns(&all) > all.ns().max(self.judged_ns / LEAST_PARTS) / 2 {
-                all = StepsLoss { networks, ..more };
+                all = StepsLoss { of_run: networks, ..more };
             }
         }
+        all.of_run.extend(servers);
         let own = self.taken_by(own.clone())?;
         let counts = |loss: &StepsLoss| loss.ns() * LEAST_PARTS >= self.judged_ns;
         let is_more =
@@ -166,21 +186,20 @@ impl Case<'_> {
         let left_by =
             |mends: &[Scenario]| self.taken_by(together(mends)).map(|it| loss.beyond_ns(&it));
         let mut left_ns = left_by(&mends)?;
-        let mut networks = Vec::new();
-        for network in &loss.networks {
-            mends.push(network.mend.clone());
+        let mut of_run = Vec::new();
+        for whole in &loss.of_run {
+            mends.push(whole.mend.clone());
             let cost_ns = left_ns - left_by(&mends)?;
             if cost_ns < least_ns {
                 mends.pop();
                 continue;
             }
             left_ns -= cost_ns;
-            let finding =
-                Finding { judged_cost_ns: Some(Nanos(cost_ns)), ..network.finding.clone() };
-            networks.push(Candidate { finding, ..network.clone() });
+            let finding = Finding { judged_cost_ns: Some(Nanos(cost_ns)), ..whole.finding.clone() };
+            of_run.push(Candidate { finding, ..whole.clone() });
         }
         if left_ns < least_ns {
-            return Ok((networks, left_ns));
+            return Ok((of_run, left_ns));
         }
         let whole =
             Case { judged_ns: self.judged_ns, flights, ..Case::new(self.run, self.table, None)? };
@@ -192,7 +211,7 @@ impl Case<'_> {
         mends.extend(known.iter().chain(&others).map(|it| whole.mend_of(it)));
         left_ns = left_by(&mends)?;
         // Waves that have merged hide each other, so each is priced with the others mended.
-        let (mut found, first) = (networks, mends.len() - others.len());
+        let (mut found, first) = (of_run, mends.len() - others.len());
         for (at, suspect) in others.iter().enumerate().rev() {
             let mend = mends.remove(first + at);
             let cost_ns = left_by(&mends)? - left_ns;

@@ -143,12 +143,8 @@ impl<'a> Paces<'a> {
         let rise_ns = self.rises_ns(delays).iter().map(|rise| rise.1).sum::<i64>();
         2 * excess_ns > line.lost_ns
             && 4 * rise_ns.abs() < excess_ns
-            && (self.are_uneven(rank) || 2 * self.fall_ns(rank, line) >= line.step_ns())
-    }
-
-    /// Whether the loads of a rank's peers differ.
-    pub fn are_uneven(&self, rank: RankId) -> bool {
-        self.are_uneven[self.case.table.peers_index(rank) as usize]
+            && (self.are_uneven[self.case.table.peers_index(rank) as usize]
+                || 2 * self.fall_ns(rank, line) >= line.step_ns())
     }
 
     /// How much less the median of a rank's peers computes in each of a line's steps than in the others.

@@ -244,10 +244,12 @@ impl Pricer<'_> {
             let others = (case.plan.groups.len() > 1).then(|| Mend::all().kinds(&kinds));
             let everywhere = together([&calls, &Mend::scenario(&others)]);
             ends_ns.extend(match is_network {
-                true => [network_ns.min(gain_ns), self.gain_with(all, at, &everywhere)?],
-                false => [
+                true => vec![network_ns.min(gain_ns), self.gain_with(all, at, &everywhere)?],
+                false => vec![
                     gain_ns - network_ns.min(gain_ns / NETWORK_PARTS),
                     self.gain_without(all, at, &calls)?,
+                    // The slack that a replay finds for it may be slow flights that no longer hold anybody up.
+                    all[at].excess_ns().clamp(gain_ns, gain_ns + network_ns),
                 ],
             });
         } else if is_far_more(all[at].excess_ns()) {

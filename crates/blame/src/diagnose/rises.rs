@@ -49,7 +49,7 @@ impl Rises {
         // Each is nearer to the rise of the whole steps than to none.
         risen.retain(|_, [spent_ns, above_ns]| 2. * *above_ns * all_ns > lost_ns * *spent_ns);
         let [own_ns, above_ns] = sum(&risen);
-        let is_narrow = risen.len() == 1 || own_ns < ONE_REGION * all_ns;
+        let is_narrow = risen.len() == 1 && self.0.len() > 1 || own_ns < ONE_REGION * all_ns;
         (lost_ns > 0. && above_ns > ONE_REGION * lost_ns && is_narrow)
             .then(|| (risen.into_keys().collect(), own_ns / all_ns))
     }

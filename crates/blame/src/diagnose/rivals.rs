@@ -51,6 +51,11 @@ impl Rival {
         Self { taken_ns: each.map(above).collect(), stays: Some(true), ..Self::default() }
     }
 
+    /// It stays, whatever the cells say.
+    pub fn kept(self) -> Self {
+        Self { stays: Some(true), ..self }
+    }
+
     /// The steps of a rank that it takes from a turn.
     pub fn steps_of(&self, rank: usize) -> impl Iterator<Item = usize> {
         let own = self.taken_ns.range((rank, 0)..(rank + 1, 0));

@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use ripplecast_sim::loss::{Column, Stage, TimeKind};
 use ripplecast_sim::{Clause, MAX_BALANCED, MAX_CLAUSES, Scenario};
 use ripplecast_tile::RegionId;
 use ripplecast_trace::words::time;
@@ -102,6 +103,17 @@ impl Case<'_> {
         clause
     }
 
+    /// A rank's compute in the steps by region, without its delays.
+    fn sound_compute_ns(&self, rank: RankId) -> impl Iterator<Item = (RegionId, i64)> {
+        self.table.compute_of(rank).map(move |(region, _, own)| {
+            let delays = self.table.delays_of(rank).iter().filter(|it| {
+                it.column == Column { region, kind: TimeKind::Compute }
+                    && Stage::of(self.plan, it.phase) == Stage::Steps
+            });
+            (region, own.amount.ns - delays.map(|it| it.excess_ns).sum::<i64>())
+        })
+    }
+
     /// The same, but off just the regions in which they take longer than some lighter ranks. `None` if they do so
     /// alike in all. To shorten an even region instead would gain nothing before a halo.
     pub(super) fn shorter_by_region(
@@ -110,8 +122,8 @@ impl Case<'_> {
         share: f64,
     ) -> Option<Vec<Clause>> {
         let [heavy, light] = ranks.map(|ranks| {
-            let cells = ranks.iter().flat_map(|&rank| self.table.compute_of(rank));
-            let regions = cells.map(|(region, _, own)| (region, own.amount.ns)).into_group_map();
+            let regions =
+                ranks.iter().flat_map(|&rank| self.sound_compute_ns(rank)).into_group_map();
             let usual = regions.into_iter().filter(|it| 2 * it.1.len() >= ranks.len());
             BTreeMap::from_iter(usual.map(|(region, ns)| (region, median_ns(ns) as f64)))
         });

@@ -475,11 +475,14 @@ impl Case<'_> {
                     let share = f64::from(it.line.steps) / judged_steps as f64;
                     let is_like = share > 0.5 && are_alike(it.line.step_ns(), step_ns, OTHER_KIND);
                     let is_all_through = share >= DENSE_SHARE || share > 0.5 && !it.is_stretch;
+                    // Three steps without it at the ends of the run show that it is no steady work.
+                    let is_steady =
+                        share >= DENSE_SHARE && it.line.extent().count() + FEWEST > judged_steps;
                     it.entries == Entries::Delays(Some(Stage::Steps))
                         && ranks.binary_search(&it.ranks[0]).is_ok()
                         && (is_all_through || it.line.lost_ns < self.least_ns(it))
                         && (*it.sizes_ns.end() < step_ns
-                            || ranks.len() == 1 && (share >= DENSE_SHARE || is_like))
+                            || ranks.len() == 1 && (is_steady || is_like))
                 };
                 let parts = lines.extract_if(.., is_part).map(|line| *line.sizes_ns.end() + 1);
                 let entries = Entries::Levels { with_delays_ns: parts.max().unwrap_or(0) };

@@ -21,7 +21,7 @@ use super::candidate::Candidate;
 use super::case::Case;
 use super::cells::Cells;
 use super::change_points::{Loads, Turn, highest_in_the_mean, mean};
-use super::lines::{Line, Span};
+use super::lines::{Line, Span, lost_in};
 use super::rises::Rises;
 use super::rivals::{self, Rival};
 use super::segments::Ratios;
@@ -68,6 +68,33 @@ fn stretch(ranks: Vec<RankId>, spans: Vec<Span>) -> Suspect {
 
 fn is_in_steps(suspect: &Suspect) -> bool {
     matches!(suspect.entries, Entries::Delays(Some(Stage::Steps)) | Entries::Levels { .. })
+}
+
+/// Whether it is a stretch that has most of its loss in other steps than a turn's, which would then be in no finding.
+fn outlasts(
+    Suspect { line, is_stretch, .. }: &Suspect,
+    group: &StepGroup,
+    steps: Range<usize>,
+) -> bool {
+    let within_ns = steps.map(|step| lost_in(&line.spans, group.phase_at(step).0)).sum::<i64>();
+    *is_stretch && OTHER_KIND * (within_ns as f64) < line.lost_ns as f64
+}
+
+/// A suspect that stays in a turn's steps is measured from the peers. What it has beyond the turn may be its ranks' load.
+fn allow_for(cells: &Cells, turn: &Turn, suspects: &mut Suspects) {
+    let phases = cells.phase(turn.steps().start)..=cells.phase(turn.steps().end - 1);
+    let (steps, share) =
+        (Line::new(vec![Span { phases, step_ns: 1 }]), 1. - libm::exp(-turn.rise()));
+    let entries = Entries::Delays(Some(Stage::Steps));
+    for suspect in
+        suspects.apart.iter_mut().filter(|it| it.entries == entries && it.line.has_steps_of(&steps))
+    {
+        let theirs = turn.ranks.iter().filter(|&&at| suspect.ranks.contains(&cells.ranks[at]));
+        let spent_ns = theirs.map(|&at| cells.spent_ns[at][turn.steps()].iter().sum::<f64>());
+        if let Some(spent_ns) = spent_ns.reduce(f64::max) {
+            suspect.beneath.less_ns = (suspect.line.lost_ns - (share * spent_ns) as i64).max(0);
+        }
+    }
 }
 
 /// Those that change points show in some cells.
@@ -128,28 +155,42 @@ impl Case<'_> {
             suspects.apart.iter().positions(|it| is_in_steps(it) && !is_level(it) && has_any(it));
         let places = places.collect_vec();
         let levels = suspects.apart.iter().filter(|it| is_level(it)).collect_vec();
-        // Where ranks may keep any pace, a level is the turn if that makes it stand out, or fills most steps.
+        // Where ranks may keep any pace, a level is the turn if that makes it stand out, or fills most steps, unless
+        // the other steps have it too.
         let (open, heavy): (Vec<_>, Vec<_>) = turn.ranks.iter().partition(|&at| {
             let stands_out =
                 levels.iter().any(|it| it.ranks.binary_search(&cells.ranks[*at]).is_ok());
+            let level = self.table.paces[cells.ranks[*at].index()].ratio().unwrap_or(1.);
             is_even
                 || !turn.heavy.contains(at)
+                    && !cells.has_level_beside(*at, &turn.steps(), level)
                     && (stands_out || 2 * turn.steps().len() > cells.steps.len())
         });
         let is_left = |at: &usize| !suspects.unlevelled.contains(&cells.ranks[*at]);
         let [open, heavy] = [open, heavy].map(|all| all.into_iter().filter(is_left).collect_vec());
-        let mut rivals =
-            places.iter().map(|&at| self.rival(&suspects.apart[at], cells, turn)).collect_vec();
+        let in_group = |own: Range<usize>| {
+            let [first, end] = [own.start, own.end].map(|step| cells.steps.start + step);
+            let first = if first == cells.steps.start { first.min(beyond.start) } else { first };
+            first..if end == cells.steps.end { end.max(beyond.end) } else { end }
+        };
+        let rival = |&at: &usize| {
+            let suspect = &suspects.apart[at];
+            let rival = self.rival(suspect, cells, turn);
+            // Under an even load, what it has besides is read as a further spell.
+            if !is_even && outlasts(suspect, cells.group, in_group(turn.steps())) {
+                rival.kept()
+            } else {
+                rival
+            }
+        };
+        let mut rivals = places.iter().map(rival).collect_vec();
         rivals.push(Rival::earlier(&suspects.turned, cells));
         rivals.push(self.levels_as_rival((cells, &heavy), &levels, Some(true)));
         rivals.push(self.levels_as_rival((cells, &open), &levels, (!is_even).then_some(false)));
         let stays = rivals::staying(cells, turn, &rivals, is_even)?;
         let part = |own: &[(Range<usize>, f64)]| {
             let rise = mean(own.iter().map(|it| it.1));
-            let [first, end] =
-                [own[0].0.start, own[own.len() - 1].0.end].map(|step| cells.steps.start + step);
-            let steps = if first == cells.steps.start { first.min(beyond.start) } else { first }
-                ..if end == cells.steps.end { end.max(beyond.end) } else { end };
+            let steps = in_group(own[0].0.start..own[own.len() - 1].0.end);
             let share = (1e3 * (1. - libm::exp(-rise))).round() / 1e3;
             Some((self.judged_steps(cells.group, steps)?, share)).filter(|_| share > 0.)
         };
@@ -442,6 +483,7 @@ impl Case<'_> {
                 for turn in all {
                     let chosen = self.choose((&cells, longer.clone()), (&turn, false), suspects);
                     found.extend(chosen.map(|it| self.turned(it, false, suspects)).transpose()?);
+                    allow_for(&cells, &turn, suspects);
                 }
             }
         }

@@ -17,17 +17,20 @@ const TOO_FAINT: [u64; 4] = [38, 94, 118, 130];
 #[test]
 fn faults_of_any_shape_are_dated_and_priced_once() {
     let unexpected = parking_lot::Mutex::new(Vec::new());
-    for_each_seed(&std::env::var("RIPPLECAST_COURSES").unwrap_or("0..199".into()), |seed| {
-        let course = Course::draw(seed);
-        let found = Built::new(&course.table().import().unwrap()).run.diagnose().unwrap();
-        let (telling, text) = course.report(&serde_json::to_value(found).unwrap());
-        println!("{text}");
-        let is_expected = match TOO_FAINT.contains(&seed) {
-            true => matches!(telling, Telling::Missed | Telling::Misdated),
-            false => telling == Telling::Right,
-        };
-        unexpected.lock().extend((!is_expected).then_some((seed, telling)));
-    });
+    for_each_seed(
+        &std::env::var("RIPPLECAST_COURSES").unwrap_or("0..199,9000460".into()),
+        |seed| {
+            let course = Course::draw(seed);
+            let found = Built::new(&course.table().import().unwrap()).run.diagnose().unwrap();
+            let (telling, text) = course.report(&serde_json::to_value(found).unwrap());
+            println!("{text}");
+            let is_expected = match TOO_FAINT.contains(&seed) {
+                true => matches!(telling, Telling::Missed | Telling::Misdated),
+                false => telling == Telling::Right,
+            };
+            unexpected.lock().extend((!is_expected).then_some((seed, telling)));
+        },
+    );
     assert_eq!(unexpected.into_inner(), []);
 }
 

@@ -746,3 +746,27 @@ fn a_chain_ends_at_the_work_that_released_it() {
 fn longer_pauses_of_another_group_are_no_stalls() {
     assert_outcomes("148000224", |all| all[0].1 == Outcome::Right);
 }
+
+/// In the third, the write runs too seldom to tell it from a stall.
+#[test]
+fn steps_that_are_judged_alone_lose_what_they_wait_for_a_server() {
+    assert_diagnosed("130002635,132002077,148001307,148001324,148003401");
+}
+
+#[test]
+fn a_fault_beside_a_slower_network_may_gain_all_of_its_excess() {
+    assert_diagnosed("132000128,132000692");
+}
+
+#[test]
+fn a_heavy_roles_delays_do_not_change_the_share_that_its_flags_take() {
+    assert_diagnosed("148000125");
+}
+
+/// Its polls oversleep in other steps too, beside long calls that have no edges.
+#[test]
+fn oversleeping_adds_no_steps_to_a_slower_network() {
+    let job = Mixed::draw(120000015);
+    assert!(job.to_string().contains("in steps 26..47"), "{job}");
+    assert_eq!(diagnosed(&job).0["findings"][0]["steps"], json!([[26, 47]]));
+}

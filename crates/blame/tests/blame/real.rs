@@ -2,6 +2,8 @@
 
 use ripplecast_blame::answer::{FindingKind, OriginKind, StallsQuery, Verdict};
 
+use ripplecast_trace::RankId;
+
 use crate::sizes::faults;
 use crate::support::{MS, assert_near, chain, place, real};
 
@@ -147,5 +149,26 @@ fn ranges_hold_planted_faults_of_which_the_table_has_only_a_part() {
         let named = found.findings.iter().find(|it| is_it(it.kind)).unwrap();
         let [least, most] = named.gain_range_ns.unwrap();
         assert!((least.0..=most.0).contains(&lost_ns), "{lost_ns} for {fault}: {least} to {most}");
+    }
+}
+
+/// Change points show two short turns within its long stretch.
+#[test]
+fn a_long_stretch_does_not_give_way_to_a_short_turn() {
+    let Some(built) = real("lammps-melt-4-flush", None) else { return };
+    let slower = built.under(&[("slow-compute", "rank=3,step=1..2501,by=55%")]);
+    let (found, cost_ns) = (slower.run.diagnose().unwrap(), slower.total_ns() - built.total_ns());
+    let theirs = found.findings.iter().filter(|it| it.kind.is_fault() && it.ranks == [RankId(3)]);
+    assert_near(theirs.map(|it| it.gain_ns.0).sum(), cost_ns, cost_ns / 4);
+}
+
+/// Ranks 0, 1, 4 and 7 always take a fifth longer than the median rank.
+#[test]
+fn a_heavy_rank_that_turns_slow_keeps_its_level() {
+    let Some(built) = real("lammps-melt-8", None) else { return };
+    let before_ns = built.run.diagnose().unwrap().unexplained_ns.0;
+    for fault in ["rank=1,step=101..251,by=53%", "rank=7,step=22..64,by=193%"] {
+        let found = built.under(&[("slow-compute", fault)]).run.diagnose().unwrap();
+        assert!(found.unexplained_ns.0 < before_ns + 2 * MS, "{found:?}");
     }
 }
