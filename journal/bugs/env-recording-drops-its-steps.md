@@ -6,4 +6,6 @@
 
 **Fix.** `record --env` leaves its choice in the spool, in the file that the prolog's spools already had, and `import` takes it unless it is given another. A plain `record` leaves none, since it prints the flag, and leaving a wrong one out must still work.
 
+A tester of the fix (a model) found no way back to the job's markers after a typo there. The refusal now names the file to remove.
+
 **Cost.** One small file. **Test.** `a_job_that_records_itself_without_a_cluster_keeps_its_choice_of_steps` in `record::jobs`.

@@ -6,6 +6,8 @@
 
 **Fix.** It adds up the compute in what it merges. If no success follows, and that is most of the time, the merged call becomes one block of compute in the region that had most.
 
+A second tester (a model) showed that this broke a wait which sleeps between 2,100 tests and then blocks: +57% for a real 1%. So a merged loop that ends in a wait is joined to it, and its range reaches to work.
+
 **Not taken.** Holding all calls has no bound. Leaving such loops unmerged would turn every long wait that sleeps between polls into work.
 
 **Cost.** The polls' own time in that block counts as work, and a stall within it is not placed more closely than the block.

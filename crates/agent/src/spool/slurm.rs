@@ -38,12 +38,16 @@ impl Destination {
         fs::write(folder.join(DESTINATION_FILE), serde_json::to_vec(self)?)
     }
 
-    /// The steps that were chosen for a job which recorded itself, in `folder` or in the spool around that.
-    pub fn steps_of(folder: &Path) -> io::Result<Option<StepChoice>> {
-        let is_within =
+    /// The steps that were chosen for a job which recorded itself, and their file in `folder` or the spool around that.
+    pub fn steps_of(folder: &Path) -> io::Result<Option<(StepChoice, PathBuf)>> {
+        let is_around =
             |spool: &&Path| job::folders(spool).is_ok_and(|all| all.iter().any(|it| it == folder));
-        let around = || folder.parent().filter(is_within).map_or(Ok(None), Self::read);
-        Ok(Self::read(folder)?.map_or_else(around, |own| Ok(Some(own)))?.and_then(|it| it.steps))
+        for place in [folder].into_iter().chain(folder.parent().filter(is_around)) {
+            if let Some(Self { steps, .. }) = Self::read(place)? {
+                return Ok(steps.map(|steps| (steps, place.join(DESTINATION_FILE))));
+            }
+        }
+        Ok(None)
     }
 
     /// None if the spool does not say, as those of releases before 0.6 do not.

@@ -104,12 +104,18 @@ impl Import {
                 );
             }
             let (session, options) = (Session::open()?, SendOptions { partial, first_step, part });
-            let steps = steps.choice().or(Destination::steps_of(&path)?);
-            return show_diagnosed(
-                &session,
-                &import_spool(&session.client, &path, &name, options, steps, &provenance)?,
-                output,
-            );
+            let (kept, file) =
+                Destination::steps_of(&path)?.filter(|_| steps.choice().is_none()).unzip();
+            let steps = steps.choice().or(kept);
+            let imported = import_spool(&session.client, &path, &name, options, steps, &provenance);
+            let imported = imported.map_err(|error| match (error.downcast_ref(), file) {
+                (Some(ApiError { kind: ErrorKind::Invalid, .. }), Some(file)) => error.context(format!(
+                    "its steps were chosen when it was recorded. For the job's own, remove {} and import it under another name",
+                    file.display()
+                )),
+                _ => error,
+            });
+            return show_diagnosed(&session, &imported?, output);
         }
         // A file's reader sees where a region is entered and left, which events alone may not show.
         let (step_region, count) = (steps.step_region, steps.step_count.map(StepChoice::Count));

@@ -302,7 +302,11 @@ impl Polling {
                 // Its message may be one that had come long before.
                 (Op::Probe, Op::Recv) => !is_empty && !self.has_found,
                 // Work with tests in it usually ends in a wait too, so only a spin is joined to it.
-                (_, Op::Wait) => !is_empty && (self.has_posted || self.spins_until(call.start_ns)),
+                // So is a loop that has been merged as a wait, and keeps the doubt that it was work.
+                (_, Op::Wait) => {
+                    let is_merged = self.held[0].kind.doubt.may_be_work;
+                    !is_empty && (self.has_posted || is_merged || self.spins_until(call.start_ns))
+                }
                 _ => false,
             };
             if goes_on && (is_poll || receives) {

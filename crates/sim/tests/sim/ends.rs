@@ -88,6 +88,24 @@ fn pieces_between_polls_of_which_none_succeeds_are_work() {
     }
 }
 
+/// One twin sleeps between its tests and then blocks, and the other works there.
+#[test]
+fn thousands_of_pieces_between_tests_before_their_wait_may_be_work_or_waiting() {
+    let (mut trace, step_ns) = (TraceBuilder::new(2), 400 * MS);
+    for step in 0..4 {
+        let (start_ns, end_ns) = (step * step_ns, (step + 1) * step_ns);
+        trace.rank(0).step(step as u32).compute_until(end_ns - 5 * US).send(1, end_ns - 4 * US);
+        let poller = trace.rank(1).step(step as u32).irecv(0, 0, start_ns);
+        for at_ns in (1..=3000).map(|piece| start_ns + piece * 100 * US) {
+            poller.compute_until(at_ns - 200).test(&[], at_ns);
+        }
+        poller.wait(&[0], end_ns);
+    }
+    let graph = laid_out(&trace.finish(), None, 1);
+    let added = added_ns(&graph, "--slow-compute rank=1,by=100%", 1, Protocol::Ahead);
+    assert!(added[0] < MS && added[1] < MS && added[2] > 750 * MS, "{added:?}");
+}
+
 /// The same twins with five pieces of 4 ms, which count as work. The one that idles absorbs a delay.
 #[test]
 fn long_pieces_between_polls_may_be_work_or_waiting() {

@@ -122,6 +122,12 @@ fn a_job_that_records_itself_without_a_cluster_keeps_its_choice_of_steps() {
         super::only_copy::wait_for_agents(&site);
         let imports = ["s --name a", "s/job-2 --name b", "s --name c --step-count 6"];
         assert_eq!(imports.map(|it| int(&site.json(&format!("import {it}"))["steps"])), [4, 4, 6]);
+        let kept = site.path("s/ripplecast-destination.json");
+        std::fs::write(&kept, std::fs::read_to_string(&kept).unwrap().replace('4', "4000"))
+            .unwrap();
+        assert!(site.error("import s --name d").contains("remove s/ripplecast-destination.json"));
+        std::fs::remove_file(kept).unwrap();
+        assert_eq!(site.json("import s --name e")["steps"], 12);
     }
 }
 
