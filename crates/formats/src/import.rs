@@ -178,8 +178,12 @@ pub(crate) struct Job<'a> {
 }
 
 impl Job<'_> {
-    /// The header gets a fingerprint of `content`, so that parts of different inputs are not joined.
     pub fn begin(&self, ranks: u32, format: &str, content: impl Hash) -> Result<(), SinkError> {
+        self.sink.begin(&self.header(ranks, format, content))
+    }
+
+    /// It gets a fingerprint of `content`, so that parts of different inputs are not joined.
+    pub fn header(&self, ranks: u32, format: &str, content: impl Hash) -> TraceHeader {
         let ImportOptions { partial, first_step, ref step_region, .. } = *self.options;
         let mut fingerprint = FxBuildHasher.hash_one((content, step_region));
         let reading = (self.options.clocks, self.options.is_excerpt, self.options.splits_visits);
@@ -187,7 +191,7 @@ impl Job<'_> {
             fingerprint = FxBuildHasher.hash_one((fingerprint, reading));
         }
         let source = format!("{format}, fingerprint {fingerprint:016x}");
-        self.sink.begin(&TraceHeader { ranks, source, partial, first_step })
+        TraceHeader { ranks, source, partial, first_step }
     }
 
     /// The first rank's writer also passes the user's word on clocks to the graph.

@@ -11,6 +11,7 @@ write_archives.py deep FOLDER    130 levels of long names, and two that differ o
 write_archives.py mixed FOLDER   waits for a message and a file request together
 write_archives.py tree FOLDER    a recursion of long names that branches 256 ways, around one region
 write_archives.py gpu FOLDER     what tests/data/gpu holds: kernels, hidden and waited for
+write_archives.py plain FOLDER   what tests/data/plain holds: one message, and no further thread
 """
 
 import importlib
@@ -407,10 +408,20 @@ def gpu(job: Job) -> None:
         now = end
 
 
+def plain(job: Job) -> None:
+    for rank in job.ranks:
+        with job.visit(rank, "work", 0, 10):
+            pass
+    with job.visit(job.ranks[0], "MPI_Send", 10, 11):
+        job.ranks[0].mpi_send(10, 1, job.world, 0, 8)
+    with job.visit(job.ranks[1], "MPI_Recv", 10, 12):
+        job.ranks[1].mpi_recv(12, 0, job.world, 0, 8)
+
+
 def main() -> None:
     archives = ((odd, 4), (eight, 3), (long, 2), (gaps, 2), (tau, 1), (race, 2))
     archives += ((overtaken, 2), (polling, 2), (files, 2), (deep, 1), (mixed, 2), (tree, 1))
-    archives += ((gpu, 2),)
+    archives += ((gpu, 2), (plain, 2))
     write, ranks = next(one for one in archives if one[0].__name__ == sys.argv[1])
     with otf2.writer.open(sys.argv[2], archive_name="job", timer_resolution=10**6) as trace:
         write(Job(trace, ranks))

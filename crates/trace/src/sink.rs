@@ -60,6 +60,15 @@ pub struct SinkError(pub String);
 pub trait ChunkSink: Sync {
     /// Comes once, before any chunk.
     fn begin(&self, header: &TraceHeader) -> Result<(), SinkError>;
+    /// The same, but it may go on with a trace that has an `earlier` header. It must then be given every chunk,
+    /// and refuse any that differs from the one that it has.
+    fn begin_or_resume(
+        &self,
+        header: &TraceHeader,
+        _earlier: &TraceHeader,
+    ) -> Result<(), SinkError> {
+        self.begin(header)
+    }
     fn chunk(&self, chunk: Chunk) -> Result<(), SinkError>;
     /// Comes before a chunk that a [`RankWriter`] has made, with its notes.
     fn note(&self, _: &Notes) {}

@@ -469,8 +469,20 @@ fn send(client: &Client, id: TraceId, batch: BatchWriter) -> Result<Option<Strin
 
 impl ChunkSink for Uploader {
     fn begin(&self, header: &TraceHeader) -> Result<(), SinkError> {
-        self.create(header)
-            .map_err(|error| SinkError(self.shared.0.lock().error.get_or_insert(error).to_string()))
+        self.begin_or_resume(header, header)
+    }
+
+    fn begin_or_resume(
+        &self,
+        header: &TraceHeader,
+        earlier: &TraceHeader,
+    ) -> Result<(), SinkError> {
+        let is_taken = |error: &ApiError| error.cause == ApiError::name_is_taken(&self.name).cause;
+        match self.create(header) {
+            Err(error) if is_taken(&error) && earlier != header => self.create(earlier),
+            created => created,
+        }
+        .map_err(|error| SinkError(self.shared.0.lock().error.get_or_insert(error).to_string()))
     }
 
     fn chunk(&self, chunk: Chunk) -> Result<(), SinkError> {

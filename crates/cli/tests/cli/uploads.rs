@@ -48,3 +48,24 @@ fn a_paced_job_that_was_killed_goes_on_when_it_is_given_again() {
         assert_eq!(site.json(&line)["steps"], 40);
     }
 }
+
+#[test]
+fn an_archive_joins_an_earlier_releases_import_only_if_that_read_the_same_events() {
+    let site = crate::support::Site::cluster(2);
+    // With the fingerprints that those releases gave.
+    for (name, archive, fingerprint, flags, joins) in [
+        ("of-0.7.0", "plain", "83e2b1e615401e02", "--part 0/2", true),
+        ("of-0.6.0", "plain", "cf050b1fb0ef7f15", "--part 0/2", false),
+        ("of-0.6.0", "plain", "cf050b1fb0ef7f15", "", true),
+        ("gpu-of-0.7.0", "gpu", "901c73fb0abeabd3", "", false),
+    ] {
+        let source = format!("OTF2 archive, fingerprint {fingerprint}");
+        let header = json!({ "ranks": 2, "source": source, "partial": false });
+        site.client()
+            .post::<Value>("/v1/uploads", &json!({ "name": name, "header": header }))
+            .unwrap();
+        let path = format!("{}/../formats/tests/data/{archive}", env!("CARGO_MANIFEST_DIR"));
+        let mut import = site.command(&format!("import --name {name} {flags}"));
+        assert_eq!(import.arg(path).output().unwrap().status.success(), joins, "{name} {flags}");
+    }
+}

@@ -51,7 +51,11 @@ impl Archive {
 }
 
 /// Goes up in any release that reads an archive otherwise, so that no trace mixes two readings.
-const READING: u32 = 6;
+const READING: u32 = 7;
+/// That of an archive whose ranks each have one thread and no GPU, which the later ones have not changed.
+const PLAIN_READING: u32 = 6;
+/// The one before gave such an archive the same events, though not always the same counts of waits for files.
+const EARLIER_PLAIN_READING: u32 = 5;
 
 pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError> {
     let anchor = Anchor::read(path)?;
@@ -84,7 +88,17 @@ pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError
         "" => "OTF2 archive".to_owned(),
         creator => format!("OTF2 archive by {creator}"),
     };
-    job.begin(processes.len() as u32, &source, (&archive.anchor.bytes, READING))?;
+    let header = |reading: u32| {
+        job.header(processes.len() as u32, &source, (&archive.anchor.bytes, reading))
+    };
+    let whole = ranks.len() == processes.len();
+    match processes.iter().all(|it| it.workers.is_empty() && it.gpu_streams.is_empty()) {
+        true if whole => {
+            job.sink.begin_or_resume(&header(PLAIN_READING), &header(EARLIER_PLAIN_READING))?
+        }
+        true => job.sink.begin(&header(PLAIN_READING))?,
+        false => job.sink.begin(&header(READING))?,
+    }
 
     let total_bytes = sizes.iter().flatten().sum();
     let read = |(rank, size): (u32, &Option<u64>)| {
@@ -96,7 +110,6 @@ pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError
         writer.finish(job.sink)?;
         Ok(rank::Totals::default())
     };
-    let whole = ranks.len() == processes.len();
     let all = ranks.into_par_iter().zip(&sizes).with_max_len(1).map(read);
     let totals = all.try_reduce(rank::Totals::default, |a, b| Ok(a + b))?;
     if let Some(wanted) = step_region.filter(|_| whole && totals.steps == 0) {
