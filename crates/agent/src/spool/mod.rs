@@ -246,11 +246,14 @@ impl Spool {
         progress: &dyn Fn(u64, u64),
     ) -> Result<(), SpoolError> {
         let SendOptions { partial, first_step, part } = options;
-        sink.begin(&TraceHeader { partial, first_step, ..self.header.clone() })?;
         let (ranks, deadline) = (part.ranks(self.header.ranks), Instant::now() + AGENT_PATIENCE);
+        let own = self.ranks.range(RankId(ranks.start)..RankId(ranks.end));
+        // First, since beginning gives a running job's trace this command's steps and labels.
+        own.clone().try_for_each(|&rank| self.open_when_free(rank, deadline).map(drop))?;
+        sink.begin(&TraceHeader { partial, first_step, ..self.header.clone() })?;
         let mut finished = 0;
-        for &rank in self.ranks.range(RankId(ranks.start)..RankId(ranks.end)) {
-            if self.send_rank(rank, partial, deadline, sink)? {
+        for &rank in own {
+            if self.send_frames(rank, self.open_when_free(rank, deadline)?, partial, sink)? {
                 finished += 1;
             } else if !partial {
                 return Err(SpoolError::CutOff(rank));
@@ -264,14 +267,8 @@ impl Spool {
         Ok(())
     }
 
-    /// Returns whether the rank is whole.
-    fn send_rank(
-        &self,
-        rank: RankId,
-        partial: bool,
-        deadline: Instant,
-        sink: &dyn ChunkSink,
-    ) -> Result<bool, SpoolError> {
+    /// Waits until no agent writes the rank's file.
+    fn open_when_free(&self, rank: RankId, deadline: Instant) -> Result<Frames, SpoolError> {
         let path = file::path_of(&self.folder, rank);
         let unreadable = |error| SpoolError::Read(path.clone(), error);
         let frames = Frames::open(&path).map_err(unreadable)?;
@@ -281,9 +278,10 @@ impl Spool {
             }
             std::thread::sleep(Duration::from_millis(20));
         }
-        self.send_frames(rank, frames, partial, sink)
+        Ok(frames)
     }
 
+    /// Returns whether the rank is whole.
     fn send_frames(
         &self,
         rank: RankId,
@@ -352,6 +350,21 @@ mod tests {
         }
         writer.finish(&file).unwrap();
         file.path
+    }
+
+    #[test]
+    fn no_upload_begins_while_an_agent_is_at_work() {
+        let folder = tempfile::tempdir().unwrap();
+        let agent = fs::File::open(write(folder.path())).unwrap();
+        agent.lock().unwrap();
+        let (spool, trace) = (Spool::open(folder.path()).unwrap(), MemoryTrace::default());
+        std::thread::scope(|scope| {
+            scope.spawn(|| spool.send(SendOptions::default(), &trace, &|_, _| ()).unwrap());
+            std::thread::sleep(Duration::from_millis(200));
+            assert_eq!(trace.header().ranks, 0);
+            drop(agent);
+        });
+        assert_eq!(trace.declarations().len(), 1);
     }
 
     #[test]
