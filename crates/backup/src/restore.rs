@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use rayon::prelude::*;
 use ripplecast_api::backup::{FinishRestore, Holding, RestoreState};
 use ripplecast_api::{ApiError, Client};
+use ripplecast_control::Catalogue;
 use ripplecast_store::backup::Item;
 use ripplecast_trace::ChunkHash;
 use serde::Serialize;
@@ -39,6 +40,12 @@ impl Backup<'_> {
     /// How far a cluster has got with this backup. It fails if the cluster cannot take it.
     pub fn state_on(&self, client: &Client) -> Result<RestoreState, ApiError> {
         client.get(&self.path(), &())
+    }
+
+    /// Refuses a cluster with a server that could not read it, which would say so only at the end.
+    pub fn check_is_read_on(&self, client: &Client) -> Result<(), ApiError> {
+        let (catalogue, servers) = (self.catalogue()?, client.status()?.servers);
+        servers.iter().try_for_each(|it| Catalogue::check_is_read_by(&catalogue, &it.release))
     }
 
     /// Refuses a cluster that once restored it, and has since lost any of these `holdings` of it.

@@ -229,7 +229,9 @@ impl Source {
         } else {
             state = backup.state_on(&session.client)?;
             match state {
-                RestoreState::NotBegun => check()?,
+                RestoreState::NotBegun => {
+                    backup.check_is_read_on(&session.client).and_then(|()| check())?
+                }
                 RestoreState::Begun => {}
                 RestoreState::Complete => {
                     backup.check_is_still_on(&session.client, &due(&backup)?.holdings)?;

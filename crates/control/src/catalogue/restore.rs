@@ -263,3 +263,13 @@ fn a_backup_of_this_release_is_refused_under_the_rules_of_the_last_as_that_one_d
         assert_eq!(catalogue.restored_from().is_some(), protocol == 6);
     }
 }
+
+#[test]
+fn a_client_can_tell_beforehand_which_servers_read_a_backup() {
+    let reads = |rules, release| {
+        let backup = Catalogue { rules, ..Catalogue::default() }.for_backup();
+        Catalogue::check_is_read_by(&backup, release).is_ok()
+    };
+    assert_eq!(["0.6.0", "0.7.1", "0.8.0"].map(|it| reads(Rules::V7, it)), [false, true, true]);
+    assert_eq!(["0.6.0", "0.7.1", "0.8.0"].map(|it| reads(Rules::V8, it)), [false, false, true]);
+}

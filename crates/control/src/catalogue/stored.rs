@@ -95,12 +95,23 @@ impl Catalogue {
 
     /// Refuses a backup's catalogue that a member would, or did when this change was first applied.
     pub(super) fn check_all_read(&self, snapshot: &[u8]) -> Result<(), ApiError> {
-        let release = match snapshot {
-            [SNAPSHOT_MARK, 6..=VERSION, ..] if self.rules < Rules::V6 => "0.5.0",
-            [SNAPSHOT_MARK, 7..=VERSION, ..] if self.rules < Rules::V7 => "0.6.0",
-            [SNAPSHOT_MARK, VERSION, ..] if self.rules < Rules::V8 => "0.7.0",
+        let oldest = match self.rules {
+            rules if rules < Rules::V6 => "0.5.0",
+            Rules::V6 => "0.6.0",
+            Rules::V7 => "0.7.0",
             _ => return Ok(()),
         };
+        Self::check_is_read_by(snapshot, oldest)
+    }
+
+    /// The same for one server's release, such as `0.7.0`.
+    pub fn check_is_read_by(snapshot: &[u8], release: &str) -> Result<(), ApiError> {
+        match (snapshot, release.rsplit_once('.').map(|(series, _)| series)) {
+            ([SNAPSHOT_MARK, 6..=VERSION, ..], Some("0.5"))
+            | ([SNAPSHOT_MARK, 7..=VERSION, ..], Some("0.6"))
+            | ([SNAPSHOT_MARK, VERSION, ..], Some("0.7")) => {}
+            _ => return Ok(()),
+        }
         Err(ApiError::conflict(format!("a server of {release} cannot read this backup"))
             .cure("upgrade all servers, and run this command again"))
     }
