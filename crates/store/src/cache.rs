@@ -300,7 +300,7 @@ impl Cache {
             if self.disk.space()?.free_bytes >= bytes {
                 break;
             }
-            tracing::info!(%owner, kind, "evicting cached data, to make room for a repair");
+            tracing::info!(%owner, kind, "evicting cached data, to make room");
             self.free_kind(owner, kind);
         }
         Ok(())

@@ -12,6 +12,8 @@ use crate::{Owner, Store, StoreError};
 
 /// How many servers are assumed to be filling one file system at the same pace.
 const SHARERS: u64 = 8;
+/// A summary leaves only what its file takes beyond its bytes.
+const SUMMARY_RESERVE_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
@@ -87,8 +89,8 @@ impl Store {
 
     /// Promises space for records. It blocks.
     ///
-    /// Only the repair of what is there to stay evicts cached data. Anything new might be refused
-    /// later, and would have evicted it in vain.
+    /// Only the repair of what is there to stay evicts cached data, and a summary, without which no
+    /// events expire. Anything else might be refused later, and would have evicted it in vain.
     pub(crate) fn find_room(
         &self,
         owner: Owner,
@@ -104,9 +106,13 @@ impl Store {
         let has_chunks = entries.iter().any(|entry| matches!(entry.id.key, Key::Chunk { .. }));
         let cache_reserve_bytes = reserve_bytes(space);
         let are_votes = entries.iter().all(|entry| matches!(entry.id.key, Key::Vote { .. }));
+        let is_summary = matches!(owner, Owner::Summary(_));
         let reserve_bytes = match (purpose, has_chunks) {
             (Purpose::Repair, _) => 2 * cache_reserve_bytes,
             (_, true) => cache_reserve_bytes,
+            (Purpose::Write, false) if is_summary => {
+                SUMMARY_RESERVE_BYTES.min(cache_reserve_bytes / 2)
+            }
             (Purpose::Repeat, false) if are_votes => 0,
             (_, false) => cache_reserve_bytes / 2,
         };
@@ -114,7 +120,8 @@ impl Store {
         if entries.is_empty() {
             return Ok(room);
         }
-        let may_evict = matches!(purpose, Purpose::Repair) && !self.is_importing(owner);
+        let may_evict = is_summary && purpose == Purpose::Write
+            || matches!(purpose, Purpose::Repair) && !self.is_importing(owner);
         if may_evict && space.free_bytes < needed_bytes + others_bytes {
             self.0.cache.make_room(needed_bytes + others_bytes)?;
             space = self.0.disk.space()?;

@@ -217,6 +217,20 @@ fn full_disks_and_full_memory_refuse_cleanly() {
 }
 
 #[test]
+fn a_summary_is_stored_where_a_runs_result_is_refused() {
+    simulate(async {
+        let world = World::start(6, &[1, 2, 3]).await;
+        for disk in (1..=3).map(|id| world.disk(id)) {
+            disk.create("filler").unwrap().append(&[&vec![0; 16 << 20]]).unwrap();
+            disk.set_capacity(disk.used_bytes() + (200 << 10));
+        }
+        for (owner, is_stored) in [(Owner::Run(1), false), (Owner::Summary(1), true)] {
+            assert_eq!(world.store(1).put(owner, vec![7; 9000].into()).await.is_ok(), is_stored);
+        }
+    });
+}
+
+#[test]
 fn one_full_disk_beside_a_server_that_is_down_refuses_nothing_for_good() {
     for seed in 0..8 {
         simulate(async {
