@@ -32,8 +32,8 @@ enum Stage {
     Done(Result<Advice, ApiError>),
 }
 
-/// By the recorded run, and the user whose runs the tries are.
-type Key = (RunId, String);
+/// By the recorded run, and the user whose runs the tries are, with the token that submits them.
+type Key = (RunId, String, Option<ripplecast_control::TokenHash>);
 
 #[derive(Default)]
 struct Searches(Mutex<BTreeMap<Key, watch::Sender<Stage>>>);
@@ -83,7 +83,7 @@ pub(crate) async fn advice(
     trace.check_has_events()?;
     let (run, partial) =
         (find_run(&catalogue, caller, &name)?, build::summary(trace).and_then(|own| own.partial));
-    let (searches, key) = (server.state::<Searches>(), (run, caller.user.clone()));
+    let (searches, key) = (server.state::<Searches>(), (run, caller.user.clone(), caller.token));
     let start = || {
         let stage = watch::Sender::new(Stage::Going(Progress::default()));
         let search = Search {

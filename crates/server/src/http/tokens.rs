@@ -87,8 +87,9 @@ async fn make(
         (false, None) => Role::User,
         (false, Some(trace)) => check_trace_name(&trace).map(|()| Role::Upload { trace })?,
     };
-    let is_own_upload = matches!(role, Role::Upload { .. }) && user == by.user;
-    let expires_at = expires_at.or(by.expires_at.filter(|_| is_own_upload));
+    let is_upload = matches!(role, Role::Upload { .. });
+    let is_own_upload = is_upload && user == by.user;
+    let expires_at = expires_at.or(by.expires_at.filter(|_| is_upload));
     let made = Token {
         token: random_text(),
         user: user.clone(),

@@ -408,7 +408,7 @@ async fn a_batch_that_was_let_in_before_its_tokens_revocation_is_not_stored_afte
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_admins_own_upload_token_expires_with_the_token_that_made_it() {
+async fn an_admins_upload_token_expires_with_the_token_that_made_it() {
     let folder = tempfile::tempdir().unwrap();
     let servers = crate::common::cluster(folder.path(), 2).await;
     block_in_place(|| {
@@ -428,7 +428,30 @@ async fn an_admins_own_upload_token_expires_with_the_token_that_made_it() {
             end(request("ana", Some("2h"), Some("t"))).unwrap_err().kind,
             ErrorKind::Forbidden
         );
+        assert_eq!(end(request("bo", None, Some("t"))), Ok(ana.expires_at));
         assert_eq!(end(request("bo", None, None)), Ok(None));
+    });
+    futures::future::join_all(servers.iter().map(|server| server.stop())).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn advice_for_a_new_token_does_not_join_the_search_of_a_revoked_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let servers = crate::common::cluster(folder.path(), 2).await;
+    let job = ripplecast_synth::Spec::new(ripplecast_synth::Pattern::Ocean, 16, 8, 1);
+    crate::build::upload(&servers[0], &job.with_stall(3, 5, 300_000_000).in_memory());
+    block_in_place(|| {
+        let admin = crate::collect::client(&servers[..1]);
+        admin.wait_for_trace("t", |_| ()).unwrap();
+        let advise = |query: &str| {
+            let ana = TokenRequest { user: Some("ana".into()), admin: true, ..Default::default() };
+            let config = ClientConfig::new(servers[0].url(), make(&admin, ana).ok());
+            let (path, body) = (format!("/v1/advise{query}"), serde_json::json!({ "trace": "t" }));
+            Client::new(&config).unwrap().post::<serde_json::Value>(&path, &body)
+        };
+        advise("?wait_ms=0").unwrap();
+        admin.delete::<Revoked>("/v1/tokens/ana").unwrap();
+        advise("").unwrap();
     });
     futures::future::join_all(servers.iter().map(|server| server.stop())).await;
 }
