@@ -119,6 +119,7 @@ impl Catalogue {
         trace.inherit_from(&source);
         trace.snapshot = source.snapshot.clone().map(|it| Snapshot { temporary: false, ..it });
         drop(trace);
+        self.leave_bare_like(&source, id);
         self.queue_build(id, needs);
         Ok(id)
     }

@@ -129,6 +129,16 @@ impl Catalogue {
         Ok(())
     }
 
+    /// Keeps a new copy of a trace that has no topology from taking that of the one with their events.
+    pub(super) fn leave_bare_like(&mut self, source: &Trace, copy: TraceId) {
+        if self.rules >= Rules::V8
+            && self.topology_of(source).is_none()
+            && self.topology_of(&self.traces[&copy]).is_some()
+        {
+            Arc::make_mut(&mut self.additions).v7.topologies.set(copy, NONE);
+        }
+    }
+
     pub(super) fn set_topology(
         &mut self,
         by: &Caller,

@@ -102,3 +102,19 @@ fn a_users_topologies_fill_only_their_own_room_and_a_refusal_leaves_no_trace() {
         [false, true]
     );
 }
+
+#[test]
+fn a_copy_of_a_copy_that_has_no_topology_has_none_or_its_own() {
+    let mut all = catalogue();
+    let from = apply(&mut all, derive("bare")).unwrap().trace();
+    apply(&mut all, with("first", open(Caller::admin(), "t"))).unwrap();
+    let copy = |name: &str| {
+        let Command::DeriveTrace { by, derivation } = derive(name) else { unreachable!() };
+        Command::DeriveTrace { by, derivation: Derivation { from, ..derivation } }
+    };
+    for command in [copy("none"), with("first", copy("same")), with("second", copy("own"))] {
+        apply(&mut all, command).unwrap();
+    }
+    let texts = ["none", "same", "own"].map(|name| text_of(&all, name));
+    assert_eq!(texts, [None, Some("first".into()), Some("second".into())]);
+}
