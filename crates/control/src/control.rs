@@ -158,10 +158,18 @@ impl Control {
 
     /// If this server leads, it has another voter take over, which spares everyone an election.
     pub async fn step_down(&self) {
+        self.step_down_for(Vec::from_iter(self.catalogue().keepers().cloned())).await;
+    }
+
+    /// The same, for a voter of the working release, if there is one.
+    pub async fn step_down_for_a_worker(&self) {
+        self.step_down_for(Vec::from_iter(self.catalogue().workers().cloned())).await;
+    }
+
+    async fn step_down_for(&self, heirs: Vec<Arc<crate::Member>>) {
         let (me, catalogue) = (self.id(), self.catalogue());
         let leads = |lead: &Option<Lead>| lead.as_ref().is_some_and(|lead| lead.contact.id == me);
-        let others =
-            catalogue.keepers().filter(|it| it.id != me && catalogue.voters.contains(&it.id));
+        let others = heirs.iter().filter(|it| it.id != me && catalogue.voters.contains(&it.id));
         // The one that restarted last is the least likely to be stopped next.
         let heir = others.max_by_key(|it| it.starts).filter(|_| leads(&self.0.leader.borrow()));
         if let Some((raft, heir)) = self.0.raft().zip(heir) {

@@ -19,6 +19,7 @@ use crate::{Command, Control, Outcome, raft};
 
 /// It outlasts a round trip between voters, which the lease bounds.
 const HEARING_TIMEOUT: Duration = Duration::from_millis(1200);
+const NEIGHBOURS: usize = 3;
 /// How many of its clients' changes one server has with the leader.
 const CHANGES_AT_ONCE: usize = 16;
 /// In a large cluster it has fewer, so that all together have about so many.
@@ -127,6 +128,35 @@ impl Control {
     /// An echo needs no disk and no election, so voters that are only slow to commit still answer it.
     pub async fn unheard(&self) -> ApiError {
         sleep(PROMPT).await;
+        self.until_unheard().await
+    }
+
+    /// The same, but only if most of a few other servers are out of reach too, which busy voters do not explain.
+    pub async fn isolated(&self) -> ApiError {
+        loop {
+            sleep(PROMPT).await;
+            if !self.hears_neighbours(PROMPT).await {
+                let heard = async {
+                    while !self.hears_neighbours(HEARING_TIMEOUT).await {
+                        sleep(PROMPT).await;
+                    }
+                };
+                tokio::select! { biased; () = heard => {}, error = self.until_unheard() => return error }
+            }
+        }
+    }
+
+    /// They are always the same, so that a large cluster gets few more connections.
+    async fn hears_neighbours(&self, time_limit: Duration) -> bool {
+        let up = Vec::from_iter(self.catalogue().keepers().map(|member| member.id));
+        let (before, after) = up.split_at(up.partition_point(|&id| id <= self.id()));
+        let next = after.iter().chain(before).filter(|&&id| id != self.id()).take(NEIGHBOURS);
+        let pings = FuturesUnordered::from_iter(next.map(|&id| self.0.net.ping(id, time_limit)));
+        let most = pings.len().div_ceil(2);
+        pings.filter(|&heard| std::future::ready(heard)).take(most).count().await == most
+    }
+
+    async fn until_unheard(&self) -> ApiError {
         let mut unheard = self.0.touch.unheard.subscribe();
         self.0.touch.hearing_wanted.notify_one();
         unheard.changed().await.expect("the node has the sender");

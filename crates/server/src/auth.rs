@@ -44,7 +44,13 @@ impl FromRequestParts<Arc<Server>> for Auth {
         let caller = async {
             let caller = authenticate(server, parts).await?;
             let Some(hash) = caller.token else { return Ok(caller) };
-            server.control.read().await?.caller(hash, server.control.time().earliest)
+            let catalogue = tokio::select! {
+                biased;
+                catalogue = server.control.read() => catalogue?,
+                // Any other call is refused as a whole.
+                error = server.control.unheard(), if is_look(&parts.uri) => return Err(error),
+            };
+            catalogue.caller(hash, server.control.time().earliest)
         };
         let (as_of, caller) = tokio::try_join!(biased; as_of.map(Option::transpose), caller)?;
         let is_undated = !arrival::is_dated(&parts.headers);

@@ -52,6 +52,17 @@ impl Server {
         self.control.is_ready() && self.control.catalogue().working_release != self.config.release
     }
 
+    pub(crate) fn leads(&self) -> bool {
+        self.control.leader().is_some_and(|(leader, _)| leader == self.id)
+    }
+
+    /// Whether it does the upkeep that takes the working release: the leader does, or if that stands by, one worker.
+    pub(crate) fn has_upkeep(&self) -> bool {
+        let (catalogue, leader) = (self.control.catalogue(), self.control.leader());
+        let leader = leader.map(|(leader, _)| leader).filter(|&it| catalogue.is_at_work(it));
+        leader.or_else(|| Some(catalogue.workers().next()?.id)) == Some(self.id)
+    }
+
     /// Resolves once it is ready, and does not stand by.
     pub async fn at_work(&self) {
         self.ready().await;

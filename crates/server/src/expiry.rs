@@ -1,4 +1,6 @@
 //! The Raft leader expires what is due. Events go only once their summary has all its copies.
+//!
+//! A leader that stands by can make no summary, so a worker then expires too. One of 0.7.0 does so only if it leads.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -31,8 +33,7 @@ async fn keep_expiring(server: Arc<Server>) {
         sleep(PERIOD + PERIOD_PER_ENTRY * entries).await;
         let (catalogue, Time { earliest: now, is_witnessed, .. }) =
             (server.control.catalogue(), server.control.time());
-        let leads = server.control.leader().is_some_and(|(leader, _)| leader == server.id);
-        if !leads || !is_witnessed || server.stands_by() {
+        if !(server.leads() || server.has_upkeep()) || !is_witnessed {
             continue;
         }
         // One machine has nothing to check its clock by, so its tokens work again once that is set right.
@@ -80,11 +81,20 @@ async fn keep_expiring(server: Arc<Server>) {
 
 async fn expire_events(server: &Arc<Server>, trace: TraceId) -> Result<(), ApiError> {
     let entry = server.control.catalogue().trace(trace)?.clone();
-    if entry.summary.is_none() {
-        // Only this release's graph gives one, and a server that is alone rebuilds nothing unasked.
-        upgrade::start(server, &entry).await?;
-    }
-    let summary = across::summary::ensure(server, trace).await?.blob;
+    let summary = match (&entry.summary, server.stands_by()) {
+        (Some(summary), true) => summary.blob,
+        (None, true) => {
+            server.control.step_down_for_a_worker().await;
+            return Err(ApiError::unavailable("only the working release can make its summary"));
+        }
+        (summary, false) => {
+            if summary.is_none() {
+                // Only this release's graph gives one, and a server that is alone rebuilds nothing unasked.
+                upgrade::start(server, &entry).await?;
+            }
+            across::summary::ensure(server, trace).await?.blob
+        }
+    };
     if !server.store.has_all_copies(&summary).await? {
         return Err(ApiError::unavailable("the trace's summary lacks a copy"));
     }

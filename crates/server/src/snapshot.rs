@@ -136,7 +136,7 @@ async fn keep_expiring(server: Arc<Server>) {
     server.ready().await;
     loop {
         let now = server.control.time();
-        if server.control.leader().is_some_and(|(leader, _)| leader == server.id)
+        if server.leads()
             && now.is_witnessed
             && !server.control.catalogue().expired_snapshots(now.earliest.unix_ms()).is_empty()
             && let Err(error) = server.control.propose(Command::ExpireSnapshots).await

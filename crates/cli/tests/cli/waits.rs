@@ -289,3 +289,36 @@ fn the_declaration_of_its_rank_chooses_between_two_stored_values() {
         assert_eq!(read(&client, trace, 0, 0).unwrap(), value);
     }
 }
+
+#[test]
+fn servers_that_wait_for_paused_ones_still_count_as_up_and_all_lines_agree() {
+    let site = crate::support::Site::cluster(4);
+    site.text("generate ring --name t --ranks 64 --steps 3");
+    let client = site.client();
+    let address = |server: usize| {
+        let is_it = |it: &ripplecast_api::ServerInfo| {
+            it.name.ends_with(site.data(server).to_str().unwrap())
+        };
+        format!(
+            "http://{}",
+            client.status().unwrap().servers.into_iter().find(is_it).unwrap().address
+        )
+    };
+    let awake = [0, 1].map(|server| client.at([address(server)]).unwrap());
+    [2, 3].into_iter().for_each(|server| site.signal(server, Signal::STOP));
+    let finds_two_up = |client: &Client| {
+        let status = client.get::<ripplecast_api::ClusterStatus>("/v1/cluster", &[("stale", true)]);
+        status.is_ok_and(|status| {
+            status.servers.iter().filter(|it| it.alive && !it.silent).count() == 2
+                && status.problems.contains(&"2 of the 4 servers cannot be reached".into())
+        })
+    };
+    let both_do = (0..10).any(|_| {
+        std::thread::scope(|scope| {
+            let calls = awake.each_ref().map(|client| scope.spawn(|| finds_two_up(client)));
+            calls.map(|call| call.join().unwrap()) == [true; 2]
+        })
+    });
+    [2, 3].into_iter().for_each(|server| site.signal(server, Signal::CONT));
+    assert!(both_do);
+}

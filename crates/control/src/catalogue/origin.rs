@@ -88,6 +88,7 @@ impl Catalogue {
         let ids = BTreeSet::from_iter(founders.iter().map(|founder| founder.profile.id));
         self.retired.retain(|id, _| !ids.contains(id));
         self.voters.clear();
+        let working_release = self.working_release;
         for member in self.members.values_mut().map(Arc::make_mut) {
             member.draining &= !ids.contains(&member.id);
             if std::mem::take(&mut member.alive) {
@@ -102,6 +103,11 @@ impl Catalogue {
             {
                 self.apply_as_agreed(&Change { unix_ms, command })?;
             }
+        }
+        // For a moment no server was up, which is no reason for another release to take the work.
+        if self.members.values().any(|it| it.release == working_release) {
+            self.working_release = working_release;
+            self.members_changed();
         }
         Ok(())
     }

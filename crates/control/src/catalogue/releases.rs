@@ -28,6 +28,12 @@ impl Catalogue {
         self.members.get(&server).is_some_and(|it| it.alive && it.release == self.working_release)
     }
 
+    /// Whether marking this server down would hand the work to a newer release, from which there is no way back.
+    pub(crate) fn is_last_of_its_release(&self, server: ServerId) -> bool {
+        self.workers().map(|it| it.id).eq([server])
+            && self.members.values().any(|it| it.release > self.working_release)
+    }
+
     /// The latest rules that every member knows, under which new changes are made.
     pub(super) fn agreed_rules(&self) -> Rules {
         match self.protocol {
@@ -90,6 +96,26 @@ mod tests {
         (down.alive, down.covered) = (false, true);
         catalogue.follow_releases();
         assert_eq!(catalogue.working_release, old);
+    }
+
+    #[test]
+    fn a_recovery_leaves_the_work_with_most_servers_whichever_of_them_is_first() {
+        let (mut catalogue, old) = (Catalogue::default(), Release::this());
+        (1..=3).for_each(|id| start(&mut catalogue, id, old).unwrap());
+        start(&mut catalogue, 1, old.later(1)).unwrap();
+        for (count, working) in [(3, old), (1, old.later(1))] {
+            let founder = |it: &Arc<Member>| {
+                let profile = Profile { boot: u64::MAX, ..it.profile.clone() };
+                Entrant { profile, release: it.release, ..Entrant::default() }
+            };
+            let founders = catalogue.members.values().take(count).map(founder).collect();
+            let (token_salt, keeps_tokens, unix_ms, roll) = Default::default();
+            let founding =
+                super::super::Founding { founders, token_salt, keeps_tokens, unix_ms, roll };
+            let mut recovered = catalogue.clone();
+            recovered.refound(founding).unwrap();
+            assert_eq!(recovered.working_release, working);
+        }
     }
 
     /// See journal/bugs/half-upgraded-cannot-go-back.md.

@@ -97,10 +97,21 @@ impl Catalogue {
     /// A trace that has no published recording has no summary, so it is kept.
     pub fn events_expire_at(&self, trace: &Trace) -> Option<Timestamp> {
         let is_kept = trace.is_kept(self.additions.v8.held.events);
-        let may_expire = !is_kept && !trace.is_temporary() && self.answers(trace);
+        let may_expire = !is_kept
+            && !trace.is_temporary()
+            && (self.answers(trace) || self.is_between_graphs(trace));
         let lifetime = self.retention.events.filter(|_| may_expire)?;
         let first = trace.recordings().find_map(|id| self.runs.get(&id))?;
         Some(end_of(first.submitted_unix_ms, lifetime))
+    }
+
+    /// Whether it has the summary of an earlier graph, and nothing but time or room keeps it from the next.
+    fn is_between_graphs(&self, trace: &Trace) -> bool {
+        self.rules >= Rules::V8
+            && trace.summary.is_some()
+            && trace.generation() > 0
+            && (trace.state != TraceState::Failed
+                || trace.error.as_ref().is_some_and(ApiError::waits_for_room))
     }
 
     /// They wait for the trace's jobs, but not for one that waits for the room which they take.
@@ -254,6 +265,9 @@ impl Catalogue {
         self.remove_runs(&self.runs.of_trace(id));
         // Of its graph, only the health report is read from now on.
         let mut trace = self.trace_mut(id);
+        if let Some(former) = trace.former.pop().filter(|_| trace.state != TraceState::Ready) {
+            (trace.graph, trace.error) = (former.graph, None);
+        }
         (trace.state, trace.seal, trace.stored_bytes) = (TraceState::Expired, Bytes::new(), 0);
         (trace.recorded_run, trace.former, trace.maker) = (None, Vec::new(), None);
         drop(trace);

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use ripplecast_net::{Lane, NetError, Request};
@@ -24,7 +25,7 @@ use crate::discovery::{Lead, Purpose};
 use crate::identity::ClusterId;
 use crate::node::Node;
 use crate::raft::{Echo, Raft, Stall};
-use crate::{Command, Control, Member};
+use crate::{Catalogue, Command, Control, Member};
 
 /// Voters and leaders of jobs are probed this often, and in a small cluster everyone.
 const TICK: Duration = Duration::from_millis(200);
@@ -46,6 +47,8 @@ const MAX_SLACK_S: u64 = 8;
 const SLACK_LASTS: Duration = Duration::from_secs(30);
 /// Longer probes would keep a connection that has gone stale.
 const LONGEST_PROBE: Duration = Duration::from_secs(5);
+/// The last server of the working release gets this long to come back, as from a power loss.
+const BOOT_TIME: Duration = Duration::from_secs(300);
 /// A server that is covered leaves the list after this long, if others make up for it.
 const FORGET_AFTER: Duration = Duration::from_secs(600);
 
@@ -146,6 +149,8 @@ pub(super) fn register(node: &Arc<Node>) {
 #[derive(Default)]
 struct History {
     down_since: Option<Instant>,
+    /// Since when it has failed, and still counts as up.
+    spared_since: Option<Instant>,
     was_ousted: bool,
     has_answered: bool,
     slack_s: u64,
@@ -162,6 +167,7 @@ pub(super) async fn run(node: &Node, raft: &Raft, lead: &Lead, stalled: &Stalled
         stalled,
         suspicion: Mutex::default(),
         accused: Mutex::default(),
+        verdicts: Default::default(),
     };
     let mut probes = FuturesUnordered::new();
     let (mut ticker, mut ticks, mut last_round) = (interval(TICK), 0, Instant::now());
@@ -219,6 +225,7 @@ struct Prober<'a> {
     suspicion: Mutex<Suspicion>,
     /// Those that peers have complained of since they were last judged.
     accused: Mutex<BTreeSet<ServerId>>,
+    verdicts: tokio::sync::Mutex<()>,
 }
 
 impl Prober<'_> {
@@ -227,6 +234,7 @@ impl Prober<'_> {
         let probe = Probe { cluster, lead: self.lead.clone(), version };
         // A leader may probe before it has joined, and taken the catalogue's addresses.
         self.node.hear_of(&member.contact());
+        let asked = Instant::now();
         match self.node.net.call(member.id, &probe, timeout).await {
             Ok(Ok(boot)) if boot == member.boot => {
                 self.stalled.lock().remove(&member.id);
@@ -247,7 +255,7 @@ impl Prober<'_> {
             }
             Ok(Err(Unfit::CannotCall)) | Err(_) => {
                 if member.alive {
-                    self.suspicion.lock().note_miss(member, Instant::now());
+                    self.suspicion.lock().note_miss(member, asked..Instant::now());
                 }
                 Reply::Silent
             }
@@ -325,6 +333,8 @@ impl Prober<'_> {
         let rests =
             history.was_ousted && history.down_since.is_some_and(|it| it.elapsed() < OUSTED_REST);
         let patience = if rests { TICK / 2 } else { LONGEST_PROBE };
+        // Amid an upgrade verdicts take turns, so that a release's last server is seen to be that.
+        let _turn;
         let command = if member.alive {
             history.down_since = None;
             // The last leader's silence has already lasted through an election.
@@ -337,6 +347,16 @@ impl Prober<'_> {
             history.has_answered = !has_failed;
             self.accused.lock().remove(&server);
             if !has_failed {
+                history.spared_since = None;
+                return;
+            }
+            let is_mixed =
+                |it: &Catalogue| it.members.values().any(|it| it.release != member.release);
+            let turn = is_mixed(&self.node.replica.get()).then(|| self.verdicts.lock());
+            _turn = OptionFuture::from(turn).await;
+            if self.node.replica.get().is_last_of_its_release(server)
+                && history.spared_since.get_or_insert_with(Instant::now).elapsed() < BOOT_TIME
+            {
                 return;
             }
             tracing::warn!(%server, address = member.address, "a server is down");

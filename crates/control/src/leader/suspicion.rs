@@ -4,6 +4,7 @@
 //! leader's own core or link, or a busy network, and marking them down would only add to the load.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -15,13 +16,28 @@ const DELAY_PER_MACHINE: Duration = Duration::from_secs(1);
 /// Jobs wait for a verdict, so one comes in the end, however many machines are silent.
 const MAX_DELAY: Duration = Duration::from_secs(30);
 
-/// When each machine last missed a probe, by its domain.
 #[derive(Default)]
-pub(super) struct Suspicion(BTreeMap<String, BTreeMap<String, Instant>>);
+pub(super) struct Suspicion {
+    /// When each machine last missed a probe, by its domain.
+    misses: BTreeMap<String, BTreeMap<String, Instant>>,
+    /// When so many were last silent at once.
+    peaks: BTreeMap<usize, Instant>,
+}
 
 impl Suspicion {
-    pub fn note_miss(&mut self, member: &Member, now: Instant) {
-        self.0.entry(member.domain.clone()).or_default().insert(member.machine.clone(), now);
+    /// Only the machines that missed a probe while this one was out count as silent with it. Those of one
+    /// zone may count as one.
+    pub fn note_miss(&mut self, member: &Member, probe: Range<Instant>) {
+        self.misses.retain(|_, machines| {
+            machines.retain(|_, missed| probe.end - *missed < MAX_DELAY);
+            !machines.is_empty()
+        });
+        let machines = self.misses.entry(member.domain.clone()).or_default();
+        machines.insert(member.machine.clone(), probe.end);
+        let overlaps = |missed: &&Instant| **missed >= probe.start;
+        let counts = self.misses.values().map(|it| it.values().filter(overlaps).count());
+        let count = counts.clone().sum::<usize>() - counts.max().map_or(0, |most| most - 1);
+        self.peaks.insert(count, probe.end);
     }
 
     /// Whether so few of `machines` are silent that the leader's own core and link must be well.
@@ -35,13 +51,9 @@ impl Suspicion {
             .min(DELAY_PER_MACHINE * self.failures(now).saturating_sub(TRUSTED_MACHINES) as u32)
     }
 
-    /// The machines that have lately been silent. Those of one zone may count as one.
+    /// The most machines that have lately been silent at once.
     fn failures(&mut self, now: Instant) -> usize {
-        self.0.retain(|_, machines| {
-            machines.retain(|_, missed| now - *missed < MAX_DELAY);
-            !machines.is_empty()
-        });
-        let counts = self.0.values().map(BTreeMap::len);
-        counts.clone().sum::<usize>() - counts.max().map_or(0, |most| most - 1)
+        self.peaks.retain(|_, at| now - *at < MAX_DELAY);
+        self.peaks.last_key_value().map_or(0, |(count, _)| *count)
     }
 }

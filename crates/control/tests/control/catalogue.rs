@@ -601,3 +601,38 @@ fn events_expire_under_a_run_that_waits_for_room_and_under_no_other() {
     end(&mut all, job, Err(ApiError::unavailable("a server has stopped")));
     assert!(!expires(&all));
 }
+
+#[test]
+fn a_trace_whose_rebuild_finds_no_room_expires_with_its_earlier_summary_and_graph() {
+    let full = ApiError::new(ErrorKind::Full, "the disks are full");
+    for (error, tries, expires) in
+        [(&full, 1, true), (&full, 12, true), (&ApiError::invalid("no"), 1, false)]
+    {
+        let (mut all, trace, needs) = (catalogue(), TRACE, Needs::default());
+        let end = |all: &mut Catalogue, ending| {
+            let fence = all.jobs.values().next().unwrap().fence();
+            apply(all, Command::End { fence, ending }).unwrap();
+        };
+        let rebuild = |all: &mut Catalogue| {
+            let build_attempts = all.traces[&trace].build_attempts;
+            apply(all, Command::Rebuild { trace, build_attempts, needs }).unwrap();
+        };
+        rebuild(&mut all);
+        for then in [Some(Submission::default()), None] {
+            end(&mut all, Ok(Finished { result: "graph".into(), then }));
+        }
+        let blob =
+            ripplecast_store::BlobRef::of(ripplecast_store::Owner::Summary(trace.0), "s".into());
+        let summary = KeptSummary { blob, hosts: "".into(), fingerprint: "".into() };
+        apply(&mut all, Command::KeepSummary { trace, generation: 1, summary }).unwrap();
+        let rules = vec![RetentionRule::Events(Some(std::time::Duration::ZERO))];
+        apply(&mut all, Command::SetRetention { by: Caller::admin(), rules }).unwrap();
+        rebuild(&mut all);
+        (0..tries).for_each(|_| end(&mut all, Err(error.clone())));
+        assert_eq!(all.traces[&trace].state == TraceState::Building, expires && tries == 1);
+        apply(&mut all, Command::ExpireEvents { trace, summary: blob }).unwrap();
+        let Trace { state, graph, error, .. } = &*all.traces[&trace];
+        assert_eq!(*state == TraceState::Expired, expires, "after {tries}");
+        assert!(!expires || graph == "graph" && error.is_none() && all.jobs.is_empty());
+    }
+}

@@ -170,10 +170,13 @@ impl<'a> Source<'a> {
             return Ok(false);
         };
         body.decode_from(&bytes).map_err(|error| {
-            self.refuse(&format!(
-                "has a chunk, number {}, that is unusable: {error}",
-                self.next_chunk
-            ))
+            let what =
+                format!("has a chunk, number {}, that is unusable: {error}", self.next_chunk);
+            let cure = "if a later release wrote it, upgrade the servers, which then build it";
+            match error.is_of_later_release() {
+                true => BuildError::refused(format!("rank {} {what}", self.rank), cure),
+                false => self.refuse(&what),
+            }
         })?;
         self.next_chunk += 1;
         if let Some(labeller) = &mut self.labeller {

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::{Body, HttpBody};
-use axum::response::Response;
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
 
 use axum::extract::{Path, Query, State};
 use bytes::Bytes;
@@ -30,6 +31,7 @@ use utoipa_axum::routes;
 
 use crate::Server;
 use crate::auth::{Auth, Caller, LocalAuth};
+use crate::http::forward::refusal_of_working_release;
 use crate::http::{Answer, Failure, Routes, reply};
 use crate::memory::{self, Holding, User};
 
@@ -59,7 +61,24 @@ pub fn routes() -> Routes {
 async fn create_upload(
     State(server): State<Arc<Server>>,
     Auth(by): Auth,
+    head: Parts,
     Json(request): Json<UploadRequest>,
+) -> Result<Response, Failure> {
+    crate::topology::check(&server, request.topology.as_ref()).await?;
+    // It is the working release that has to read it.
+    if request.topology.is_some()
+        && server.stands_by()
+        && let Some(refusal) = refusal_of_working_release(&server, head, &request).await?
+    {
+        return Ok(refusal);
+    }
+    Ok(open_upload(server, by, request).await?.into_response())
+}
+
+async fn open_upload(
+    server: Arc<Server>,
+    by: Caller,
+    request: UploadRequest,
 ) -> Answer<UploadInfo> {
     let UploadRequest {
         name,
@@ -74,7 +93,6 @@ async fn create_upload(
     } = request;
     let provenance = Provenance { labels, recorded_at, topology: None };
     provenance.check()?;
-    crate::topology::check(&server, topology.as_ref()).await?;
     header.check().map_err(ApiError::invalid)?;
     steps.iter().try_for_each(|steps| steps.check().map_err(ApiError::invalid))?;
     catch_up(&server, &by).await?;

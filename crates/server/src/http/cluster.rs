@@ -1,5 +1,6 @@
 //! Whether a server lives, how the cluster fares, and removing servers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -160,7 +161,12 @@ async fn status(
     let missing_copies = stored.under_replicated;
     let missing_voters = catalogue.missing_log_copies() as u64;
     let machines = catalogue.domains_up();
-    let down = catalogue.members.values().filter(|member| !member.alive).count();
+    let mut servers = describe_servers(&server, &catalogue, &stored, confirmed).await;
+    // Shorter names first puts hpc-2 before hpc-10.
+    servers.sort_by_cached_key(|it| (it.machine.len(), it.machine.clone(), it.address.clone()));
+    let down = servers.iter().filter(|it| !it.alive || it.silent).count();
+    let silent = servers.iter().filter(|it| it.silent).count();
+    let late = stored.silent.len().saturating_sub(silent);
     let mismatch = server.net.mismatch().filter(|it| catalogue.has_address(&it.address));
     let awaited = Vec::from_iter(catalogue.awaited_by_drains().map(|it| it.id.to_string()));
     let cure = if unready.is_none() { format!("; {NO_MAJORITY_CURE}") } else { String::new() };
@@ -205,8 +211,9 @@ async fn status(
         catalogue.check_restored().err().map(|error| error.to_string()),
         (stored.reachable_chunks.is_some() && !displaced.is_empty())
             .then(|| format!("{DISPLACED}: {}; {DISPLACED_CURE}", displaced.join(", "))),
-        (!stored.silent.is_empty()).then(|| {
-            format!("servers that count as up but do not answer: {}", stored.silent.len())
+        (silent > 0).then(|| format!("servers that count as up but do not answer: {silent}")),
+        (late > 0).then(|| {
+            format!("servers that answer, but did not count their copies in time: {late}")
         }),
         (missing_copies > 0 && !are_in_flight)
             .then(|| format!("copies of stored data still to be made: {missing_copies}")),
@@ -222,23 +229,9 @@ async fn status(
     let mut queue =
         describe::runs(&server, &catalogue, &catalogue.unfinished_runs_for(&caller)).await;
     queue.sort_by_key(|run| run.queue_position);
-    let describe = async |member: &Arc<Member>| {
-        // A store that has not been told the members yet has asked none of them.
-        let silent = member.alive
-            && match stored.epoch {
-                0 => !server.net.ping(member.id, MAJORITY_TIMEOUT).await,
-                _ => stored.silent.contains(&member.id),
-            };
-        let alive = member.alive && (confirmed || !silent);
-        ServerInfo { alive, silent, ..server_info(&catalogue, member) }
-    };
-    let mut described = Vec::new();
-    for member in catalogue.members.values() {
-        described.push(describe(member));
-    }
-    let mut servers = join_all(described).await;
-    // Shorter names first puts hpc-2 before hpc-10.
-    servers.sort_by_cached_key(|it| (it.machine.len(), it.machine.clone(), it.address.clone()));
+    // What is stored has not lost its second copy by a machine's being down.
+    let listed = BTreeSet::from_iter(catalogue.members.values().map(|member| &member.domain));
+    let copies = machines.max(listed.len().min(2)).clamp(1, COPIES) as u32;
     Ok(Json(ClusterStatus {
         cluster: server.control.cluster().map(|it| it.to_string()).unwrap_or_default(),
         release: catalogue.working_release.to_string(),
@@ -246,7 +239,7 @@ async fn status(
         problems,
         notices: Vec::from_iter(server.control.expiry_hold(&catalogue)),
         leader: server.control.leader().filter(|_| confirmed).map(|(leader, _)| leader),
-        copies: machines.clamp(1, COPIES) as u32,
+        copies,
         zones: catalogue.zones() as u32,
         under_replicated: (missing_copies + missing_voters + COPIES as u64 * chunks + open_traces)
             .max(u64::from(!confirmed))
@@ -257,6 +250,33 @@ async fn status(
         queue,
         uploads: uploads(&catalogue, &caller, &stored),
     }))
+}
+
+/// One that was late with its count may only have been waiting for others, so a ping decides.
+async fn describe_servers(
+    server: &Server,
+    catalogue: &Catalogue,
+    stored: &Health,
+    confirmed: bool,
+) -> Vec<ServerInfo> {
+    let describe = async |member: &Arc<Member>| {
+        // A store that has not been told the members yet has asked none of them.
+        let time_limit = match stored.epoch {
+            0 => Some(MAJORITY_TIMEOUT),
+            _ => stored.silent.contains(&member.id).then_some(FLIGHT_TIME),
+        };
+        let silent = match time_limit.filter(|_| member.alive) {
+            Some(time_limit) => !server.net.ping(member.id, time_limit).await,
+            None => false,
+        };
+        let alive = member.alive && (confirmed || !silent);
+        ServerInfo { alive, silent, ..server_info(catalogue, member) }
+    };
+    let mut described = Vec::new();
+    for member in catalogue.members.values() {
+        described.push(describe(member));
+    }
+    join_all(described).await
 }
 
 fn missing_log_copies(server: &Server, catalogue: &Catalogue) -> String {

@@ -27,5 +27,7 @@ pub(super) async fn refuse(
         biased;
         reply = next.run(request) => Ok(reply),
         error = server.control.unheard(), if needs_majority && !is_bulk => Err(error.into()),
+        // Sending these elsewhere would only add to the load of a cluster whose voters are busy.
+        error = server.control.isolated(), if needs_majority && is_bulk => Err(error.into()),
     }
 }

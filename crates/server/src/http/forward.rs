@@ -9,6 +9,7 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::Method;
+use axum::http::header::{CONTENT_LENGTH, TRANSFER_ENCODING};
 use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::Response;
@@ -77,6 +78,18 @@ pub(super) async fn read_from_working_release(server: &Server, head: Parts) -> O
     axum::body::to_bytes(reply.filter(|it| it.status().is_success())?.into_body(), usize::MAX)
         .await
         .ok()
+}
+
+/// The reply of a server of the working release, if that refuses a call which may be repeated.
+pub(crate) async fn refusal_of_working_release(
+    server: &Server,
+    mut head: Parts,
+    body: &impl serde::Serialize,
+) -> Result<Option<Response>, ApiError> {
+    [CONTENT_LENGTH, TRANSFER_ENCODING].iter().for_each(|name| _ = head.headers.remove(name));
+    let body = serde_json::to_vec(body).map_err(ApiError::internal)?;
+    Ok(Some(forward_to_any(server, head, body.into()).await?)
+        .filter(|it| !it.status().is_success()))
 }
 
 async fn forward_to_any(server: &Server, head: Parts, body: Bytes) -> Result<Response, ApiError> {

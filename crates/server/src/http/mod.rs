@@ -11,7 +11,7 @@ pub(crate) mod describe;
 mod description;
 mod ending;
 mod failure;
-mod forward;
+pub(crate) mod forward;
 mod founding;
 mod lists;
 mod metrics;

@@ -21,6 +21,8 @@ use std::time::Duration;
 use ripplecast_api::{ApiError, ErrorKind, RunId, RunState, TraceState};
 use ripplecast_control::{Caller, Catalogue, Command, JobId, Trace};
 use ripplecast_graph::{Accepted, Input};
+use ripplecast_schedule::Backoff;
+use ripplecast_trace::DecodeError;
 
 pub(crate) use self::steps::check_same_steps;
 pub(crate) use self::successor::{answering_run, make_successor, try_for_successor};
@@ -31,6 +33,9 @@ const LONGEST_WAIT: Duration = Duration::from_secs(240);
 /// The graphs of release 0.5, which was the first to build long traces forward.
 const FORWARD_VERSION: u8 = 5;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// So that looking through a large catalogue takes a small part of one core.
+const PAUSE_PER_TRACE: Duration = Duration::from_micros(50);
+const ROOM_RETRIES: Backoff = Backoff::from_millis(5_000, 600_000);
 const REFUSED_HERE: &str =
     concat!("release ", env!("CARGO_PKG_VERSION"), " cannot build what an earlier one accepted");
 
@@ -48,6 +53,7 @@ pub(crate) fn register(server: &Arc<Server>) {
                 .until(|all| (!all.is_restoring() && !all.traces.is_empty()).then_some(()))
                 .await;
             rebuild_all(&own).await;
+            rebuild_when_there_is_room(&own).await;
         }
     });
 }
@@ -93,12 +99,14 @@ pub(crate) fn failure(trace: &Trace) -> Option<ApiError> {
     Some(error.cure(cure))
 }
 
-/// Whether one release built it, and another before this one then refused it.
+/// Whether an earlier release could not read its chunks, or refused it though another had built it.
 pub(crate) fn is_stranded(trace: &Trace) -> bool {
     let is_earlier = |error: &ApiError| {
         error.kind == ErrorKind::Invalid && !error.cause.starts_with(REFUSED_HERE)
     };
-    trace.generation() > 0 && trace.error.as_ref().is_some_and(is_earlier)
+    trace.error.as_ref().is_some_and(|error| {
+        trace.generation() > 0 && is_earlier(error) || DecodeError::is_outgrown(&error.cause)
+    })
 }
 
 /// The run that a trace's name stands for. If a rebuild has failed, that is the last one before it.
@@ -138,11 +146,41 @@ async fn rebuild_all(server: &Server) {
         });
         let Some(trace) = next.await else { return };
         // The others would only propose the same.
-        let leads = server.control.leader().is_some_and(|(leader, _)| leader == server.id);
-        if !leads || start(server, &trace).await.is_err() {
+        if !server.has_upkeep() || start(server, &trace).await.is_err() {
             tokio::time::sleep(RETRY_PAUSE).await;
         }
     }
+}
+
+/// Repeats the rebuilds that found the disks full, one at a time, once they may fit.
+async fn rebuild_when_there_is_room(server: &Server) {
+    let (mut backoff, mut last) = (ROOM_RETRIES, None);
+    loop {
+        let catalogue = server.control.catalogue();
+        let mut busy = catalogue.jobs.values().map(|job| &catalogue.traces[&job.trace]);
+        let is_idle = busy.all(|trace| pending(&catalogue, trace).is_none());
+        let waiting =
+            Vec::from_iter(catalogue.traces.values().filter(|it| found_no_room(it)).cloned());
+        if is_idle && waiting.is_empty() {
+            return;
+        }
+        let may_fit = |trace: &&Arc<Trace>| !is_hopeless(&catalogue, trace, own_room(server));
+        let next = waiting.iter().filter(may_fit).min_by_key(|trace| trace.build_attempts).cloned();
+        let mut pause = RETRY_PAUSE + PAUSE_PER_TRACE * catalogue.traces.len() as u32;
+        drop(catalogue);
+        if let Some(trace) = next.filter(|_| is_idle && server.has_upkeep()) {
+            // While as many are left, the last try has failed.
+            if last.replace(waiting.len()).is_some_and(|last| last <= waiting.len()) {
+                pause += backoff.next_pause();
+            }
+            start(server, &trace).await.ok();
+        }
+        tokio::time::sleep(pause).await;
+    }
+}
+
+fn own_room(server: &Server) -> (u64, u64) {
+    (server.store.usage().free_bytes, server.store.reserve_bytes())
 }
 
 fn found_no_room(trace: &Trace) -> bool {
@@ -184,11 +222,15 @@ pub(crate) async fn catalogue_for(
 ) -> Result<Arc<Catalogue>, ApiError> {
     let catalogue = server.control.read().await?;
     let Ok(trace) = catalogue.find_trace(by, name) else { return Ok(catalogue) };
-    let own_room = || (server.store.usage().free_bytes, server.store.reserve_bytes());
-    if !(found_no_room(trace) && is_hopeless(&catalogue, trace, own_room())) {
+    if !(found_no_room(trace) && is_hopeless(&catalogue, trace, own_room(server))) {
         start(server, trace).await?;
     }
-    let settled = server.settled(|now| pending(now, now.traces.get(&trace.id)?));
+    // Its first build, too, may be one that the upgrade begins.
+    let was_stranded = is_stranded(trace);
+    let settled = server.settled(|now| {
+        let trace = now.traces.get(&trace.id)?;
+        if was_stranded { now.pending_job(trace) } else { pending(now, trace) }
+    });
     tokio::time::timeout(LONGEST_WAIT, settled).await.map_err(|_| being_rebuilt(name))??;
     Ok(server.control.catalogue())
 }
@@ -254,6 +296,11 @@ mod tests {
         let earlier = ApiError::invalid("the trace is incomplete");
         let own = word_failure(earlier.clone(), Accepted::Whole);
         let passing = ApiError::internal("a pack is out of reach");
+        for (version, is_tried_again) in [(5, true), (6, false), (1, false)] {
+            let error = Some(ApiError::invalid(DecodeError::Version(version).to_string()));
+            let never_built = Trace { error, ..Trace::clone(&catalogue.traces[&trace]) };
+            assert_eq!(is_stranded(&never_built), is_tried_again);
+        }
         for (error, is_tried_again) in [(earlier, true), (own, false), (passing.clone(), false)] {
             let build_attempts = catalogue.traces[&trace].build_attempts;
             apply(&mut catalogue, Command::Rebuild { trace, build_attempts, needs });

@@ -1,11 +1,17 @@
-//! What a client hears from a server that stands by for another release.
+//! Clusters in which a server stands by for another release.
+
+use std::time::Duration;
 
 use ripplecast_api::upload::Uploader;
-use ripplecast_api::{CLUSTER_HEADER, Client, ClientConfig, VERSION_HEADER};
+use ripplecast_api::{CLUSTER_HEADER, Client, ClientConfig, ErrorKind, VERSION_HEADER};
+use ripplecast_control::Catalogue;
 use ripplecast_net::Release;
 use ripplecast_server::{Config, Server, access};
+use ripplecast_synth::{Pattern, Spec};
 use ripplecast_trace::{ChunkSink, Nanos, RankId, RankReport, RankWriter, TraceHeader};
+use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::task::block_in_place;
 
 use crate::common::{member, start};
 
@@ -57,7 +63,7 @@ async fn a_server_that_stands_by_has_the_gauges_of_running_jobs() {
     let release = Release::this().later(1);
     let new = start(Config { release, ..member(folder.path(), 1, Some(&old)) }).await;
     assert!(new.stands_by());
-    tokio::task::block_in_place(|| {
+    block_in_place(|| {
         let [to_old, to_new] =
             [&old, &new].map(|it| Client::new(&ClientConfig::new(it.url(), None)).unwrap());
         let (uploader, mut writer) = (Uploader::new(to_old, "t"), RankWriter::new(RankId(0), "n"));
@@ -78,4 +84,61 @@ async fn a_server_that_stands_by_has_the_gauges_of_running_jobs() {
         assert!(!has_job(&metrics("?jobs=own")));
     });
     futures::future::join(old.stop(), new.stop()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn traces_and_their_copies_expire_though_the_leader_stands_by() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut servers = crate::common::cluster(folder.path(), 2).await;
+    let release = Release::this().later(1);
+    servers.push(start(Config { release, ..member(folder.path(), 2, Some(&servers[0])) }).await);
+    crate::build::upload(&servers[0], &Spec::new(Pattern::Ocean, 16, 8, 1).in_memory());
+    let (new, client) = (&servers[2], crate::collect::client(&servers));
+    block_in_place(|| {
+        let copy = json!({ "name": "copy", "steps": ripplecast_trace::StepChoice::Pattern });
+        client.post::<Value>("/v1/traces/t/restep", &copy).unwrap();
+        ["t", "copy"].iter().for_each(|name| drop(client.wait_for_trace(name, |_| ()).unwrap()));
+    });
+    // The lead goes to the voter that started last.
+    while new.control.leader().is_none_or(|(leader, _)| leader != new.id) {
+        futures::future::join_all(servers[..2].iter().map(|it| it.control.step_down())).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert!(new.stands_by());
+    block_in_place(|| client.post::<Value>("/v1/retention", &json!({ "events": "1ms" }))).unwrap();
+    let expired =
+        new.control.until(|all| all.traces.values().all(|it| !it.has_events()).then_some(()));
+    tokio::time::timeout(Duration::from_secs(120), expired).await.expect("both expire");
+    futures::future::join_all(servers.iter().map(|server| server.stop())).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_release_keeps_the_work_and_its_say_on_topologies_while_its_servers_may_be_booting() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = |index, join: Option<&Server>| Config {
+        machine: Some(format!("machine-{}", if index < 3 { 0 } else { index })),
+        release: Release::this().later(u8::from(index >= 3)),
+        ..member(folder.path(), index, join)
+    };
+    let mut servers = vec![start(config(0, None)).await];
+    for index in 1..5 {
+        servers.push(start(config(index, Some(&servers[0]))).await);
+    }
+    let (old, new) = servers.split_at(3);
+    let votes = |all: &Catalogue| new.iter().all(|it| all.voters.contains(&it.id));
+    new[0].control.until(|all| (votes(all) && all.voters.len() == 3).then_some(())).await;
+    futures::future::join_all(old.iter().map(|server| server.stop())).await;
+    let up = |all: &Catalogue| old.iter().filter(|it| all.is_alive(it.id)).count();
+    new[0].control.until(|all| (up(all) <= 1).then_some(())).await;
+    block_in_place(|| {
+        let client = crate::collect::client(&new[..1]);
+        let mut request =
+            json!({ "name": "t", "header": { "ranks": 1, "source": "", "partial": false } });
+        client.post::<Value>("/v1/uploads", &request).unwrap();
+        request["topology"] = "SwitchName=s Nodes = n".into();
+        let unread = client.with_patience(Duration::ZERO).post::<Value>("/v1/uploads", &request);
+        assert_eq!(unread.unwrap_err().kind, ErrorKind::Unavailable);
+    });
+    assert_eq!(new[0].control.catalogue().working_release, Release::this());
+    futures::future::join_all(new.iter().map(|server| server.stop())).await;
 }

@@ -50,6 +50,19 @@ pub enum DecodeError {
     Damaged(&'static str),
 }
 
+impl DecodeError {
+    /// Whether a text has an earlier release's refusal of a version that this one reads.
+    pub fn is_outgrown(text: &str) -> bool {
+        let refuses =
+            |version| text.contains(&format!("format version {version}, and this release"));
+        (LISTED..=WITH_INSIDE).any(refuses)
+    }
+
+    pub fn is_of_later_release(&self) -> bool {
+        matches!(self, Self::Version(version) if *version > WITH_INSIDE)
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error("names and messages take {0} bytes in one chunk, and the limit is {MAX_OUTLINE_BYTES}")]
 pub(crate) struct TooLarge(usize);

@@ -176,3 +176,40 @@ fn voters_whose_links_are_all_slow_keep_their_leader_and_commit_in_a_few_round_t
         });
     }
 }
+
+#[test]
+fn servers_that_are_cut_off_in_turn_each_know_it_and_are_left_out_as_soon_as_the_first() {
+    on_each_seed(&Vec::from_iter(0..8), async |world| {
+        let leader = world.leader().unwrap();
+        for index in (0..8).filter(|&index| index != leader) {
+            let (server, leader) = (world.get(index).unwrap(), world.get(leader).unwrap());
+            assert!(timeout(ms(1000), server.isolated()).await.is_err());
+            (0..8).for_each(|other| super::cut_both_ways(world, index, other));
+            let left_out = leader.until(|all| (!all.is_alive(server.id())).then_some(()));
+            let (known, left_out) =
+                tokio::join!(timeout(ms(2000), server.isolated()), timeout(ms(2600), left_out));
+            assert!(known.is_ok() && left_out.is_ok(), "server {index}: {known:?} {left_out:?}");
+            world.network.heal();
+            world.settle().await;
+        }
+    });
+}
+
+#[test]
+fn a_server_that_only_the_voters_do_not_answer_is_not_isolated() {
+    on_virtual_clock(0, async {
+        let world = &World::with_stores(0, 20).await;
+        let (catalogue, spares) = (world.newest(), spares(world));
+        let ids = Vec::from_iter(catalogue.members.keys().copied());
+        let is_spare = |id: &_| !catalogue.voters.contains(id);
+        let among_spares = ids
+            .windows(4)
+            .find(|it| it.iter().filter(|id| is_spare(id)).count() >= 3 && is_spare(&it[0]));
+        let index = world.index_of(among_spares.unwrap()[0]).unwrap();
+        let voters = (0..world.size()).filter(|other| !spares.contains(other));
+        voters.for_each(|voter| super::cut_both_ways(world, index, voter));
+        let server = world.get(index).unwrap();
+        assert!(timeout(ms(5000), server.isolated()).await.is_err());
+        assert!(timeout(ms(2000), server.unheard()).await.is_ok());
+    });
+}
