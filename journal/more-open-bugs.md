@@ -9,7 +9,7 @@ These are known from the journal's pages, from reviews and from testers (models)
 | The program's file system stalls an agent for 30 s, or for 50,000 calls | Those calls have [addresses for regions](bugs/slow-open-unnames-a-rank.md), and a scenario misses them |
 | A coroutine that `makecontext` did not make yields within a call | It can be [taken for a jump](bugs/coroutine-taken-for-a-jump.md) |
 | A job hides all of the recorder's paths | The job is not recorded |
-| An open trace loses chunks through several faults | `cluster status` says healthy until the seal |
+| An open trace loses chunks through several faults | `cluster status` says healthy until the seal, with a notice only if servers were forgotten |
 
 ## Explanations
 

@@ -16,5 +16,8 @@ They do not add to `under_replicated`. No copy of them can be made, and operator
 
 **Cost.** One number for each trace or run in each server's reply to a count, which changes the peers' protocol. Not measured.
 
-**Left.** Nothing says how many chunks an open trace had, so its losses show only at the seal. Lost results of runs and lost manifests are not counted either, and show when they are read.
+**Open traces.** Nothing says how many chunks one had, so servers that took its only copies with them leave the same disks as servers that had none. Once `cluster forget` gives up a server that the others could not make up for, `cluster status` names the traces that were open then, until they are sealed or deleted.
+It says that they *may* have lost chunks, and to import their spools again. The cluster counts as healthy beside that notice, since a job may run for days. The test is `custody::open_traces_are_in_doubt_…` in `crates/control`.
+
+**Left.** `forget --lost-packs` brings no such notice, so an open trace's loss by that shows only at the seal. Lost results of runs and lost manifests are not counted either, and show when they are read.
 Chunks that a seal left out can hide as many lost ones.

@@ -5,7 +5,9 @@
 **Cause.** The rebuild takes a trace's recorded run away (`control/src/catalogue/builds.rs`) and fails for good after 12 tries. Expiry needs a trace that answers, whatever summary it has. `rebuild_all` in `server/src/upgrade/mod.rs` does not return to those that found no room.
 
 **Fix.** A trace that has the summary of its earlier graph expires while its rebuild waits for room, or has failed for lack of it. It keeps that graph's health report. One whose rebuild is refused for another reason stays.
-A rebuild that found no room is repeated once the disks may have some, one at a time, with pauses of 5 s to 10 min after a failure.
+A rebuild that found no room is repeated once the disks may have some, one at a time, with pauses of 5 s to 10 min after a failure. No rebuild begins unasked while the disks lack the room for repairs: one that did left its result with two copies, so the cluster was not healthy for the next server's upgrade.
+
+A second tester (a model) found that each question then waited 40 to 56 s for 12 new tries. A trace now has 12 in all, and a repeat gets one.
 
 **Cost.** The first half begins once all servers are upgraded, since 0.7.0 applies the same log.
 

@@ -108,11 +108,9 @@ impl Store {
         let are_votes = entries.iter().all(|entry| matches!(entry.id.key, Key::Vote { .. }));
         let is_summary = matches!(owner, Owner::Summary(_));
         let reserve_bytes = match (purpose, has_chunks) {
+            _ if is_summary => SUMMARY_RESERVE_BYTES.min(cache_reserve_bytes / 2),
             (Purpose::Repair, _) => 2 * cache_reserve_bytes,
             (_, true) => cache_reserve_bytes,
-            (Purpose::Write, false) if is_summary => {
-                SUMMARY_RESERVE_BYTES.min(cache_reserve_bytes / 2)
-            }
             (Purpose::Repeat, false) if are_votes => 0,
             (_, false) => cache_reserve_bytes / 2,
         };
@@ -120,8 +118,8 @@ impl Store {
         if entries.is_empty() {
             return Ok(room);
         }
-        let may_evict = is_summary && purpose == Purpose::Write
-            || matches!(purpose, Purpose::Repair) && !self.is_importing(owner);
+        let may_evict =
+            is_summary || matches!(purpose, Purpose::Repair) && !self.is_importing(owner);
         if may_evict && space.free_bytes < needed_bytes + others_bytes {
             self.0.cache.make_room(needed_bytes + others_bytes)?;
             space = self.0.disk.space()?;

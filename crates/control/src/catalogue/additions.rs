@@ -42,6 +42,8 @@ pub(crate) struct AdditionsV8 {
     /// The jobs whose last attempt found the disks full. Some may have been removed since.
     pub jobs_without_room: std::collections::BTreeSet<super::JobId>,
     pub held: super::retention::Held,
+    /// The number of the last trace when a server was given up that may have had a chunk's only copy.
+    pub last_trace_at_loss: u64,
 }
 
 impl Catalogue {

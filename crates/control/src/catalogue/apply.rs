@@ -518,7 +518,9 @@ impl Catalogue {
         unix_ms: u64,
     ) -> Result<(), ApiError> {
         let trace = self.fenced(fence)?.trace;
-        let earlier = self.traces[&trace].build_attempts;
+        // From these rules on a rebuild that is repeated gets one more, so that no question waits for all again.
+        let earlier =
+            if self.rules >= super::Rules::V8 { 0 } else { self.traces[&trace].build_attempts };
         let is_first = self.rules >= super::Rules::V4 && self.traces[&trace].generation() == 0;
         self.note_room(fence.job, ending.as_ref().is_err_and(ApiError::waits_for_room));
         let job = self.fenced(fence)?;

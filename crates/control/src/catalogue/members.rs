@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use ripplecast_common::ApiError;
 use ripplecast_net::Release;
+use ripplecast_store::Owner;
 use ripplecast_trace::ServerId;
 
-use super::{Caller, Catalogue, Kernel, Member, Profile};
+use super::{Caller, Catalogue, Kernel, Member, Profile, Trace};
 
 /// In `retired`, for a server that was down as its drain ended. Whichever start of it calls next ends.
 const ANY_BOOT: u64 = 0;
@@ -197,12 +198,24 @@ impl Catalogue {
         }
     }
 
+    /// Whether it may lack chunks that were acknowledged. Only its seal can tell.
+    pub fn may_have_lost_chunks(&self, trace: &Trace) -> bool {
+        trace.is_open() && Owner::Trace(trace.id.0).number() <= self.additions.v8.last_trace_at_loss
+    }
+
     pub(super) fn declare_lost(&mut self, by: &Caller, server: ServerId) -> Result<(), ApiError> {
         by.may_administer()?;
         if self.is_alive(server) {
             return Err(ApiError::conflict(format!("server {server} is up")).cure(format!(
                 "`ripplecast cluster drain {server}` removes it and loses nothing"
             )));
+        }
+        if self.rules >= super::Rules::V8
+            && self.needed().any(|member| member.id == server)
+            && !self.can_cover(&[])
+        {
+            let last = Owner::Trace(self.last_trace.0).number();
+            Arc::make_mut(&mut self.additions).v8.last_trace_at_loss = last;
         }
         self.note_leaving(server, false);
         self.forget_mount(server);

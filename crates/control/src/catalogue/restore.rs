@@ -116,7 +116,7 @@ impl Catalogue {
         let Additions {
             // A restore places the data anew, its jobs start over, and it lets nothing expire.
             v7: AdditionsV7 { topologies, blocks_after: _ },
-            v8: AdditionsV8 { jobs_without_room: _, held: _ },
+            v8: AdditionsV8 { jobs_without_room: _, held: _, last_trace_at_loss },
             // Of that log, its servers and its tokens.
             skipped_versions: _,
             deletions: _,
@@ -125,7 +125,8 @@ impl Catalogue {
             expired_tokens: _,
             has_started_cold: _,
         } = &**additions;
-        Arc::make_mut(&mut self.additions).v7.topologies = topologies.clone();
+        let own = Arc::make_mut(&mut self.additions);
+        (own.v7.topologies, own.v8.last_trace_at_loss) = (topologies.clone(), *last_trace_at_loss);
         (self.traces, self.runs) = (traces.clone(), runs.clone());
         (self.last_trace, self.last_run) = (*last_trace, *last_run);
         (self.trace_tags, self.run_tags) = (trace_tags.clone(), run_tags.clone());

@@ -606,7 +606,7 @@ fn events_expire_under_a_run_that_waits_for_room_and_under_no_other() {
 fn a_trace_whose_rebuild_finds_no_room_expires_with_its_earlier_summary_and_graph() {
     let full = ApiError::new(ErrorKind::Full, "the disks are full");
     for (error, tries, expires) in
-        [(&full, 1, true), (&full, 12, true), (&ApiError::invalid("no"), 1, false)]
+        [(&full, 1, true), (&full, 10, true), (&ApiError::invalid("no"), 1, false)]
     {
         let (mut all, trace, needs) = (catalogue(), TRACE, Needs::default());
         let end = |all: &mut Catalogue, ending| {

@@ -383,3 +383,16 @@ fn a_covered_server_on_the_list_does_not_stand_for_a_second_copy() {
         assert!(!catalogue.can_cover(&[]));
     }
 }
+
+#[test]
+fn open_traces_are_in_doubt_once_a_server_is_given_up_that_another_could_not_make_up_for() {
+    for is_second_down in [false, true] {
+        let mut catalogue = cluster(5);
+        set_alive(&mut catalogue, A, !is_second_down);
+        apply(&mut catalogue, Command::DeclareLost { by: Caller::admin(), server: B }).unwrap();
+        apply(&mut catalogue, create("later")).unwrap();
+        let is_doubted =
+            |name| catalogue.may_have_lost_chunks(catalogue.trace_named(name).unwrap());
+        assert_eq!(["t", "later"].map(is_doubted), [is_second_down, false]);
+    }
+}

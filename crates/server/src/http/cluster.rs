@@ -38,6 +38,9 @@ const LOST: &str = "chunks that are lost or damaged on every server";
 const LOST_CURE: &str =
     "if no disk with them can be brought back, delete those traces and import them again";
 const LOST_EARLIER: &str = "chunks that were lost when this server last could count them";
+const DOUBTED: &str = "open traces that may have lost chunks with the servers that were given up";
+const DOUBTED_CURE: &str =
+    "only their seal tells, so keep their spools or files, and import those again";
 const DISPLACED: &str = "servers in whose folder another has started";
 const DISPLACED_CURE: &str = "mount any volume that is missing; if a mount hides a folder with data, \
     move that elsewhere, start it there with its --name at another address, and drain it";
@@ -237,7 +240,10 @@ async fn status(
         release: catalogue.working_release.to_string(),
         healthy: problems.is_empty(),
         problems,
-        notices: Vec::from_iter(server.control.expiry_hold(&catalogue)),
+        notices: [server.control.expiry_hold(&catalogue), doubted_uploads(&catalogue, &caller)]
+            .into_iter()
+            .flatten()
+            .collect(),
         leader: server.control.leader().filter(|_| confirmed).map(|(leader, _)| leader),
         copies,
         zones: catalogue.zones() as u32,
@@ -310,7 +316,18 @@ async fn count_copies(server: &Server) -> (Health, bool) {
     (second, are_in_flight)
 }
 
+fn doubted_uploads(catalogue: &Catalogue, by: &Caller) -> Option<String> {
+    let doubted = catalogue.traces.uploading().filter(|it| catalogue.may_have_lost_chunks(it));
+    let traces = Vec::from_iter(doubted.map(|trace| trace.id));
+    (!traces.is_empty())
+        .then(|| format!("{DOUBTED}: {}; {DOUBTED_CURE}", names(&traces, catalogue, by)))
+}
+
 fn loss(LostChunks { chunks, traces }: &LostChunks, catalogue: &Catalogue, by: &Caller) -> String {
+    format!("{chunks}, of {}", names(traces, catalogue, by))
+}
+
+fn names(traces: &[TraceId], catalogue: &Catalogue, by: &Caller) -> String {
     const NAMED: usize = 10;
     let visible = traces.iter().filter_map(|&id| catalogue.trace_for(by, id).ok());
     let mut names = Vec::from_iter(visible.take(NAMED).map(|trace| format!("{:?}", trace.name)));
@@ -319,7 +336,7 @@ fn loss(LostChunks { chunks, traces }: &LostChunks, catalogue: &Catalogue, by: &
         _ if names.is_empty() => names.push("other users' traces".into()),
         unnamed => names.push(format!("{unnamed} more")),
     }
-    format!("{chunks}, of {}", names.join(", "))
+    names.join(", ")
 }
 
 fn server_info(catalogue: &Catalogue, member: &Member) -> ServerInfo {

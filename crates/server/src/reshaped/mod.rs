@@ -2,6 +2,7 @@
 //!
 //! A graph needs its [`survey`], and any read of it may need an edit. Those are made only in a [`workshop`].
 
+mod backups;
 mod survey;
 #[cfg(test)]
 mod tests;

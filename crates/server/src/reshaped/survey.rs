@@ -28,6 +28,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use super::backups::Round;
 use super::workshop::{Bench, check_fits};
 use super::{GRAPHS_KEPT, derived, reading, reshaper, with_likeliest};
 use crate::Server;
@@ -325,13 +326,15 @@ pub(super) async fn reserve(
 
 impl Look {
     async fn answer(&self, server: &Arc<Server>) -> Result<Payload, ApiError> {
-        let _preparing = Preparing::begin(server);
+        let (_preparing, round) = (Preparing::begin(server), Round::new(self.asks.len()));
         let ask = async |(ask, holders): &(Ask, Vec<ServerId>)| {
             let (wanted, known) = (self.wanted.clone(), self.known.clone());
             let one = Self { wanted, known, asks: vec![(ask.clone(), Vec::new())] };
-            decode::<Vec<Told>>(
-                &ask_in_turn(server, (&one, holders), self.here(server, ask)).await?,
-            )
+            let ask_from = |first: usize| {
+                ask_in_turn(server, (&one, &holders[first..]), self.here(server, ask))
+            };
+            let backup = (holders.len() > 1).then(|| ask_from(1));
+            decode::<Vec<Told>>(&round.with_backup(ask_from(0), backup).await?)
         };
         let told = try_join_all(Vec::from_iter(self.asks.iter().map(ask))).await?;
         Ok(Payload(encode(&Vec::from_iter(told.into_iter().flatten()))))

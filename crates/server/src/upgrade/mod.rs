@@ -53,7 +53,6 @@ pub(crate) fn register(server: &Arc<Server>) {
                 .until(|all| (!all.is_restoring() && !all.traces.is_empty()).then_some(()))
                 .await;
             rebuild_all(&own).await;
-            rebuild_when_there_is_room(&own).await;
         }
     });
 }
@@ -88,7 +87,7 @@ pub(crate) fn word_failure(error: ApiError, accepted: Accepted) -> ApiError {
         .cure("its events and its runs' summaries are kept; please report this as a bug")
 }
 
-/// Why its build failed. Nothing but `rebuild` repeats one that an upgrade began.
+/// Why its build failed. Unless it lacked room, nothing but `rebuild` repeats one that an upgrade began.
 pub(crate) fn failure(trace: &Trace) -> Option<ApiError> {
     let error = trace.error.clone()?;
     if trace.generation() == 0 || error.kind == ErrorKind::Invalid {
@@ -135,47 +134,45 @@ fn pending(catalogue: &Catalogue, trace: &Trace) -> Option<JobId> {
     catalogue.pending_job(trace).filter(|_| trace.generation() > 0)
 }
 
+/// Rebuilds one trace at a time, and repeats those that found the disks full.
 async fn rebuild_all(server: &Server) {
+    let mut backoff = ROOM_RETRIES;
     loop {
-        let next = server.control.until(|catalogue| {
+        let idle = server.control.until(|catalogue| {
             let mut busy = catalogue.jobs.values().map(|job| &catalogue.traces[&job.trace]);
-            let is_idle = busy.all(|trace| pending(catalogue, trace).is_none());
-            is_idle.then(|| {
-                catalogue.traces.values().rfind(|trace| is_outdated(catalogue, trace)).cloned()
-            })
+            busy.all(|trace| pending(catalogue, trace).is_none()).then(|| catalogue.clone())
         });
-        let Some(trace) = next.await else { return };
-        // The others would only propose the same.
-        if !server.has_upkeep() || start(server, &trace).await.is_err() {
-            tokio::time::sleep(RETRY_PAUSE).await;
-        }
-    }
-}
-
-/// Repeats the rebuilds that found the disks full, one at a time, once they may fit.
-async fn rebuild_when_there_is_room(server: &Server) {
-    let (mut backoff, mut last) = (ROOM_RETRIES, None);
-    loop {
-        let catalogue = server.control.catalogue();
-        let mut busy = catalogue.jobs.values().map(|job| &catalogue.traces[&job.trace]);
-        let is_idle = busy.all(|trace| pending(&catalogue, trace).is_none());
-        let waiting =
-            Vec::from_iter(catalogue.traces.values().filter(|it| found_no_room(it)).cloned());
-        if is_idle && waiting.is_empty() {
+        let catalogue = idle.await;
+        let is_left = |it: &&Arc<Trace>| is_outdated(&catalogue, it) || found_no_room(it);
+        if catalogue.traces.values().rfind(is_left).is_none() {
             return;
         }
-        let may_fit = |trace: &&Arc<Trace>| !is_hopeless(&catalogue, trace, own_room(server));
-        let next = waiting.iter().filter(may_fit).min_by_key(|trace| trace.build_attempts).cloned();
-        let mut pause = RETRY_PAUSE + PAUSE_PER_TRACE * catalogue.traces.len() as u32;
+        // The others would only propose the same.
+        let next = server.has_upkeep().then(|| own_room(server)).and_then(|(free, reserve)| {
+            // Nobody waits for these, so they leave the room that repairs need.
+            let may_fit = |it: &&Arc<Trace>| !is_hopeless(&catalogue, it, (free, 2 * reserve));
+            let left = || catalogue.traces.values().filter(is_left).filter(may_fit);
+            let untried = left().rfind(|it| !found_no_room(it));
+            untried.or_else(|| left().min_by_key(|it| it.build_attempts)).cloned()
+        });
+        let pause = RETRY_PAUSE + PAUSE_PER_TRACE * catalogue.traces.len() as u32;
         drop(catalogue);
-        if let Some(trace) = next.filter(|_| is_idle && server.has_upkeep()) {
-            // While as many are left, the last try has failed.
-            if last.replace(waiting.len()).is_some_and(|last| last <= waiting.len()) {
-                pause += backoff.next_pause();
+        let Some(trace) = next else {
+            tokio::time::sleep(pause).await;
+            continue;
+        };
+        if start(server, &trace).await.is_err() {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        } else if found_no_room(&trace) {
+            let ended = server.control.until(|all| match all.traces.get(&trace.id) {
+                Some(trace) => pending(all, trace).is_none().then(|| found_no_room(trace)),
+                None => Some(false),
+            });
+            match ended.await {
+                true => tokio::time::sleep(backoff.next_pause()).await,
+                false => backoff = ROOM_RETRIES,
             }
-            start(server, &trace).await.ok();
         }
-        tokio::time::sleep(pause).await;
     }
 }
 
