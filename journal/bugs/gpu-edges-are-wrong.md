@@ -18,8 +18,20 @@
 
 Putting all edges at the wait's end would need no reading ahead. But a slow kernel would then lie in an edge, where no mend reaches it, as [before](gpu-work-left-out-silently.md).
 
-**Left.** Where several streams have queues at once, kernels can swap launches. Edges between streams, as by `cudaStreamWaitEvent`, are not read, and only the high end has what follows from them. A non-blocking read that comes after its kernel has ended, with no other wait before the next kernel, is taken for a blocking one.
+**A later tester (a model) found more.** Two of these had been right in 0.7.0.
+
+| Case | Was, ms | True | Fix |
+|---|---|---|---|
+| Two waits for two streams in the order of the launches, both hidden | 132, up to 228 | 228 | If the next wait is of the same kind and no MPI call lies between, the figure has the stream that was launched first too |
+| A `clEnqueueWriteBuffer` that does not block | 216, down to 132 | 132 | A write that was not seen to wait has an edge only at the high end, unless it is the stream's last wait |
+| A kernel behind `cudaMemcpyAsync` | 40 | 140 | A stream's copy is the kernel of such a call. A kernel that began late for no reason in the trace keeps that time |
+| A kernel behind `cudaStreamWaitEvent` | 100 | 140 | It follows the launch before the last `cudaEventRecord`, or the kernel that ended as it began. Earlier launches lead to its stream too |
+| A wait by `cudaStreamQuery` | 21 | 140 | A query is read as a write is |
+
+The first two are two truths with one trace, since OTF2 has neither call's arguments. The range holds both, and the figure is the guess at the commoner program. Hidden waits against the order of their launches, with no MPI between, now have the figure at the wrong end.
+
+**Left.** Where several streams have queues at once, kernels can swap launches. A stream that waits for an earlier event than the last is tied to the last, unless its kernel was seen to wait. A non-blocking read that comes after its kernel has ended, with no other wait before the next kernel, is taken for a blocking one.
 
 **Cost.** About three events for each kernel, where it was three for each wait. `casita-jacobi-hybrid` keeps its 76,898 events, and its 33.82 s for halved compute. A rank with streams has its records read twice: that import took 0.78 s of CPU with a development build, and 0.51 with 0.7.0's release. A stored trace keeps its old edges until it is imported again.
 
-**Test.** `gpus::` in `crates/cli` plays eight named programs and random ones with other lengths. On the seeds 100..159, with host work at a tenth and at twice its length, 0.7.0 missed 5 of 120 and this none.
+**Test.** `gpus::` in `crates/cli` plays sixteen named programs and random ones with other lengths. On the seeds 100..159, with host work at a tenth and at twice its length, 0.7.0 missed 5 of 120 and this none.

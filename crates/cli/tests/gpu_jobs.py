@@ -27,6 +27,11 @@ def sync(stream):
     return wait("cudaStreamSynchronize", stream)
 
 
+def copy(us, name="cudaMemcpyAsync"):
+    return launch(us, name=name)
+
+
+AFTER_EVENT = [("mark", "cudaEventRecord", 0), ("follow", "cudaStreamWaitEvent", 1)]
 ENQUEUE = launch(8000, name="clEnqueueNDRangeKernel")
 NAMED = {
     "two-launches": [launch(100), REST, launch(8000), HOST, wait()],
@@ -36,6 +41,14 @@ NAMED = {
     "edge-and-interior": [launch(9000), launch(100, 1), HOST, sync(1), REST, wait()],
     "each-stream": [launch(9000), launch(4000, 1), HOST, sync(0), sync(1)],
     "double-buffer": [launch(8000), wait("cudaEventSynchronize", 0, lag=1), HOST],
+    "streams-in-turn": [launch(9000), launch(100, 1), HOST, sync(0), REST, sync(1)],
+    "write-ahead": [ENQUEUE, HOST, ("call", "clEnqueueWriteBuffer"), REST, wait("clFinish", 0)],
+    "behind-a-copy": [copy(5000), launch(2000), HOST, sync(0)],
+    "behind-a-hidden-copy": [copy(7000), HOST, launch(2000), HOST, sync(0)],
+    "behind-an-untraced-copy": [copy(5000, "cudaMemsetAsync"), launch(2000), HOST, sync(0)],
+    "behind-an-event": [launch(5000), *AFTER_EVENT, launch(2000, 1), HOST, sync(1)],
+    "behind-a-hidden-event": [launch(7000), HOST, *AFTER_EVENT, launch(2000, 1), HOST, sync(1)],
+    "queried": [launch(5000), launch(2000), HOST, wait("cudaStreamQuery", 0)],
     "many-launches": [*[launch(1)] * 9000, REST, launch(8000), HOST, wait()],
 }
 
@@ -54,15 +67,21 @@ def drawn(seed):
 
 def play(step, factor=1):
     """The host's calls in each step, and each stream's kernels, in microseconds."""
-    now, steps, kernels = 0, [], {}
+    now, steps, kernels, held = 0, [], {}, {}
     for _ in range(STEPS if len(step) < 100 else 2):
         calls = []
         for what, name, *rest in step:
             start = now
             if what == "launch":
                 now, own = now + 10, kernels.setdefault(rest[1], [])
-                began = max(now, own[-1][1] if own else 0)
-                own.append((began, began + rest[0]))
+                began = max(now, own[-1][1] if own else 0, held.get(rest[1], 0))
+                own.append((began, began + rest[0], name))
+            elif what == "mark":
+                now, marked = now + 2, kernels[rest[0]][-1][1]
+            elif what == "follow":
+                now, held[rest[0]] = now + 2, marked
+            elif what == "call":
+                now += 5
             elif what == "work":
                 now += int(rest[0] * (factor if name == "host" else 1))
             else:
@@ -85,6 +104,7 @@ def write(name, step):
         defs.group("all", group_type=otf2.GroupType.COMM_LOCATIONS, paradigm=mpi, members=mains)
         ranks = defs.group("0", group_type=otf2.GroupType.COMM_GROUP, paradigm=mpi, members=[0])
         world, regions = defs.comm("MPI_COMM_WORLD", ranks), {}
+        window = defs.rma_win("CUDA_WINDOW", comm=world)
         regions["sum"] = defs.region("MPI_Allreduce", paradigm=mpi)
         regions["idle"] = defs.region("COMPUTE IDLE", region_role=otf2.RegionRole.ARTIFICIAL)
 
@@ -109,10 +129,14 @@ def write(name, step):
             kind = otf2.LocationType.ACCELERATOR_STREAM
             location = defs.location(f"GPU[0:{stream}]", type=kind, group=group)
             thread, free = trace.event_writer_from_location(location), 0
-            for start, end in own:
+            for start, end, call in own:
                 if name == "idle-shown":
                     visit(thread, "idle", free, start)
-                visit(thread, "kernel", start, end)
+                if call == "cudaMemcpyAsync":
+                    thread.rma_get(start, window, 0, 1 << 20, start)
+                    thread.rma_op_complete_blocking(end, window, start)
+                elif call != "cudaMemsetAsync":
+                    visit(thread, "kernel", start, end)
                 free = end
 
 

@@ -95,6 +95,7 @@ pub(super) enum Record {
     },
     /// One-sided, of MPI or of another model.
     RemoteAccess,
+    RemoteAccessDone,
     /// Of a version of the format that is newer than this reader.
     Unknown,
     /// Counters, samples and threading: nothing that ties one rank to another.
@@ -256,6 +257,7 @@ fn decode(
         }
         76 | 78 | 79 => return Ok(Record::FileProgress { is_done: kind != 76 }),
         46..=48 => return Ok(Record::RemoteAccess),
+        49 | 50 => return Ok(Record::RemoteAccessDone),
         66 => return Ok(context(f.id()?).map_or(Record::UndefinedRegion, Record::Enter)),
         67 => return Ok(context(f.id()?).map_or(Record::UndefinedRegion, Record::Leave)),
         85 => Mpi::CollectivePosted(f.number()?),

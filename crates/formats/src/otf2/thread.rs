@@ -257,6 +257,7 @@ impl<'a> Thread<'a> {
             Record::Unknown => counters.add("not modelled: records of an unknown kind"),
             Record::RecordingOn
             | Record::RemoteAccess
+            | Record::RemoteAccessDone
             | Record::FileProgress { .. }
             | Record::Other => {}
         }

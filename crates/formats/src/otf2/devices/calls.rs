@@ -9,6 +9,11 @@ use crate::otf2::records::{Record, Records};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::otf2) enum DeviceCall {
     Launch,
+    /// It queues a copy, and does not wait for it.
+    Copy,
+    /// It marks the work so far on some stream, or has some stream wait for such a mark.
+    Mark,
+    AfterMark,
     Wait(WaitFor),
 }
 
@@ -21,6 +26,8 @@ pub(in crate::otf2) enum WaitFor {
     Event,
     /// One stream, or nothing: an argument that the trace lacks says whether the call blocks.
     StreamOrNothing,
+    /// The same, for a call that seldom does: a write, or a query that may be the last of a loop.
+    SeldomStream,
 }
 
 impl DeviceCall {
@@ -31,12 +38,16 @@ impl DeviceCall {
         let verb = ["cu", "cuda", "hip", "cl"].into_iter().find_map(after)?;
         let has = |words: &[&str]| words.iter().any(|word| verb.contains(word));
         let wait = match () {
+            () if has(&["Memcpy"]) && has(&["Async"]) => return Some(Self::Copy),
             () if has(&["Async", "HostFunc"]) => return None,
+            () if has(&["EventRecord"]) => return Some(Self::Mark),
+            () if has(&["StreamWaitEvent"]) => return Some(Self::AfterMark),
+            () if has(&["EnqueueWrite", "StreamQuery", "EventQuery"]) => WaitFor::SeldomStream,
             () if has(&["Launch", "EnqueueNDRange", "EnqueueTask"]) => return Some(Self::Launch),
             () if has(&["StreamSynchronize", "Finish"]) => WaitFor::Stream,
             () if has(&["EventSynchronize", "WaitForEvents"]) => WaitFor::Event,
             () if has(&["Synchronize"]) => WaitFor::Device,
-            () if has(&["EnqueueRead", "EnqueueWrite", "EnqueueMap", "EnqueueSVMM"])
+            () if has(&["EnqueueRead", "EnqueueMap", "EnqueueSVMM"])
                 || ["Free", "MemFree", "MemFree_v2"].contains(&verb) =>
             {
                 WaitFor::StreamOrNothing
@@ -48,12 +59,21 @@ impl DeviceCall {
     }
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct Wait {
+    pub what: WaitFor,
+    pub start: Nanos,
+    pub end: Nanos,
+    /// Whether the rank has communicated since the wait before.
+    pub follows_mpi: bool,
+}
+
 /// Reads the main thread's waits ahead of the import, which must know at a wait's start what it was for.
 pub(super) struct WaitsAhead<'a> {
     records: Records<'a>,
     regions: &'a [Region],
-    /// The start and end of the wait after the one that was asked for last.
-    next: Option<[Nanos; 2]>,
+    /// The wait after the one that was asked for last.
+    next: Option<Wait>,
 }
 
 impl<'a> WaitsAhead<'a> {
@@ -63,20 +83,20 @@ impl<'a> WaitsAhead<'a> {
         waits
     }
 
-    /// The end of the wait that begins at `start`, and the start of the one after it.
-    pub fn at(&mut self, start: Nanos) -> Option<(Nanos, Option<Nanos>)> {
+    /// The end of the wait that begins at `start`, and the one after it.
+    pub fn at(&mut self, start: Nanos) -> Option<(Nanos, Option<Wait>)> {
         loop {
-            let [began, end] = self.next?;
+            let Wait { start: began, end, .. } = self.next?;
             self.next = self.read();
             if began >= start || end > start {
-                return Some((end.max(start), self.next.map(|[began, _]| began)));
+                return Some((end.max(start), self.next));
             }
         }
     }
 
     /// The import itself reports any damage, once it gets there.
-    fn read(&mut self) -> Option<[Nanos; 2]> {
-        let mut outermost = None;
+    fn read(&mut self) -> Option<Wait> {
+        let (mut outermost, mut follows_mpi) = (None, false);
         loop {
             match (self.records.next().ok()??, outermost) {
                 (Record::Enter(region), None) => {
@@ -84,11 +104,12 @@ impl<'a> WaitsAhead<'a> {
                     outermost = call.map(|call| (region, call, self.records.time));
                 }
                 (Record::Leave(left), Some((region, call, start))) if left == region => {
-                    if call != DeviceCall::Launch {
-                        return Some([start, self.records.time]);
+                    if let DeviceCall::Wait(what) = call {
+                        return Some(Wait { what, start, end: self.records.time, follows_mpi });
                     }
                     outermost = None;
                 }
+                (Record::Mpi(_), _) => follows_mpi = true,
                 _ => {}
             }
         }

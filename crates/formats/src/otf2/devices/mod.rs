@@ -11,7 +11,7 @@ use ripplecast_timeline::Request;
 use ripplecast_trace::{DeviceTie, DeviceWork, Nanos};
 
 pub(super) use self::calls::DeviceCall;
-use self::calls::{WaitFor, WaitsAhead};
+use self::calls::{Wait, WaitFor, WaitsAhead};
 use self::kernels::Kernels;
 use super::Archive;
 use super::definitions::Location;
@@ -37,8 +37,13 @@ struct Launch {
     number: u64,
     /// When its call began and ended.
     call: [Nanos; 2],
-    /// For each stream that it has a kernel on, how long that had been busy before.
+    is_copy: bool,
+    /// The number of an earlier launch, if the program may have had its stream wait for that.
+    after: Option<u64>,
+    /// For each stream that it has a kernel on, how long that had been busy before. Any work that the kernel came after is taken off.
     kernels: Vec<(usize, i64)>,
+    /// For its last kernel: the stream, its end, and how long that had been busy then.
+    last: Option<(usize, Nanos, i64)>,
     /// Its requests for the first wait that is possibly for it, and the first that is likely to be.
     possible: Option<Request>,
     likely: Option<Request>,
@@ -67,6 +72,9 @@ pub(super) struct Devices<'a> {
     waits: Option<WaitsAhead<'a>>,
     launches: Vec<Launch>,
     last_number: u64,
+    /// The latest launch before the latest mark, and the same once a stream has been told to wait for that.
+    marked: Option<u64>,
+    awaited_mark: Option<u64>,
     /// The outermost call that is under way.
     inside: Option<(u32, DeviceCall)>,
     /// If that is a wait: the launches that its end closes, each with its work.
@@ -93,7 +101,17 @@ impl<'a> Devices<'a> {
             false => None,
         };
         let (launches, last_number, inside, closing, running) = Default::default();
-        Ok(Self { streams, waits, launches, last_number, inside, closing, running })
+        Ok(Self {
+            streams,
+            waits,
+            launches,
+            last_number,
+            marked: None,
+            awaited_mark: None,
+            inside,
+            closing,
+            running,
+        })
     }
 
     /// Comes once the main thread has entered the call.
@@ -106,10 +124,21 @@ impl<'a> Devices<'a> {
         let (Some(waits), None) = (&mut self.waits, self.inside) else { return Ok(()) };
         self.inside = Some((region, call));
         match call {
-            DeviceCall::Launch => {
+            DeviceCall::Launch | DeviceCall::Copy => {
                 self.take_kernels(Nanos(now.0.saturating_sub(PROMPT_NS)));
                 self.thin_out(now, stream)?;
-                self.launch(now, Vec::new(), stream)
+                let after = self.awaited_mark.take();
+                let launch = self.launch(now, stream)?;
+                (launch.is_copy, launch.after) = (call == DeviceCall::Copy, after);
+                Ok(())
+            }
+            DeviceCall::Mark => {
+                self.marked = Some(self.last_number);
+                Ok(())
+            }
+            DeviceCall::AfterMark => {
+                self.awaited_mark = self.marked;
+                Ok(())
             }
             DeviceCall::Wait(what) => match waits.at(now) {
                 Some((end, next_wait)) => {
@@ -131,7 +160,9 @@ impl<'a> Devices<'a> {
         let Some((_, call)) = self.inside.take_if(|inside| inside.0 == region) else {
             return Ok(());
         };
-        if let (DeviceCall::Launch, Some(launch)) = (call, self.launches.last_mut()) {
+        if let (DeviceCall::Launch | DeviceCall::Copy, Some(launch)) =
+            (call, self.launches.last_mut())
+        {
             launch.call[1] = now;
         }
         // The first end keeps what is left of the wait, so it must be that of the work which ended last.
@@ -143,7 +174,10 @@ impl<'a> Devices<'a> {
         // What still runs was queued behind the awaited kernels, so it goes on from here.
         let running = self.running.drain(..).map(|at| (at, self.streams[at].0.busy_at(now)));
         let running = Vec::from_iter(running);
-        if running.is_empty() { Ok(()) } else { self.launch(now, running, stream) }
+        if !running.is_empty() {
+            self.launch(now, stream)?.kernels = running;
+        }
+        Ok(())
     }
 
     /// Lets go of work that no wait ends.
@@ -155,17 +189,23 @@ impl<'a> Devices<'a> {
         damaged.for_each(|_| stream.counters().add(DAMAGED));
     }
 
-    fn launch(
-        &mut self,
-        at: Nanos,
-        kernels: Vec<(usize, i64)>,
-        stream: &mut Stream<'_>,
-    ) -> Result<(), ImportError> {
+    fn launch(&mut self, at: Nanos, stream: &mut Stream<'_>) -> Result<&mut Launch, ImportError> {
         let [possible, likely, certain] = stream.launch(at)?;
         self.last_number += 1;
         let (number, possible, likely) = (self.last_number, Some(possible), Some(likely));
-        self.launches.push(Launch { number, call: [at; 2], kernels, possible, likely, certain });
-        Ok(())
+        let (is_copy, after, kernels, last) = Default::default();
+        self.launches.push(Launch {
+            number,
+            call: [at; 2],
+            is_copy,
+            after,
+            kernels,
+            last,
+            possible,
+            likely,
+            certain,
+        });
+        Ok(self.launches.last_mut().expect("it has just got one"))
     }
 
     /// The work of a launch that is let go still counts for the one before it.
@@ -193,18 +233,70 @@ impl<'a> Devices<'a> {
             let (kernels, last_launch) = &mut self.streams[at];
             let begun = self.launches.partition_point(|it| it.call[0] <= soon_after(start));
             let first = self.launches[..begun].partition_point(|it| it.number <= *last_launch);
-            let mut unused = (first..begun).filter(|&it| self.launches[it].kernels.is_empty());
-            let is_prompt =
-                |&it: &usize| start <= soon_after(kernels.free_at().max(self.launches[it].call[1]));
+            let alike =
+                (first..begun).filter(|&it| self.launches[it].is_copy == kernels.is_next_a_copy);
+            let mut unused = alike.clone().filter(|&it| self.launches[it].kernels.is_empty());
+            let ready = |it: usize| kernels.free_at().max(self.launches[it].call[1]);
             // A graph's launch has many kernels, which then have none to themselves.
-            let own = (unused.clone().find(is_prompt).or_else(|| unused.next_back()))
-                .or_else(|| (first..begun).next_back());
-            if let Some(launch) = own.map(|it| &mut self.launches[it]) {
-                launch.kernels.push((at, kernels.busy_ns));
-                *last_launch = launch.number;
-            }
+            let own = (unused.clone().find(|&it| start <= soon_after(ready(it))))
+                .or_else(|| unused.next_back())
+                .or_else(|| alike.clone().next_back().filter(|_| !kernels.is_next_a_copy));
+            let Some(own) = own else {
+                // A blocking call's copy is that call's own time.
+                if kernels.is_next_a_copy {
+                    kernels.skip()
+                } else {
+                    kernels.take()
+                }
+                continue;
+            };
+            let (before_ns, ready) = (kernels.busy_ns, ready(own));
+            let is_late = start > soon_after(ready) && self.launches[own].kernels.is_empty();
             kernels.take();
+            let launch = &mut self.launches[own];
+            (*last_launch, launch.last) =
+                (launch.number, Some((at, kernels.free_at(), kernels.busy_ns)));
+            let has_followed = self.follow(own, (at, before_ns), (start, is_late));
+            // Otherwise it came after work that the trace lacks, and that keeps its length too.
+            let launch = &mut self.launches[own];
+            let late_ns =
+                if is_late && !has_followed { start.0.saturating_sub(ready.0) } else { 0 };
+            launch.kernels.push((at, before_ns.saturating_sub(late_ns)));
         }
+    }
+
+    /// A launch's kernel may have come after another stream's: that of the mark which the program waited for, or one that
+    /// ended just as it began late. The launches up to that one then lead to its stream too. Says whether it did.
+    fn follow(
+        &mut self,
+        own: usize,
+        (at, before_ns): (usize, i64),
+        (start, is_late): (Nanos, bool),
+    ) -> bool {
+        let after = self.launches[own].after;
+        if !is_late && after.is_none() {
+            return false;
+        }
+        let cause = self.launches[..own].iter().enumerate().rev().find_map(|(place, launch)| {
+            let (other, end, done_ns) =
+                launch.last.filter(|it| it.0 != at && it.1 <= soon_after(start))?;
+            let is_cause =
+                if is_late { start <= soon_after(end) } else { after == Some(launch.number) };
+            is_cause.then_some((place, other, done_ns))
+        });
+        let Some((place, other, done_ns)) = cause else { return false };
+        for Launch { kernels, .. } in &mut self.launches[..=place] {
+            let Some(from_ns) = kernels.iter().filter(|it| it.0 == other).map(|it| it.1).min()
+            else {
+                continue;
+            };
+            let before_ns = before_ns - (done_ns - from_ns);
+            match kernels.iter_mut().find(|it| it.0 == at) {
+                Some(known) => known.1 = known.1.min(before_ns),
+                None => kernels.push((at, before_ns)),
+            }
+        }
+        true
     }
 
     /// By stream, what a wait between two times has to do with it.
@@ -212,7 +304,7 @@ impl<'a> Devices<'a> {
         &mut self,
         what: WaitFor,
         [start, end]: [Nanos; 2],
-        next_wait: Option<Nanos>,
+        next_wait: Option<Wait>,
     ) -> Vec<Option<Awaited>> {
         self.take_kernels(start);
         let hidden_ns = Vec::from_iter(self.streams.iter().map(|own| own.0.busy_at(start)));
@@ -230,16 +322,26 @@ impl<'a> Devices<'a> {
         let candidates = (0..done.len()).filter(|&at| may_be[at]);
         let seen = candidates.clone().filter(|&at| done[at].0 > start).max_by_key(|&at| done[at].0);
         let likeliest = seen.or_else(|| candidates.min_by_key(|&at| done[at].0));
-        let may_be_for_none = what == WaitFor::StreamOrNothing
+        // Waits that follow one another are mostly in the order of the launches, unless one's results are sent before the next.
+        let is_in_a_row = |next: Wait| next.what == what && !next.follows_mpi;
+        let launched = self.launches.iter().flat_map(|launch| &launch.kernels).map(|it| it.0);
+        let in_turn = launched
+            .into_iter()
+            .find(|&at| may_be[at])
+            .filter(|_| seen.is_none() && next_wait.is_some_and(is_in_a_row));
+        let may_be_for_none = matches!(what, WaitFor::StreamOrNothing | WaitFor::SeldomStream)
             || (0..done.len()).any(|at| !may_be[at] && !runs_on(at));
         let of_stream = |at: usize| {
             // A program is taken to wait for a stream's results before it gives it more to do.
             let next_kernel = self.streams[at].0.next.map(|[start, _]| start);
-            let is_last_wait = next_wait.is_none_or(|wait| next_kernel.is_some_and(|it| it < wait));
+            let is_last_wait =
+                next_wait.is_none_or(|wait| next_kernel.is_some_and(|it| it < wait.start));
             let tie = match likeliest == Some(at) {
                 _ if what == WaitFor::Device => DeviceTie::Begins,
-                true if seen.is_some() || is_last_wait || !may_be_for_none => DeviceTie::Begins,
-                false if !is_last_wait => DeviceTie::Possible,
+                true if seen.is_some() => DeviceTie::Begins,
+                _ if what == WaitFor::SeldomStream && !is_last_wait => DeviceTie::Possible,
+                true if is_last_wait || !may_be_for_none => DeviceTie::Begins,
+                false if !is_last_wait && in_turn != Some(at) => DeviceTie::Possible,
                 _ => DeviceTie::Likely,
             };
             let done_ns = done[at].1;
