@@ -1,6 +1,7 @@
 //! Finds the switch or link that slow messages have in common, and quick ones avoid.
 
-use std::collections::{BTreeSet, HashMap};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::SwitchId;
 use super::fabric::{Fabric, reach};
@@ -14,14 +15,18 @@ const MOST: f64 = 0.9;
 const FEW: f64 = 0.1;
 /// So many are named of the parts that fit equally well.
 const NAMED: usize = 4;
+/// A part is sought above the hosts of so many of the paths that one host waited for.
+const SEARCHED_PATHS: usize = 8;
+/// Fewer paths than this would have some part in common by chance.
+const SECOND_PATHS: usize = 3;
 
 /// Like messages from one host to another.
 #[derive(Clone, Copy, Debug)]
 pub struct TimedPath {
-    /// Places among the job's hosts.
+    /// Places among the job's hosts: the receiver's and the sender's.
     pub ends: [u32; 2],
     pub bytes: u64,
-    /// Bounds on their flights.
+    /// Bounds on their flights. Where a call ends several messages, the lower one is only true of some of them.
     pub at_least_ns: i64,
     pub at_most_ns: i64,
     /// What they would take at most if nothing were slow.
@@ -40,6 +45,8 @@ struct Part {
 pub struct SlowPart {
     /// The likeliest first. The messages do not tell them apart.
     parts: Vec<Part>,
+    /// The same for a second fault, which the other slow messages have in common.
+    second: Vec<Part>,
     /// What the median slow path took longer, at least.
     pub added_ns: i64,
     /// What it would take at most otherwise.
@@ -62,21 +69,41 @@ impl SlowPart {
             Some(other) => format!("the link between {other} and the switch {switch}"),
             None => format!("the switch {switch}"),
         };
-        let others = Vec::from_iter(self.parts[1..].iter().map(name)).join(" or ");
-        let doubt = if others.is_empty() {
-            others
-        } else {
-            format!(" (the same ones go through {others})")
+        let place = |parts: &[Part]| {
+            let others = Vec::from_iter(parts[1..].iter().map(name)).join(" or ");
+            let doubt = if others.is_empty() {
+                others
+            } else {
+                format!(" (the same ones go through {others})")
+            };
+            (name(&parts[0]), doubt)
         };
+        let ((first, doubt), added) = (place(&self.parts), words::time(Nanos(self.added_ns)));
+        let second = (!self.second.is_empty()).then(|| place(&self.second));
+        let second =
+            second.map(|(name, doubt)| format!(", and those through {name} were slow too{doubt}"));
         format!(
-            "messages through {} took at least {} longer{doubt}",
-            name(&self.parts[0]),
-            words::time(Nanos(self.added_ns))
+            "messages through {first} took at least {added} longer{doubt}{}",
+            second.unwrap_or_default()
         )
     }
 }
 
+/// Two hosts, the lower first.
+type Pair = [usize; 2];
+
+/// Some paths of which at least one is slow.
+struct Suspects<'a> {
+    pairs: BTreeSet<Pair>,
+    /// The one that has the lower bound.
+    timed: &'a TimedPath,
+}
+
 impl TimedPath {
+    fn pair(&self) -> Pair {
+        [self.ends[0].min(self.ends[1]) as usize, self.ends[0].max(self.ends[1]) as usize]
+    }
+
     fn added_ns(&self) -> i64 {
         let is_slower = self.at_least_ns > self.usual_ns + self.usual_ns / 4 + SCATTER_NS;
         if is_slower { self.at_least_ns - self.usual_ns } else { 0 }
@@ -84,7 +111,7 @@ impl TimedPath {
 }
 
 impl Fabric<'_> {
-    /// `None` unless one part explains the slow paths, and quick ones show that the rest of the network is sound.
+    /// `None` unless one part or two explain the slow paths, and quick ones show that the rest of the network is sound.
     pub fn slow_part(&self, paths: &[TimedPath]) -> Option<SlowPart> {
         let worst = paths.iter().max_by_key(|it| it.added_ns()).filter(|it| it.added_ns() > 0)?;
         let mut slow =
@@ -95,40 +122,86 @@ impl Fabric<'_> {
         let is_quick = |it: &&TimedPath| {
             it.bytes >= bytes && 2 * (it.at_most_ns - it.usual_ns) < slow[0].added_ns()
         };
-        let pair = |it: &TimedPath| {
-            [it.ends[0].min(it.ends[1]) as usize, it.ends[0].max(it.ends[1]) as usize]
-        };
-        let slow_pairs = BTreeSet::from_iter(slow.iter().map(|it| pair(it)));
-        let quick_pairs =
-            paths.iter().filter(is_quick).map(pair).filter(|it| !slow_pairs.contains(it));
-        let quick_pairs = Some(BTreeSet::from_iter(quick_pairs)).filter(|all| !all.is_empty())?;
-
-        let is_of_the_job = |ends: &[usize; 2]| ends[1] < self.hosts.len();
-        if !slow_pairs.iter().chain(&quick_pairs).all(is_of_the_job) {
+        let slow_pairs = BTreeSet::from_iter(slow.iter().map(|it| it.pair()));
+        let quick = paths
+            .iter()
+            .filter(is_quick)
+            .map(TimedPath::pair)
+            .filter(|it| !slow_pairs.contains(it));
+        let quick = Some(BTreeSet::from_iter(quick)).filter(|all| !all.is_empty())?;
+        if paths.iter().any(|it| it.pair()[1] >= self.hosts.len()) {
             return None;
         }
 
-        // The slow paths that a part is not on and the quick ones that it is on, unless they rule it out.
-        let misfits = |is_on: &dyn Fn([usize; 2]) -> bool| {
-            let on =
-                |pairs: &BTreeSet<[usize; 2]>| pairs.iter().filter(|&&ends| is_on(ends)).count();
-            let slow = Some(on(&slow_pairs))
-                .filter(|&slow| slow as f64 >= MOST * slow_pairs.len() as f64)?;
-            let quick = on(&quick_pairs);
-            (quick as f64 <= FEW * (slow + quick) as f64).then_some(slow_pairs.len() - slow + quick)
+        let mut seen = BTreeSet::new();
+        let alone = slow.iter().rev().filter(|it| seen.insert(it.pair()));
+        let mut alone =
+            Vec::from_iter(alone.map(|&timed| Suspects { pairs: [timed.pair()].into(), timed }));
+        alone.reverse();
+        // A wait for several messages gives its bound to the last that set out. Any that was about as old may have taken that time.
+        let mut by_host = BTreeMap::new();
+        for &timed in &slow {
+            let own =
+                by_host.entry(timed.ends[0]).or_insert(Suspects { pairs: BTreeSet::new(), timed });
+            own.pairs.insert(timed.pair());
+            own.timed = timed;
+        }
+        for path in paths.iter().filter(|it| !quick.contains(&it.pair())) {
+            let Some(own) = by_host.get_mut(&path.ends[0]) else { continue };
+            let is_as_old = 2 * path.at_most_ns >= own.timed.at_least_ns
+                && path.at_most_ns <= 2 * own.timed.at_least_ns;
+            own.pairs.extend(is_as_old.then(|| path.pair()));
+        }
+        let mut together = Vec::from_iter(by_host.into_values());
+        together.sort_by_key(|it| it.timed.added_ns());
+
+        let readings = [&alone, &together].map(Vec::from_iter);
+        let of_one = |all: &Vec<&Suspects>| Some(self.explaining(all, &quick, MOST)?.0);
+        let of_two = |all: &Vec<&Suspects>| {
+            let (first, rest) =
+                self.explaining(all, &quick, FEW).filter(|it| it.1.len() >= SECOND_PATHS)?;
+            Some(SlowPart { second: self.explaining(&rest, &quick, MOST)?.0.parts, ..first })
         };
-        let median = slow[slow.len() / 2];
-        let found = self.best_parts_near(pair(median), misfits);
+        readings.iter().find_map(|all| of_one(all).or_else(|| of_two(all)))
+    }
+
+    /// The parts that fit best of those that lie on a `share` of the slow paths, which ascend by their times. Also gives the paths that they leave.
+    fn explaining<'a>(
+        &self,
+        slow: &[&'a Suspects<'a>],
+        quick: &BTreeSet<Pair>,
+        share: f64,
+    ) -> Option<(SlowPart, Vec<&'a Suspects<'a>>)> {
+        let best_rest = RefCell::new((usize::MAX, Vec::new()));
+        // The slow paths that a part is not on and the quick ones that it is on, unless they rule it out.
+        let misfits = |is_on: &dyn Fn(Pair) -> bool| {
+            let rest = slow.iter().copied().filter(|it| !it.pairs.iter().any(|&ends| is_on(ends)));
+            let rest = Vec::from_iter(rest);
+            let on = Some(slow.len() - rest.len())
+                .filter(|&on| on as f64 >= share * slow.len() as f64)?;
+            let quick = quick.iter().filter(|&&ends| is_on(ends)).count();
+            let misfits =
+                (quick as f64 <= FEW * (on + quick) as f64).then_some(rest.len() + quick)?;
+            if misfits < best_rest.borrow().0 {
+                best_rest.replace((misfits, rest));
+            }
+            Some(misfits)
+        };
+        let Suspects { pairs, timed: median } = slow.get(slow.len() / 2)?;
+        let searched = pairs.iter().step_by(pairs.len().div_ceil(SEARCHED_PATHS));
+        let found =
+            BTreeSet::from_iter(searched.flat_map(|&ends| self.best_parts_near(ends, misfits)));
         let least = found.first()?.0;
-        let parts =
-            found.into_iter().take_while(|found| found.0 == least).map(|(_, link_to, switch)| {
-                Part { link_to: link_to.map(Into::into), switch: switch.into() }
-            });
-        Some(SlowPart {
-            parts: parts.collect(),
-            added_ns: median.added_ns(),
-            usual_ns: median.usual_ns,
-        })
+        let parts = found.into_iter().take(NAMED).take_while(|found| found.0 == least);
+        let parts = parts.map(|(_, link_to, switch)| Part {
+            link_to: link_to.map(Into::into),
+            switch: switch.into(),
+        });
+        let (added_ns, usual_ns) = (median.added_ns(), median.usual_ns);
+        Some((
+            SlowPart { parts: parts.collect(), second: Vec::new(), added_ns, usual_ns },
+            best_rest.into_inner().1,
+        ))
     }
 
     /// Of the switches above two hosts and the links down to those, the few with the least `misfits`: each with that
@@ -191,6 +264,10 @@ mod tests {
 
     /// Every host talks to every other.
     fn named(is_slow: impl Fn(u32, u32) -> bool) -> Option<(String, Option<String>)> {
+        found(is_slow).map(|part| (part.switch().into(), part.link_to().map(Into::into)))
+    }
+
+    fn found(is_slow: impl Fn(u32, u32) -> bool) -> Option<SlowPart> {
         let pairs = (0..9).flat_map(|one| (0..one).map(move |other| [one, other]));
         let paths = pairs.map(|ends| {
             let ns =
@@ -200,8 +277,7 @@ mod tests {
         let hosts = Vec::from_iter((0..9).map(|at| format!("n{at}.example.org")));
         let hosts = Vec::from_iter(hosts.iter().map(String::as_str));
         let topology = Topology::read(TREE).unwrap();
-        let part = topology.fabric(&hosts).unwrap().slow_part(&Vec::from_iter(paths))?;
-        Some((part.switch().into(), part.link_to().map(Into::into)))
+        topology.fabric(&hosts).unwrap().slow_part(&Vec::from_iter(paths))
     }
 
     #[test]
@@ -216,10 +292,36 @@ mod tests {
     }
 
     #[test]
-    fn nothing_is_named_for_a_whole_network_or_for_faults_in_two_places() {
-        assert_eq!(
-            [named(|_, _| true), named(|_, _| false), named(|one, _| one == 0 || one == 8)],
-            [None, None, None]
-        );
+    fn nothing_is_named_for_a_whole_network_or_for_scattered_paths() {
+        let scattered = named(|one, other| [(0, 4), (1, 8), (5, 6)].contains(&(one, other)));
+        assert_eq!([named(|_, _| true), named(|_, _| false), scattered], [None, None, None]);
+    }
+
+    #[test]
+    fn faults_in_two_places_are_both_named() {
+        let SlowPart { parts, second, .. } = found(|one, _| one == 0 || one == 8).unwrap();
+        let hosts = BTreeSet::from_iter(parts.into_iter().chain(second).map(|it| it.link_to));
+        assert_eq!(hosts, ["n0", "n8"].map(|it| Some(it.into())).into());
+    }
+
+    /// Each host of a ring waits at once for its two neighbours, so both seem slow if either is.
+    #[test]
+    fn a_switch_is_named_behind_a_wait_for_several_messages() {
+        let paths = (0..9).flat_map(|own: u32| {
+            let peers = [1, 8].map(|by| (own + by) % 9);
+            let ns = if peers.iter().any(|peer| peer / 3 == 1) { 50_000 } else { 2_000 };
+            peers.map(|peer| TimedPath {
+                ends: [own, peer],
+                bytes: 8,
+                at_least_ns: ns,
+                at_most_ns: ns,
+                usual_ns: 2_000,
+            })
+        });
+        let (hosts, topology) =
+            (Vec::from_iter((0..9).map(|at| format!("n{at}"))), Topology::read(TREE).unwrap());
+        let hosts = Vec::from_iter(hosts.iter().map(String::as_str));
+        let part = topology.fabric(&hosts).unwrap().slow_part(&Vec::from_iter(paths)).unwrap();
+        assert_eq!((part.switch(), part.link_to(), part.second.len()), ("s1", None, 0));
     }
 }
