@@ -17,7 +17,7 @@ These are known from the journal's pages, from reviews and from testers (models)
 |---|---|
 | Most writes are slow, or most ranks lose time | `lost_ns` [leaves out](bugs/lost-ns-omits-losses.md) what only the doubt has |
 | A clock jumps within calls | The time is told as time in calls |
-| Two switches are slow, or a job has only collectives | No switch is named |
+| A job has only collectives | No switch is named |
 | Ranks share a core | The replay's gain can be a quarter too low, within its range |
 | A rank has been slow since the first steps | `watch` can miss it |
 | Several causes meet | In about one pair of runs in ten, `diff` has under 90% on the right ones |
@@ -30,9 +30,9 @@ These are known from the journal's pages, from reviews and from testers (models)
 |---|---|
 | `--overlap`, `--drop` or `--place` | About 4% miss both a tenth and their range. LAMMPS without barriers was slower than the range in all three real runs |
 | A consumer works between its waits, or a pipeline has no sum | An overlap or merge is 5% off, and [worse than in 0.7.0](bugs/exchange-fixes-broke-answers.md) |
-| More bandwidth on all links | The range holds in 94% |
-| One node's latency is mended, a task farm is delayed, or a listening thread is slow | Only the range can be trusted |
-| A GPU's waits were all hidden in the recording | The figure can be at the wrong end of its range. 0.7.0 had two such cases right |
+| One node's links are mended | The figure is [often too low](bugs/repaired-link-gains-nothing.md). For less latency only the range is printed |
+| A switch was slow only for a spell, and every wait has a message through it | Mending it [gains little in the figure](bugs/switches-use-one-fit.md). The range holds |
+| A GPU's waits were all hidden in the recording | The trace does not say which stream each was for, so the figure can be at the wrong end of its range |
 | Kernels are launched by other threads or APIs | They are left out, with a note |
 | Quicker work would uncover a write, in OTF2 or Paraver | The range does not allow for it |
 

@@ -10,5 +10,6 @@ No sum knows which transfers work hides. So the survey also replays the order th
 **Not built.** Deciding after the run would be exact at any size, but would publish two runs for one request. Past 50 million events the trial has only a stretch from the middle, so a job whose phases differ can still get a slower order.
 
 **Cost.** One more question in the survey: two replays of up to 50 million events on one thread of one server, which reads those windows' programs from their holders. If the order loses, or other flags change the graph too, the graph is surveyed a second time.
+On 2.2 million events, with development builds on a busy machine, it took 0.8 s of CPU, from 0.4, with the fit of routes. At about a byte an event, read twice, the prediction for 300 machines is up to 4 s more.
 
 **Tests.** `orders::` in `crates/cli`.

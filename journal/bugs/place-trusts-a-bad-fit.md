@@ -1,4 +1,4 @@
-# `--place` trusts a bad fit on a node (open)
+# `--place` trusts a bad fit on a node
 
 **Found by** the judge: `ripplecast-judge changes BINARY 146000428..146000428` has a placement that changes nothing. It was said to cost 973%, in a range of 846 to 1,106%.
 
@@ -24,6 +24,11 @@ With two ranks a node, equal sizes and an allreduce in each step, every wait end
 | 0.5 us, 3 ns a byte | 1.5 us, 0.1 ns a byte | -17% | +1%, in 0 to +42% | The same |
 
 A node with 15 us of latency was right before the fix and is missed likewise now, but that table's allreduce is quicker than its latency allows.
-Such nodes are rare. The range would have to reach to the fit from the other start, or the note to say what it assumes.
 
-**Expected failure.** `tests/known_issues/explanations/place-trusts-a-bad-fit.py`.
+**Closed by two truths.** Where each path's costs explain the calls as well on the other path, and no flight on a node was quicker than that allows, the swapped network is a rival.
+At the ends of a placement, every edge of a call that has both paths is priced under it, whether it moves or not. The ring's range is now 12.0 to 22.0 ms, for a true 12.8 on the slow node. The figure still takes the network for the slower path.
+Keeping the fit from the other start was not enough to try: a message on a node gives no point beside one between nodes that explains the wait, so no start reaches that fit.
+
+The opposite mistake turned up beside [a slow switch](switches-use-one-fit.md): the fit gave a slow link's 300 us to the messages on a node. A fit that is slower on a node now falls if a tenth of the flights there took under half of it.
+
+**Tests.** `paths::` in `crates/cli`.

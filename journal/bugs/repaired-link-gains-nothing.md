@@ -44,6 +44,10 @@ Fresh seeds 145000000..145002999 then gave the counts below. The price is width,
 | A node's latency | 480 of 526 | 525 of 525 | From about 100% to 114% |
 | A node's bandwidth | 395 of 413 | 389 of 393 | From 52% and 84% to 70% and 90%, in the two kinds of program |
 
-More bandwidth on all links has no such rule, and held in 416 of 443 there. That is under the test's bar of 98%, so the test fails on those seeds, and the run's note says 94%.
+[More bandwidth on all links](more-bandwidth-range-misses.md) now has that rule too.
+
+**The figure is still often too low.** For a node's latency, 187 of 264 were over 10% off on 145000000..145001499, so `run` prints only the range for that.
+[Switches are now fitted to their own flights](switches-use-one-fit.md), in a changed graph. A node could be too, but a changed graph needs a survey, cannot simulate only what differs, and shares no loss table, so a plain what-if would get slower. It was not built.
+With a topology, `--network switch=` for the node's leaf gives the better figure, since the leaf's sound links have little to lose.
 
 **Tests.** `remedies::` and `twins::mending_the_node_that_every_call_waits_for_may_gain_all_or_nothing` in `crates/sim`.

@@ -16,7 +16,7 @@ The message also cuts the rank's block in two. The loss table took two pieces of
 
 **Closed by two truths.** A main thread that spun for the message gains only what comes after it, and one that worked on gains all. The low end of a range has the first. The high end now has the second: the message has no edge there,
 since the trace does not show when the main thread needed it. Among peers with listeners, more pieces are no longer more work. So the rank is a finding with all of its excess, which is listed for its gain at that end.
-The figure is still the likeliest replay's, which has both the work and the edge, and so may be nothing.
+The figure is still the likeliest replay's, which has both the work and the edge, and so may be nothing. Under a tenth of the range's top, `diagnose` prints `?` and the range. The JSON keeps the figure.
 
 | Option | Result |
 |---|---|
@@ -25,4 +25,4 @@ The figure is still the likeliest replay's, which has both the work and the edge
 | No edge in the likeliest graph | Not built. A delay of the sender would then never reach the rank |
 | The edge after the rank's next send | Not built. That send need not be where the message is needed, and the listener's next post cuts the block too |
 
-**Tests.** `listening` in `crates/blame`, and `waits::work_has_one_name_whether_or_not_a_listener_hears_during_it` in `crates/timeline`.
+**Tests.** `listening` in `crates/blame`, and `waits::work_has_one_name_whether_or_not_a_listener_hears_during_it` in `crates/timeline`. The `?` has `a_figure_that_misses_nearly_all_of_its_range_is_not_printed` in `crates/cli`.

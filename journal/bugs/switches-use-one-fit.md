@@ -23,9 +23,23 @@ Flags for one switch are now joined before they apply, so `+50us` and `-50us` ca
 | Call a route slow if three in four of its waits are unexplained | It missed far links under uneven load. The test is now that none of its flights is quick |
 | Take a hidden route's quickest flight for its cost | A placement gained 0.7 ms for 8.8. That flight is only a ceiling, so it now serves the high end alone |
 
+The tester's three cases now give 164.1, 291.1 and 164.2 ms. These are 120 fresh jobs from an exact simulator, with five kinds of halo, one to three sizes, even and uneven loads, and slow leaves, uplinks, spines and cables.
+Each cell has the figures within a tenth of the change, and then those that are so or whose range holds.
+
+| What-if | Jobs | 0.7.0 | First fix | Second |
+|---|---|---|---|---|
+| Mend a switch | 60 | 6, 6 | 6, 46 | 51, 57 |
+| Slow a sound one | 18 | 12, 16 | 12, 17 | 12, 17 |
+| Slow a slow one | 17 | 8, 11 | 8, 13 | 14, 16 |
+| Place under other switches | 25 | 12, 17 | 12, 17 | 16, 22 |
+
+Three ranges that had held then missed, by under half a millisecond. So the low end now keeps its own reading of a slow call, and gives a handshake none of a farther route's time.
+
 **Left.** A figure is still too low where every call has a message on the slow route and it was slow only for a spell, since that looks like a slower network. A job of only collectives has no flights, and keeps the one fit.
 A collective's figure goes by the model's count of rounds between nodes.
 
 **Cost.** A what-if of a switch, or a placement with a topology, first reads the single events of up to 4 million events, or of 8 windows. Where a route differs from the fit, its passes read all single events too.
+On 2.2 million events, with development builds on a busy machine, three runs took 0.62 to 0.67 s of CPU for a sound switch, from 0.34 to 0.38. For a slow one they took 4.5 to 4.7 s, from 1.0 to 1.3.
+The serial chain has one more question, whose answers have up to about 300 KB from each of 8 holders. As a prediction, that adds 0.1 s on 300 machines, besides one window's reading. The passes are shared out as before.
 
 **Tests.** `switches::mending_a_switch_gives_the_sound_job` and `switches::a_placement_under_one_switch_is_rid_of_the_far_links_once_the_trace_has_a_topology` in `crates/cli`.

@@ -142,6 +142,18 @@ impl RunSummary {
     /// How the note on such a job begins.
     pub const SEVERAL_GROUPS: &str = "The job has several step groups.";
 
+    /// And those on runs whose figures are usually wrong.
+    pub const NODE_LATENCY: &str = "A trace seldom shows all the time that a node's latency took.";
+    pub const TASK_FARM: &str = "One rank may deal out tasks here.";
+
+    /// Whether only the ranges can be trusted, and every variant has one.
+    pub fn has_only_ranges(&self) -> bool {
+        let is_doubted = |note: &String| {
+            [Self::TASK_FARM, Self::NODE_LATENCY].iter().any(|it| note.starts_with(it))
+        };
+        self.notes.iter().any(is_doubted) && self.variants.iter().all(|it| it.range.is_some())
+    }
+
     /// Whether some ranks have steps that `step_times` is not about.
     pub fn has_other_groups(&self) -> bool {
         self.notes.iter().any(|note| note.starts_with(Self::SEVERAL_GROUPS))

@@ -142,6 +142,7 @@ pub fn run_with_groups(text: &mut Text, run: &RunInfo, others: &[(GroupSteps, Co
     }
     match (&run.against_recording, run.spread.as_slice()) {
         (None, _) => text.line(format!("It takes {} in all.", time(summary.total_ns))),
+        (Some(_), _) if summary.has_only_ranges() => {}
         (Some(against), []) => one_timeline(text, against, &summary.variants, is_open),
         (Some(against), [only]) if only.value.is_none() => {
             seeds(text, against, only, &summary.variants)
@@ -152,9 +153,9 @@ pub fn run_with_groups(text: &mut Text, run: &RunInfo, others: &[(GroupSteps, Co
         }
     }
     if let Some(against) = &run.against_recording {
-        ranges(text, against, &summary.variants);
+        ranges(text, against, &summary.variants, !summary.has_only_ranges());
     }
-    if let Some(years) = run.simulated_years_per_day {
+    if let Some(years) = run.simulated_years_per_day.filter(|_| !summary.has_only_ranges()) {
         let speed_up = run.against_recording.as_ref().map(|against| against.mean_step);
         let recorded = speed_up.filter(|step| step.change_ns != Nanos::ZERO && step.base_ns.0 > 0);
         let recorded = recorded.map_or_else(String::new, |step| {
@@ -306,7 +307,7 @@ fn sweep(text: &mut Text, recorded: &Comparison, setting: &str, values: &[Spread
 }
 
 /// The predictions that the trace allows, for each sweep value. Each end is a mean over the seeds.
-fn ranges(text: &mut Text, recorded: &Comparison, variants: &[VariantSummary]) {
+fn ranges(text: &mut Text, recorded: &Comparison, variants: &[VariantSummary], has_figures: bool) {
     for seeds in variants.chunk_by(|one, next| one.value == next.value) {
         let Some(ranges) = seeds.iter().map(|seed| seed.range).collect::<Option<Vec<_>>>() else {
             continue;
@@ -320,7 +321,7 @@ fn ranges(text: &mut Text, recorded: &Comparison, variants: &[VariantSummary]) {
             [0, 1].map(|end| Change::new(base_ns, mean(ranges.iter().map(|it| ends_ns(it)[end]))));
         let lead = seeds[0].value.as_ref().map_or("The".into(), |value| format!("At {value}, the"));
         // Ends within a hundredth of the change say nothing that the figure does not.
-        if (high.change_ns - low.change_ns).0 <= high.change_ns.0.abs() / 100 {
+        if has_figures && (high.change_ns - low.change_ns).0 <= high.change_ns.0.abs() / 100 {
             continue;
         }
         text.line(format!(

@@ -105,12 +105,8 @@ impl Leeway {
         Some([low.min(ends[0]), high.max(ends[1])])
     }
 
-    /// What a reader of the single figure must know.
-    pub fn note(&self) -> Option<String> {
-        self.farm.map(|_| {
-            "One rank may deal out tasks here. The figure keeps who did which task, and a farm that \
-             deals them anew may lose less, or gain more."
-                .to_owned()
-        })
+    /// Whether one rank may deal out tasks, which a replay does not deal anew.
+    pub fn is_of_a_farm(&self) -> bool {
+        self.farm.is_some()
     }
 }

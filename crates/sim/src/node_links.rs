@@ -34,6 +34,7 @@ pub(crate) struct NodeLinks {
     /// Whether every link between nodes has an end on them.
     has_all: bool,
     pub change: LinkChange,
+    pub lowers_latency: bool,
 }
 
 /// The recorded network of the selected node, or of any node, whose latency is greatest.
@@ -60,13 +61,18 @@ pub(crate) struct Extras {
 }
 
 impl NodeLinks {
-    pub fn new(plan: &GraphPlan, selection: Selection, change: LinkChange) -> Self {
+    pub fn new(
+        plan: &GraphPlan,
+        selection: Selection,
+        change: LinkChange,
+        lowers_latency: bool,
+    ) -> Self {
         let (own, others): (Vec<_>, Vec<_>) =
             (0..plan.ranks()).partition(|&rank| selection.has_rank(RankId(rank)));
         let node = |rank: u32| plan.rank_node[rank as usize];
         let has_all = others.iter().all(|&rank| node(rank) == node(others[0]));
         let ranks = own[0]..=own[own.len() - 1];
-        Self { selection: Arc::new(selection), ranks, has_all, change }
+        Self { selection: Arc::new(selection), ranks, has_all, change, lowers_latency }
     }
 
     pub fn has(&self, rank: RankId) -> bool {

@@ -77,6 +77,17 @@ fn list(text: &mut Text, diagnosis: &Diagnosis, most: usize) {
     say_exclude(text, &diagnosis.exclude);
 }
 
+/// Neither is given if the likeliest replay misses nearly all that the range allows, as it does for a rank with a listening thread.
+fn gain_and_share(gain: Nanos, range: Option<[Nanos; 2]>, judged: Nanos) -> [String; 2] {
+    if range.is_some_and(|[_, most]| gain.0 < most.0 / 10) {
+        return ["?".into(), "?".into()];
+    }
+    let (about, share) =
+        (if range.is_some() { "~" } else { "" }, 100. * gain.0 as f64 / judged.0 as f64);
+    let share = if (0. ..0.05).contains(&share) { "<0.1%".into() } else { format!("{share:.1}%") };
+    [format!("{about}{}", time(gain)), share]
+}
+
 pub fn list_findings<'a>(
     text: &mut Text,
     numbered: impl Iterator<Item = (u32, &'a Finding)>,
@@ -96,9 +107,7 @@ pub fn list_findings<'a>(
         sources.extend(
             known.map(|(how, path)| format!("  {number}  {how} {}", CallSite::describe(path))),
         );
-        let gain = finding.shown_gain_ns();
-        let about = if finding.gain_range_ns.is_some() { "~" } else { "" };
-        let share = 100. * gain.0 as f64 / judged.0 as f64;
+        let [gain, share] = gain_and_share(finding.shown_gain_ns(), finding.gain_range_ns, judged);
         let range =
             finding.gain_range_ns.map_or(String::new(), |[least, most]| match finding.kind {
                 FindingKind::Binding => format!(" (the real job gains at most {})", time(most)),
@@ -106,12 +115,7 @@ pub fn list_findings<'a>(
             });
         match finding.kind {
             FindingKind::Hang => table.row(&[&number, &"-", &"-", &finding.text]),
-            _ => table.row(&[
-                &number,
-                &format!("{about}{}", time(gain)),
-                &if (0. ..0.05).contains(&share) { "<0.1%".into() } else { format!("{share:.1}%") },
-                &format!("{}{range}", finding.text),
-            ]),
+            _ => table.row(&[&number, &gain, &share, &format!("{}{range}", finding.text)]),
         }
     }
     text.table(&table);
@@ -161,5 +165,17 @@ fn quoted(word: &str) -> String {
     {
         true => word.to_owned(),
         false => format!("'{}'", word.replace('\'', r"'\''")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_figure_that_misses_nearly_all_of_its_range_is_not_printed() {
+        let share =
+            |ns| gain_and_share(Nanos(ns), Some([0, 167].map(Nanos)), Nanos(1000))[1].clone();
+        assert_eq!([8, 150].map(share), ["?", "15.0%"]);
     }
 }

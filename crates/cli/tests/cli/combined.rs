@@ -120,6 +120,21 @@ fn a_second_stall_is_named_after_the_first_is_removed_and_the_load_is_balanced()
 }
 
 #[test]
+fn a_task_farms_prediction_is_told_as_a_range() {
+    let (site, mut table) = (Site::embedded(), Table::new(4));
+    for worker in (0..20).flat_map(|_| 1..4) {
+        table.message(0, worker);
+        table.compute(worker, 1_000_000);
+        table.message(worker, 0);
+    }
+    table.import(&site, "t");
+    let slower = "run t --slow-compute rank=2,by=300%";
+    let (run, words) = (site.json(slower), site.text(slower));
+    assert!(run["total_ns"].is_i64() && run["range"].is_object(), "{run}");
+    assert!(words.contains("allows give") && !words.contains("predicted"), "{words}");
+}
+
+#[test]
 fn questions_answer_for_a_what_if_that_looks_like_a_task_farm() {
     let (site, mut table) = (Site::embedded(), Table::new(4));
     for _ in 0..40 {

@@ -39,6 +39,7 @@ mod monitoring;
 mod nodes;
 mod orders;
 mod own_work;
+mod paths;
 mod plans;
 mod private;
 mod python;

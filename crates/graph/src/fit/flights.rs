@@ -11,11 +11,14 @@ use ripplecast_tile::{LinkKind, LogGps};
 use super::line::{Line, Point};
 use super::rivals::{Floor, USUAL_PER_BYTE_NS};
 use super::sample::Message;
+use super::transfers::ODD_SHARE;
 use super::{beats, misfit, quantile};
 use crate::read::Role;
 use crate::survey::FAR_OVER_NS;
 
 const ROUNDS: usize = 4;
+/// No cost of a path is twice what so large a share of its flights took.
+const QUICK_SHARE: f64 = 0.1;
 
 /// How the traced library does a rendezvous. Taking one way for another would count crossings of the
 /// wire as time for bytes.
@@ -234,6 +237,16 @@ impl Waits {
         (!fit.beats(&direct)).then_some(direct)
     }
 
+    /// Whether the calls are explained about as well if each path has the other's costs, as where all end messages on both.
+    pub fn may_swap_paths(&self, fit: &Fit) -> bool {
+        let (lines, protocol) = ([fit.lines[1], fit.lines[0]], fit.protocol);
+        let is_as_slow =
+            self.pace_on_node(&lines[0], protocol, ODD_SHARE).is_some_and(|pace| pace > 0.875);
+        is_as_slow
+            && is_slower_on_node(&lines)
+            && !beats(fit.error, self.mean_error(&lines, protocol))
+    }
+
     /// For each path, the flights that the model is to explain.
     pub fn points(&self, lines: &[Line; 2], skips_handshake: bool) -> [Vec<Point>; 2] {
         self.points_under(lines, Protocol::of_model(skips_handshake))
@@ -324,7 +337,31 @@ impl Waits {
         // A call that ends messages on both paths does not show which took its time. So this holds only if it
         // also follows from giving all of that to the messages between nodes.
         let from_between = settle([defaults[0], starts[0][1]]);
-        if is_slower_on_node(&from_between) { best } else { fit(from_between) }
+        if !is_slower_on_node(&from_between) {
+            return fit(from_between);
+        }
+        // Nor can it hold if many messages on a node were far quicker. It has then taken the time of some slow links.
+        if self.pace_on_node(&best.lines[0], protocol, QUICK_SHARE).is_none_or(|pace| pace >= 0.5) {
+            return best;
+        }
+        let mut unmixed = self.telling.clone();
+        unmixed.retain(|wait| self.causes(wait).iter().all(|cause| cause.path == 0));
+        let [points, _] = self.points_of(&unmixed, &defaults, protocol);
+        let on_node = defaults[0].refit(&points, defaults[0]);
+        let refit = |line: Line, _| {
+            line.refit(&self.points_under(&[on_node, line], protocol)[1], defaults[1])
+        };
+        fit([on_node, (0..ROUNDS).fold(best.lines[1], refit)])
+    }
+
+    /// The longest that some share of the flights on a node can have taken, over their cost on a line.
+    fn pace_on_node(&self, line: &Line, protocol: Protocol, share: f64) -> Option<f64> {
+        let points =
+            self.causes.iter().filter(|it| it.path == 0).map(|it| it.point(protocol, self.own_ns));
+        quantile(
+            &mut Vec::from_iter(points.map(|it| it.flight_ns / line.cost_ns(&it).max(1.))),
+            share,
+        )
     }
 
     /// The slowest line that the quicker calls allow, if all their time went into bytes.
@@ -345,8 +382,12 @@ impl Waits {
     }
 
     fn points_under(&self, lines: &[Line; 2], protocol: Protocol) -> [Vec<Point>; 2] {
+        self.points_of(&self.telling, lines, protocol)
+    }
+
+    fn points_of(&self, waits: &[Wait], lines: &[Line; 2], protocol: Protocol) -> [Vec<Point>; 2] {
         let mut points = [Vec::new(), Vec::new()];
-        for wait in &self.telling {
+        for wait in waits {
             let (cause, _) = self.last(wait, lines, protocol);
             // A message on a node shows nothing beside one between nodes that explains the call's end too.
             let may_be_last = |other: &Cause| {

@@ -163,6 +163,9 @@ pub(crate) fn network(
         let off_node = LogGps { eager_bytes, skips_handshake: false, ..network.off_node };
         rivals.push(Network { off_node, ..network });
     }
+    if nodes > 1 && waits.may_swap_paths(&fits[0].1) {
+        rivals.push(Network { algorithms: network.algorithms, ..priced([lines[1], lines[0]]) });
+    }
     if has_estimated_clocks {
         rivals.extend(rivals::hidden_by_clocks(&network));
     }

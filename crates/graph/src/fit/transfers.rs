@@ -17,7 +17,7 @@ use super::{ENOUGH, quantile};
 use crate::survey::FAR_OVER_NS;
 
 /// So large a share of the flights may seem quicker than they were, by the errors of clocks.
-const ODD_SHARE: f64 = 0.02;
+pub(super) const ODD_SHARE: f64 = 0.02;
 /// And so large a share may have met a stall.
 const STALLED_SHARE: f64 = 0.005;
 

@@ -24,7 +24,7 @@ use crate::Server;
 
 /// The sim crate's `range` and `remedies` tests measure this.
 const RANGE_HOLDS: &str = "The range of a slower network held the truth in over 98% of fresh test \
-    programs, that of a faster one in about 94%, and that of one node's mended links in over 98%. \
+    programs, that of a faster one in about 98%, and that of one node's mended links in over 98%. \
     A miss by under a twentieth of the change counted as held. Their network was simulated, \
     and had no contention.";
 /// `ripplecast-judge changes` measures this.
@@ -164,6 +164,10 @@ impl Results {
         let is_changed = passes[0].plan().reshaping.is_some();
         let holds = if is_changed { CHANGED_RANGE_HOLDS } else { RANGE_HOLDS };
         summary.notes.extend((rests_on_fit && !spec.ends.is_empty()).then(|| holds.into()));
+        let mends_a_node = passes.iter().any(|model| model.lowers_latency_of_nodes());
+        summary
+            .notes
+            .extend(mends_a_node.then(|| format!("{} Go by the range.", RunSummary::NODE_LATENCY)));
         let mut reshapings = passes.iter().filter_map(|it| it.plan().reshaping.as_ref());
         summary.notes.extend(reshapings.find_map(|it| it.possible_deadlock.clone()));
         summary.notes.extend(Tally::note(unqueued_sends));
@@ -332,7 +336,7 @@ fn whole_tally(finished: &[Finished]) -> Result<Bytes, ApiError> {
 /// Gives each variant that differs from the recording the leeway of the real job.
 fn widen_ranges(run: &mut RunSummary, passes: &[Arc<Model>], recorded: &RunSummary) {
     let each = passes.iter().flat_map(|it| (0..it.variants()).map(move |at| (it, at)));
-    let (steps, mut note) = (passes[0].plan().main_group().steps.len() as f64, None);
+    let (steps, mut is_farm) = (passes[0].plan().main_group().steps.len() as f64, false);
     let StepTimes { mean_ns, median_ns, p99_ns } = recorded.step_times;
     for (own, (model, at)) in run.variants.iter_mut().zip(each) {
         let mut range =
@@ -368,10 +372,15 @@ fn widen_ranges(run: &mut RunSummary, passes: &[Arc<Model>], recorded: &RunSumma
                 total_ns: leeway.widen(range.total_ns, recorded.total_ns, 1.)?,
             })
         };
-        (own.range, note) = (widened(), leeway.note());
+        (own.range, is_farm) = (widened(), leeway.is_of_a_farm());
     }
     run.range = run.variants[0].range;
-    run.notes.extend(note);
+    run.notes.extend(is_farm.then(|| {
+        format!(
+            "{} A replay keeps who did which task, and a farm that deals them anew may lose less, or gain more.",
+            RunSummary::TASK_FARM
+        )
+    }));
 }
 
 /// Those of each sweep value's first seed.

@@ -295,6 +295,11 @@ impl Model {
         Self::of_variant(plan, &scenario.first_variant()?, None)
     }
 
+    /// Whether any variant takes some nodes' latency to be less than that of their links was.
+    pub fn lowers_latency_of_nodes(&self) -> bool {
+        self.variants.iter().filter_map(|it| it.node_links.as_ref()).any(|it| it.lowers_latency)
+    }
+
     pub(crate) fn of_variant(
         plan: Arc<GraphPlan>,
         scenario: &Scenario,
@@ -386,10 +391,16 @@ impl Model {
         let end = end.filter(|_| Self::rests_on_fit(&plan, scenario));
         if nodes.is_some() && end == Some(End::Low) {
             let recorded = slowest_links(&plan, nodes.as_ref());
-            rules.extend(unseen_links::rules(&recorded, &changes.node_network(recorded)));
+            rules.extend(unseen_links::of_nodes(&recorded, &changes.node_network(recorded)));
+        } else if end == Some(End::Low) && costs == Costs::Anchored {
+            rules.extend(unseen_links::of_all(&plan.network, &network));
         }
         let node_links = nodes.map(|nodes| {
-            NodeLinks::new(&plan, nodes, LinkChange::new(&plan, changes.of_node_links(), end))
+            let recorded = slowest_links(&plan, Some(&nodes));
+            let [all_ns, own_ns] = [changes.network(recorded), changes.node_network(recorded)]
+                .map(|it| it.off_node.latency_ns);
+            let change = LinkChange::new(&plan, changes.of_node_links(), end);
+            NodeLinks::new(&plan, nodes, change, own_ns < all_ns)
         });
         let links = LinkChange::new(&plan, changes.of_all_links(), end);
         let cuts = mending::rounds(&rules).iter().map(|_| Arc::default()).collect();

@@ -33,6 +33,8 @@ pub(super) struct Prices {
     end: Option<End>,
     /// The networks that may have been recorded, with the fitted one.
     possible: Vec<Network>,
+    /// The rival in which the node is the slower path, if the trace does not show which is.
+    swapped: Option<Network>,
     /// For an edge that changes its nodes: the likeliest network, that with the mean flights between nodes, and that with the slow ones.
     moved: [Network; 3],
     /// By path: whether the trace shows a send that waited for its receive.
@@ -65,7 +67,9 @@ impl Prices {
             [fitted, of_end(0), of_end(1)]
         };
         let mut possible = Vec::new();
-        for network in [&plan.network].into_iter().chain(&plan.rivals) {
+        let (rivals, swapped): (Vec<&Network>, Vec<_>) =
+            plan.rivals.iter().partition(|it| it.on_node == plan.network.on_node);
+        for network in [&plan.network].into_iter().chain(rivals) {
             let both =
                 itertools::iproduct!(paths(false, network.on_node), paths(true, network.off_node));
             for own in both.map(|(on_node, off_node)| Network { on_node, off_node, ..*network }) {
@@ -87,6 +91,7 @@ impl Prices {
                 Network { off_node: slow, ..likeliest },
             ],
             possible,
+            swapped: swapped.first().copied().copied(),
             shows_handshake: [false, true].map(shows),
             links: None,
         }
@@ -321,8 +326,12 @@ impl<'a> Priced<'a> {
         };
         let leaves_node = |edges: &[Edge]| edges.iter().any(|it| it.link.off_node);
         let left_node = leaves_node(edges);
+        // Under that rival the edges were anchored at the wrong costs, whether they move or not.
+        let swapped =
+            self.prices.swapped.filter(|_| left_node && edges.iter().any(|it| !it.link.off_node));
         for edge in &mut *edges {
-            let mut link = edge.link;
+            let (mut link, before_ns) = (edge.link, edge.cost.more_ns);
+            let anchored_ns = swapped.map_or(0, |_| self.prices.costs.anchored_ns(&link));
             let path = links.path(rank, [comm, nodes.source(edge).mark.comm], (&link, edge.peer));
             match path {
                 Path::Unknown => continue,
@@ -353,6 +362,15 @@ impl<'a> Priced<'a> {
                     link.off_node && (!left_node || link.is_collective() && edge.link.off_node);
                 edge.cost.add(self.change_ns(&edge.link, link, by_mean));
                 edge.link = link;
+            }
+            if let Some(swapped) = swapped.filter(|_| !link.is_collective()) {
+                let [low_ns, high_ns, _] = &mut edge.cost.more_ns;
+                let change_ns = swapped.anchored_ns(&link) - anchored_ns;
+                (*low_ns, *high_ns) = (
+                    (*low_ns).min(before_ns[0] + change_ns),
+                    (*high_ns).max(before_ns[1] + change_ns),
+                );
+                findings.has_ends = [true; 2];
             }
             if let [old, Some(new)] = links.routes_of(path, [rank, edge.peer]) {
                 let more_ns = self.prices.other_level_ns(&link, (old, new));

@@ -135,7 +135,10 @@ impl Anchor<'_> {
             let is_shown =
                 leg.routes[0].is_some_and(|it| self.links.route_costs.shown.contains(&it));
             let may_be_sound = self.end != Some(End::High) || is_shown || leg.is_among_many;
-            if is_slow || may_be_sound && (has_slow || costs.sound.is_some()) {
+            // The low end's own reading of a slow call already lets all its edges gain.
+            let is_read =
+                self.end == Some(End::Low) && leg.link.own.open_ns > 0 && !self.links.is_placed;
+            if !is_read && (is_slow || may_be_sound && (has_slow || costs.sound.is_some())) {
                 let sound_ns = match costs.sound {
                     Some(_) => self.sound_ns(leg),
                     None => self.fitted.cost_ns(leg.link),
@@ -193,6 +196,10 @@ impl Anchor<'_> {
             [None, _] if self.prices.moves_residuals() || leg.is_among_many => 0.,
             [None, _] => over_fit_ns(after),
         };
+        // The trace seldom shows that a handshake takes the farther route's time too.
+        let is_of_handshake = !leg.link.is_collective() && leg.link.kind != LinkKind::Message;
+        let moved_ns =
+            if self.end == Some(End::Low) && is_of_handshake { moved_ns.min(0.) } else { moved_ns };
         let switched_ns = leg.crossed.iter().map(|&(at, crossed)| {
             let changes = &self.links.switches[at].changes;
             let change_ns = |off_node: LogGps| {

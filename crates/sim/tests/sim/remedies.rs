@@ -97,6 +97,15 @@ fn the_range_holds_the_gain_of_time_that_no_edge_of_the_node_has() {
     }
 }
 
+/// Work or other calls hid most of each transfer, and the rest lies in a residual.
+#[test]
+fn the_range_holds_the_gain_of_more_bandwidth_on_all_links() {
+    for seed in [145_000_057, 145_000_412, 145_000_812, 145_001_092] {
+        let (kind, _, prediction) = prediction(seed).unwrap();
+        assert!(kind == RemedyKind::Bandwidth && holds(&prediction), "{seed}");
+    }
+}
+
 #[test]
 fn hardly_any_sound_machine_has_a_slow_node() {
     let slow_nodes = |seed| {
