@@ -5,7 +5,7 @@
 
 **The choice.** [One machine](../crates/sim/src/exchange.rs) counts the requests that are open, and looks at no length. A window's sum keeps its first cues, up to a call that begins an exchange after any history, so windows are still edited side by side.
 
-The recorder calls both a step's work and the instant between two calls `before halo`. The second option was built first. A length [now serves overlaps](bugs/exchanges-are-misread.md), whose ranks need not agree.
+The recorder calls both a step's work and the instant between two calls `before halo`. The second option was built first. Lengths [now correct it](bugs/exchanges-are-misread.md) for overlaps, whose ranks need not agree, and for merges whose ranks do.
 
 | How to tell them apart | |
 |---|---|
@@ -16,6 +16,30 @@ The recorder calls both a step's work and the instant between two calls `before 
 
 **A wrong guess.** At first a receive always belonged to an exchange that had requests open. A rank that posts its receives one exchange ahead, and begins with `MPI_Recv`, then had one exchange for a whole step, and the judge's merge 16 was refused.
 A receive after a wait and work now goes on only if the exchange has sent more than it has received.
+
+## Readings
+
+No rule on one rank's calls is right for all jobs: sends with work between them are a pipeline, or a halo that packs. But a reading can be checked. In a right one, both ends of every message are postponed, or neither is.
+So a merge's survey notes whether that fails, and only then tries others: without lengths, with work parting posts and waits, and with an exchange going on after its wait.
+The last two are taken only if all messages then agree, so a merge whose ranks really make unequally many exchanges is refused as before.
+
+A job that agrees at once pays nothing. Each further reading costs two round trips or more: one count of each kind of window, and one edit if the count of exchanges differs.
+
+| Not built | Why |
+|---|---|
+| Peers in each action | It costs every build a lookup for each call, and a halo of several fields repeats its peers too |
+| Groups by each channel's own count | Ranks always agree, but `every` would count messages, and a halo has several for one peer |
+
+A generator (by the model that wrote the fix) made 30 styles of halo, as tables and as recordings, with varied loads, packing, sums and interruptions. Its executor gave the truth. These are within a tenth of the true change:
+
+| Of 240 fresh seeds | 0.7.0 | Before the readings | Now |
+|---|---|---|---|
+| `--overlap` | 161 | 201 | 234 |
+| `--merge` | 168 | 185 | 214 |
+
+Two overlaps had been right before: one-way halos that unpack outside the selected region, whose truth is now the range's low end.
+
+Most of the merges that are left have several blocking calls in a row, whose order the edit keeps and that executor does not.
 
 ## Measured
 

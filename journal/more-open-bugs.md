@@ -29,7 +29,8 @@ These are known from the journal's pages, from reviews and from testers (models)
 | When | What happens |
 |---|---|
 | `--overlap`, `--drop` or `--place` | About 4% miss both a tenth and their range. LAMMPS without barriers was slower than the range in all three real runs |
-| A consumer works between its waits, or a pipeline has no sum | An overlap or merge is 5% off, and [worse than in 0.7.0](bugs/exchange-fixes-broke-answers.md) |
+| An unmarked recording has under 100 µs of work between calls with different peers, or over 10 µs of packing between two with one | `--overlap` and `--merge` [miscount its exchanges](bugs/exchanges-are-misread.md). 0.7.0 had the first right |
+| Other processes often interrupt the recorded job | `--drop` of its barriers [promises too much](bugs/drop-misses-real-lammps.md), also in its range |
 | One node's links are mended | The figure is [often too low](bugs/repaired-link-gains-nothing.md). For less latency only the range is printed |
 | A switch was slow only for a spell, and every wait has a message through it | Mending it [gains little in the figure](bugs/switches-use-one-fit.md). The range holds |
 | A GPU's waits were all hidden in the recording | The trace does not say which stream each was for, so the figure can be at the wrong end of its range |

@@ -31,6 +31,6 @@ All were models that had not written the code. They used the real binary as sepa
 | `advise` and `layout` | 6, all open | 3 | The barrier's condition is true of real jobs with and without wildcards |
 | `watch`, and long jobs | 3, all open and in `watch` | 0 | Uneven jobs of up to 148,000 chunks lost none through kills, drains, seals, backups and restores, also beside 0.7.0 |
 
-The regressions of the first three rows are mended, but for [two figures of exchanges](bugs/exchange-fixes-broke-answers.md) and [the memory that questions about changed graphs ask for](bugs/changed-question-is-slow-near-its-memory.md). Of those second fixes, only `diff`'s and two of the recorder's have had a tester.
+The regressions of the first three rows are mended, the last being [two figures of exchanges](bugs/exchange-fixes-broke-answers.md) and [the memory that questions about changed graphs ask for](bugs/changed-question-is-slow-near-its-memory.md). Of those second fixes, only `diff`'s and two of the recorder's have had a tester.
 
 Most new tests were not run without their fix. The testers' scripts, which fail on 0.7.0, stand in for that. Times were taken on a saturated machine with development builds, so the fixes' cost to the main job is not known yet.

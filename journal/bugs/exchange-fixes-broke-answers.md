@@ -35,7 +35,7 @@
 
 **Cause.** Two swaps with one peer and other tags were one exchange, whatever lay between them.
 
-**Fix.** That rule is gone. **Cost.** [A periodic dimension of two ranks](exchanges-are-misread.md) is read as in 0.7.0. **Test:** `recorded_swaps_with_one_peer_are_apart_whatever_their_tags`.
+**Fix.** That rule is gone. [Lengths](exchanges-are-misread.md) later took its place. **Test:** `recorded_swaps_with_one_peer_are_apart_whatever_their_tags`.
 
 ## Late waits for sends gave a false deadlock
 
@@ -43,16 +43,16 @@
 
 **Cause.** A post made an exchange forget that it had received. Odd ranks had one exchange a step, and even ones four.
 
-**Fix.** After a receive, sends and work, a receive that answers none of those sends begins a new exchange. [A rank that only sends](pipeline-gives-a-false-deadlock.md) is still misread.
+**Fix.** After a receive, sends and work, a receive that answers none of those sends begins a new exchange. [A rank that only sends](pipeline-gives-a-false-deadlock.md) needed more.
 **Test:** `sends_may_be_waited_for_at_the_steps_end`.
 
-## What is left
+## Two more
 
-The tester's executor gave the truth for 19 styles of halo, as tables and as recordings, with and without a sum in each step: 152 overlaps and merges. Three are still further from it than 0.7.0's.
+The tester's executor gave the truth for 19 styles of halo, as tables and as recordings, with and without a sum in each step: 152 overlaps and merges. Three were still further from it than 0.7.0's.
 
-| Job, with no sum | Change | True | 0.7.0 | Now |
+| Job, with no sum | Change | True | 0.7.0 | Then |
 |---|---|---|---|---|
 | A consumer posts a step's receives first, and waits for each after work (both forms) | Overlap | 347 | 347 | 330 |
 | A [pipeline](pipeline-gives-a-false-deadlock.md), as a table | Merge | 446 | 446 | 469 |
 
-The first makes the same calls as a halo that unpacks between its waits, which 0.7.0 misread.
+The first makes the same calls as a halo that unpacks between its waits, which 0.7.0 misread. It is now [told apart](exchanges-are-misread.md) by sending nothing, and the pipeline by its receivers.

@@ -1,4 +1,4 @@
-# Exchanges are misread (open)
+# Exchanges are misread
 
 **Found by** a tester (a model) that had not written the code.
 
@@ -14,12 +14,18 @@ did nothing after `MPI_Request_free`, and claimed a deadlock where a wait also e
 
 **Work between two peers.** That fix took blocking calls of one function with different peers for one exchange even with work between them, and promised 764 ms for 787, which 0.7.0 had right.
 Only lengths tell that from a halo. The build now also marks a block as work if the shortest so far before that call and peer took 100 µs, and a 32nd of the block before the row.
-Only `--overlap` goes by that mark: one rank's interruption would put a merge's groups out of step for good. The cost is a hash lookup for each recorded post.
-The test is `exchanges::recorded_work_between_swaps_with_two_peers_parts_them_for_an_overlap`.
+The cost is a hash lookup for each recorded post. The test is `exchanges::recorded_work_between_swaps_with_two_peers_parts_them_for_an_overlap`.
 
-**Open.** In a recording without marked regions, two swaps with one peer are two exchanges, as in 0.7.0, though in a periodic dimension of two ranks they are one halo.
-Pairing them by their tags [broke commoner jobs](exchange-fixes-broke-answers.md). `tests/known_issues/explanations/exchanges-are-misread.py` shows it.
-An overlap still promises too much where a rank posts many receives and works between their waits.
-`--merge` and `advise` still count swaps with different peers and work between them as one exchange.
+**Two swaps with one peer,** as in a periodic dimension of two ranks or a halo of several fields, were two exchanges. Pairing them by their tags [broke commoner jobs](exchange-fixes-broke-answers.md).
+The build now marks the block between them as an instant if it takes under 10 µs, and all such blocks since the last work take under a 32nd of that.
 
-**Tests.** `exchanges::any_halo_in_a_table_is_one_exchange`, `any_recorded_halo_is_one_exchange` and `a_wait_that_ends_a_file_request_too_belongs_to_its_exchange` in `crates/cli`.
+At first only `--overlap` went by lengths, since one rank's interruption would put a merge's groups out of step for good. `--merge` now does too, [unless that happens](../exchanges.md#readings), and so does `advise`.
+
+**A consumer** that posts many receives and works between their waits had all of them put off to the last. If the exchange has sent nothing, each wait now comes before the next. The same calls may be a one-way halo that unpacks, so the low end of the range keeps that reading.
+
+**A flush** of the recorder comes between a block and its call. That block went unmarked, so it parted one rank's exchange, and a merge of real LAMMPS "would deadlock". A flush is now passed over (`the_recorders_flush_does_not_part_an_exchange`).
+
+**Left.** Without marked regions, work of under 100 µs between two peers is taken for packing, and packing of over 10 µs before a repeated peer for work. Only a marked region tells those apart.
+
+**Tests.** `exchanges::any_halo_in_a_table_is_one_exchange`, `any_recorded_halo_is_one_exchange`, `a_wait_that_ends_a_file_request_too_belongs_to_its_exchange`, `recorded_swaps_with_one_peer_and_no_work_between_are_one_exchange`,
+`recorded_work_between_swaps_with_two_peers_parts_them_for_a_merge` and `a_consumer_may_post_all_its_receives_first` in `crates/cli`.

@@ -1,4 +1,4 @@
-# A pipeline gives a false deadlock (open)
+# A pipeline gives a false deadlock
 
 **Found by** a tester (a model) that had not written the code.
 
@@ -6,6 +6,10 @@
 
 **Cause.** Posts with work between them are one exchange until the rank has received or waited, since that work may be packing. So the first rank has one exchange a step, and the others four.
 
-**Not fixed.** The [fix for ranks that also receive](exchange-fixes-broke-answers.md) does not reach it. A peer that comes again after work would tell, but a tile's actions have no peers. Nothing was built.
+**Fix.** The sender's calls do not tell a pipeline from a halo that packs between its sends, but the receiver's do. The survey now [tries another reading](../exchanges.md#readings) where the two ends of a message fall into different groups.
 
-**Test.** `tests/known_issues/explanations/pipeline-gives-a-false-deadlock.py` is expected to fail.
+**Cost.** Such a job is counted and edited once more. If its receivers too post a whole step's receives first, both ends agree on one exchange a step, and that reading stays.
+
+**The same kind.** LAMMPS leaves out empty messages. At the edge of its atoms, one rank calls `MPI_Irecv`, `MPI_Wait` and `MPI_Send`, which was two exchanges, and its peer `MPI_Send`, `MPI_Irecv` and `MPI_Wait`, which was one. A last reading lets an exchange go on after its wait.
+
+**Tests.** `exchanges::a_producer_may_wait_for_all_its_sends_last` and `a_halo_may_leave_out_its_empty_messages` in `crates/cli`.

@@ -1,4 +1,4 @@
-# A reposted receive hides nothing (open)
+# A reposted receive hides nothing
 
 **Found by** a tester (a model) that had not written the code.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The `MPI_Irecv` is the rank's next call, so the added wait comes before it, with no work hidden.
 
-**Not fixed.** The wait would have to pass a post of the next exchange. Nothing was built.
+**Fix.** The wait passes a call that only posts receives, if nothing but a pause lies before that. It comes before the next other call. In a recording, the pause is an [instant](exchanges-are-misread.md).
 
-**Test.** `tests/known_issues/explanations/reposted-receive-hides-nothing.py` is expected to fail.
+**Failed attempt.** At first the wait stopped at the closing piece of a post that a window's end had divided. The test's seed met that once in 160 exchanges.
+
+**Cost.** Where two halos follow each other at once, the first one's wait also hides the second's packing up to its first send.
+
+**Test.** `exchanges::a_receive_may_be_posted_again_at_once` in `crates/cli`.

@@ -2,11 +2,25 @@
 //!
 //! It begins with a rank's selected point-to-point call, and lasts while any of its requests is open. Without
 //! requests, blocking calls are one exchange until work outside its regions, another call or a step's end parts them.
-//! No rule here looks at a length, so ranks that make the same calls have the same exchanges.
+//! Where the calls leave it open whether work parts them, a [`Reading`] says.
 
 use ripplecast_tile::{Action, Completion};
 use ripplecast_trace::Op;
 use serde::{Deserialize, Serialize};
+
+/// How a rank's calls are divided into exchanges.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Reading {
+    /// In a recording, work parts calls with two peers, and an instant does not part those with one.
+    #[default]
+    Timed,
+    /// It looks at no length, so ranks that make the same calls have the same exchanges.
+    Plain,
+    /// It is timed, and work also parts sends that do not block, and waits for messages.
+    Parted,
+    /// It goes on after its last wait, as after a receive. Ranks may leave out a halo's empty messages, and their waits.
+    Whole,
+}
 
 /// What an entry means to a rank's exchanges.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +28,8 @@ pub enum Cue {
     /// Such as packing, or time off the processor.
     Pause,
     Work,
+    /// Work in the [`Reading::Parted`].
+    Parting,
     NextStep,
     OtherCall,
     /// The closing piece of a divided call.
@@ -36,6 +52,9 @@ pub enum Cue {
         nearest: u32,
         is_selected: bool,
         may_fail: bool,
+        receives: bool,
+        /// Whether the exchange is over if this leaves no request open.
+        may_end: bool,
     },
 }
 
@@ -46,19 +65,31 @@ impl Cue {
         action: &Action,
         completed: &[Completion],
         [is_selected, is_inside]: [bool; 2],
+        reading: Reading,
     ) -> Self {
         let awaited = action.opens - action.detached;
         match action.op {
             Op::Flush | Op::OffCpu(_) | Op::Resume => Self::Pause,
             // A local call, such as `MPI_Pack`, counts as compute.
-            Op::Compute | Op::Other if is_inside || action.is_within_exchange => Self::Pause,
-            Op::Compute | Op::Other => Self::Work,
+            Op::Compute | Op::Other => {
+                let is_work = action.is_work && matches!(reading, Reading::Timed | Reading::Parted);
+                let is_instant = action.is_instant && reading != Reading::Plain;
+                match reading {
+                    _ if !is_work && (is_inside || action.is_within_exchange || is_instant) => {
+                        Self::Pause
+                    }
+                    Reading::Parted => Self::Parting,
+                    _ => Self::Work,
+                }
+            }
             _ if action.resumes => Self::Rest,
             op if matches!(op, Op::Wait | Op::Test) || !completed.is_empty() => Self::Wait {
                 completes: completed.len() as u32,
                 nearest: completed.iter().map(|it| it.back).min().unwrap_or(0),
                 is_selected,
                 may_fail: op == Op::Test,
+                may_end: reading != Reading::Whole,
+                receives: completed.iter().any(|it| it.has_message),
             },
             _ if !is_selected => Self::OtherCall,
             Op::Collective(_) => Self::Collective(0),
@@ -74,9 +105,9 @@ impl Cue {
     pub(crate) fn then(self, next: Self) -> Option<Self> {
         match (self, next) {
             (_, Self::Pause | Self::Rest) => Some(self),
-            (Self::Work, Self::Work) | (Self::OtherCall, Self::OtherCall | Self::Work) => {
-                Some(self)
-            }
+            (Self::Work, Self::Work)
+            | (Self::Parting, Self::Parting)
+            | (Self::OtherCall, Self::OtherCall | Self::Work) => Some(self),
             (
                 Self::Post { opens, awaited: awaited @ 1.., sends },
                 Self::Post { opens: more, awaited: others, sends: later },
@@ -114,6 +145,7 @@ impl Standing {
 enum Since {
     Nothing,
     Work,
+    Parting,
     #[default]
     OtherCall,
 }
@@ -143,6 +175,9 @@ pub struct Exchange {
     own: u32,
     /// How many more messages it has sent than it has posted receives for, until it has waited for all.
     unanswered: i64,
+    /// Whether any of its calls has sent, and whether any has done something else.
+    has_sent: bool,
+    has_more: bool,
 }
 
 impl Exchange {
@@ -153,6 +188,8 @@ impl Exchange {
         open: u32::MAX / 2,
         own: 0,
         unanswered: i64::MAX / 2,
+        has_sent: true,
+        has_more: true,
     };
 
     /// Takes the rank's next entry.
@@ -162,13 +199,23 @@ impl Exchange {
         if standing == Standing::Begins {
             *self = Self { stage: Stage::Sent, ..Self::default() };
         }
+        if standing.is_selected() {
+            let (sends, does_more) = match cue {
+                Cue::Post { opens, sends, .. } => (sends > 0, opens > sends),
+                Cue::Send => (true, false),
+                Cue::Swap => (true, true),
+                _ => (false, cue != Cue::Rest),
+            };
+            (self.has_sent, self.has_more) = (self.has_sent || sends, self.has_more || does_more);
+        }
         let mut transfers = 1;
         match cue {
             Cue::Pause | Cue::Rest => return standing,
-            Cue::Work | Cue::NextStep => {
-                self.since = self.since.max(Since::Work);
+            Cue::Work | Cue::Parting | Cue::NextStep => {
+                let since = if cue == Cue::Parting { Since::Parting } else { Since::Work };
+                self.since = self.since.max(since);
                 // What it still has open then is a later exchange's, or a send that nobody needs.
-                self.open *= u32::from(cue == Cue::Work || !self.has_had_any());
+                self.open *= u32::from(cue != Cue::NextStep || !self.has_had_any());
                 transfers = 0;
             }
             _ if standing == Standing::OtherCall => {
@@ -194,9 +241,9 @@ impl Exchange {
                     (Stage::Received, self.unanswered - i64::from(count))
             }
             Cue::Swap => (self.stage, transfers) = (Stage::Received, 2),
-            Cue::Wait { completes, may_fail, .. } => {
+            Cue::Wait { completes, may_fail, may_end, .. } => {
                 if completes > 0 || self.open == 0 && !(may_fail && self.stage == Stage::Posted) {
-                    self.stage = Stage::Waited;
+                    self.stage = if may_end { Stage::Waited } else { Stage::Received };
                 }
                 (self.open, transfers) = (self.open.saturating_sub(completes), 0);
             }
@@ -207,7 +254,11 @@ impl Exchange {
         self.own = if self.open > 0 { self.own.saturating_add(transfers) } else { 0 };
         self.unanswered *= i64::from(self.open > 0 || self.stage != Stage::Waited);
         if self.open == 0 && self.since != Since::Nothing && self.stage != Stage::Posted {
-            *self = Self::default();
+            let is_parting = self.since == Since::Parting || cue == Cue::Parting;
+            *self = Self {
+                since: if is_parting { Since::Parting } else { Since::OtherCall },
+                ..Self::default()
+            };
         }
         standing
     }
@@ -216,14 +267,16 @@ impl Exchange {
     fn standing(&self, cue: Cue) -> Standing {
         let is_parted = self.since != Since::Nothing;
         let begins = match cue {
-            Cue::Pause | Cue::Work | Cue::NextStep => return Standing::NoCall,
+            Cue::Pause | Cue::Work | Cue::Parting | Cue::NextStep => return Standing::NoCall,
             Cue::OtherCall => return Standing::OtherCall,
             Cue::Rest if is_parted => return Standing::OtherCall,
             Cue::Rest => return Standing::Continues,
             Cue::Wait { is_selected: false, nearest, .. } if nearest >= self.own => {
                 return Standing::OtherCall;
             }
-            Cue::Wait { .. } => false,
+            Cue::Wait { is_selected, receives, .. } => {
+                is_selected && receives && self.since == Since::Parting && self.has_had_any()
+            }
             Cue::Collective(_) => true,
             // Sends whose requests were freed still have their receives to come.
             Cue::Receive(_) if self.stage == Stage::Posted => false,
@@ -234,13 +287,26 @@ impl Exchange {
             }
             _ if self.open == 0 => is_parted || self.stage == Stage::Waited,
             // A request may stay open for many exchanges.
-            _ => is_parted && self.has_had_any(),
+            _ => is_parted && self.has_had_any() || self.since == Since::Parting && !self.has_more,
         };
         match self.since {
             _ if begins => Standing::Begins,
             Since::OtherCall => Standing::Returns,
             _ => Standing::Continues,
         }
+    }
+
+    /// Whether that is one more wait for messages, after work, in an exchange that has sent nothing.
+    pub(crate) fn consumes(&self, cue: Cue) -> bool {
+        matches!(cue, Cue::Wait { receives: true, .. })
+            && self.since == Since::Work
+            && self.has_had_any()
+            && !self.has_sent
+    }
+
+    /// Whether the rank has done nothing since its last call but pause.
+    pub(crate) fn is_fresh(&self) -> bool {
+        self.since == Since::Nothing
     }
 
     /// Whether it has received or completed anything since its last post.

@@ -67,8 +67,10 @@ pub struct Action {
     /// Whether it is compute or a local call between two calls of one exchange, though the recorder's
     /// region for it does not say so.
     pub is_within_exchange: bool,
-    /// Whether such a block has been long each time so far. Ranks may differ in this, so only an overlap goes by it.
+    /// Whether such a block has been long each time so far. Ranks may differ in this, and in the next.
     pub is_work: bool,
+    /// Whether it lies between two calls with one peer, and is too short to part them.
+    pub is_instant: bool,
     pub edit: Edit,
     pub label: Label,
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ripplecast_sim::exchange::{Cue, Exchange, Standing};
+use ripplecast_sim::exchange::{Cue, Exchange, Reading, Standing};
 use ripplecast_tile::{GraphPlan, Link, Phase, RegionId, WindowId};
 use ripplecast_trace::{Collective, Op, RankId};
 use rustc_hash::FxHashMap;
@@ -121,6 +121,7 @@ impl<'a> Sites<'a> {
             call.action,
             call.completed(),
             [kind.is_some(), is_inside],
+            Reading::Timed,
         ));
         if let Some(visit) = &mut track.visit {
             visit.after_ns +=

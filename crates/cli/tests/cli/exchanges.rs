@@ -386,7 +386,7 @@ fn a_wait_that_ends_a_file_request_too_belongs_to_its_exchange() {
 }
 
 /// The table of four ranks with a random load, in 10 steps of four turns of work and calls. `calls` gives a rank's in a turn,
-/// as an op, a peer and a request or tag. `tail_us` is a step's last block. All compute is in the region `work`.
+/// as an op, a peer and a request, tag or region. `tail_us` is a step's last block. Other compute is in the region `work`.
 fn pairs(
     work: &str,
     calls: impl Fn(usize, usize) -> Vec<(&'static str, usize, String)>,
@@ -406,6 +406,10 @@ fn pairs(
             };
             add("compute", work, (0, posted_ns[rank]), ",,,");
             for (op, peer, id) in calls(rank, turn) {
+                if matches!(op, "compute" | "flush") {
+                    add(op, &id, (300, 0), ",,,");
+                    continue;
+                }
                 let (rest, waits) = match op {
                     "sendrecv" => {
                         (format!("{peer},{id},8,recv:peer={peer}:tag={id}:bytes=8"), true)
@@ -507,4 +511,159 @@ fn sends_may_be_waited_for_at_the_steps_end() {
         pairs("work", calls, |_| 0)
     };
     gain_alike([true, false].map(table), "--merge region=halo,every=2");
+}
+
+type Calls = Vec<(&'static str, usize, String)>;
+
+/// Each is an op, and a request or nothing. Only a wait for sends needs no peer.
+fn with(peer: usize, calls: &[(&'static str, &str)]) -> Calls {
+    calls.iter().map(|&(op, id)| (op, peer, id.to_owned())).collect()
+}
+
+/// A job must gain as its `plain` twin does, in a table and in a recording.
+fn gains_as(calls: impl Fn(usize, usize) -> Calls, plain: impl Fn(usize) -> Calls, flags: &[&str]) {
+    for (work, flags) in
+        ["work", "before halo"].into_iter().flat_map(|it| flags.iter().map(move |own| (it, own)))
+    {
+        let twin = pairs("work", |rank, _| plain(rank), |_| 0);
+        gain_alike([pairs(work, &calls, |_| 0), twin], flags);
+    }
+}
+
+const OVERLAP: &str = "--overlap region=halo";
+const MERGE: &str = "--merge region=halo,every=2";
+
+fn one_way(rank: usize) -> Calls {
+    with(rank ^ 1, &[(["recv", "send"][rank % 2], "")])
+}
+
+#[test]
+fn a_consumer_may_post_all_its_receives_first() {
+    let calls = |rank: usize, turn: usize| {
+        let posts = ["0", "1", "2", "3"].map(|id| ("irecv", id));
+        let posts = with(rank ^ 1, if turn.is_multiple_of(4) { &posts } else { &[] });
+        let wait = with(rank ^ 1, &[("wait", &(turn % 4).to_string())]);
+        if rank % 2 == 1 { one_way(rank) } else { [posts, wait].concat() }
+    };
+    gains_as(calls, one_way, &[OVERLAP, MERGE]);
+}
+
+#[test]
+fn a_producer_may_wait_for_all_its_sends_last() {
+    let calls = |rank: usize, turn: usize| {
+        let mut calls = with(rank ^ 1, &[("isend", &(turn % 4).to_string())]);
+        calls.extend(with(rank, &[("wait", "0 1 2 3")]).into_iter().filter(|_| turn % 4 == 3));
+        if rank % 2 == 1 { calls } else { one_way(rank) }
+    };
+    gains_as(calls, one_way, &[MERGE]);
+}
+
+#[test]
+fn a_receive_may_be_posted_again_at_once() {
+    let calls = |rank: usize, turn: usize| {
+        let all =
+            [("irecv", "0"), ("send", ""), ("wait", "0"), ("compute", "halo"), ("irecv", "0")];
+        with(rank ^ 1, &all[usize::from(turn > 0)..if turn == 39 { 3 } else { 5 }])
+    };
+    gains_as(calls, |rank| waitall(rank ^ 1), &[OVERLAP, "--overlap region=halo,share=30%"]);
+}
+
+#[test]
+fn recorded_swaps_with_one_peer_and_no_work_between_are_one_exchange() {
+    let table = |work, between| {
+        let calls = [("sendrecv", "1"), ("compute", between), ("sendrecv", "2")];
+        pairs(work, |rank, _| with(rank ^ 1, &calls), |_| 0)
+    };
+    for flags in [OVERLAP, MERGE] {
+        gain_alike([table("before halo", "before halo"), table("work", "halo")], flags);
+    }
+}
+
+#[test]
+fn recorded_work_between_swaps_with_two_peers_parts_them_for_a_merge() {
+    let swap = |rank, turn| vec![("sendrecv", rank ^ (1 + turn % 2), "0".to_owned())];
+    gain_alike(["before halo", "work"].map(|work| pairs(work, swap, |_| 0)), MERGE);
+}
+
+/// As LAMMPS does at the edge of its atoms.
+#[test]
+fn a_halo_may_leave_out_its_empty_messages() {
+    let plain = |rank: usize| {
+        let mut calls = with(rank ^ 1, &[("send", ""), ("recv", "")]);
+        calls.rotate_left(rank % 2);
+        calls
+    };
+    let calls = |rank: usize, _| match rank % 2 {
+        0 => plain(rank),
+        _ => with(rank ^ 1, &[("irecv", "0"), ("wait", "0"), ("send", "")]),
+    };
+    gains_as(calls, plain, &[MERGE]);
+}
+
+#[test]
+fn a_second_overlap_of_the_same_calls_is_refused_as_that() {
+    let site = Site::embedded();
+    import(&site, "t", &ring(4, false, ""));
+    let line = format!("run t {OVERLAP},share=50% {OVERLAP} --json");
+    let run: Value = serde_json::from_slice(&site.command(&line).output().unwrap().stdout).unwrap();
+    assert!(run["error"]["cause"].as_str().unwrap().contains("an earlier --overlap"), "{run}");
+}
+
+/// Ranks other than the first end each step up to `late` sums later.
+#[test]
+fn members_may_count_a_dropped_collective_in_different_steps() {
+    let table = |late: usize| {
+        let (mut rng, mut rows, mut now_ns) = (Rng::with_seed(2), vec![String::new(); 4], 0);
+        for sum in 0..70_usize {
+            let posted_ns = [0; 4].map(|_| now_ns + rng.i64(1_000_000..9_000_000));
+            let end_ns = posted_ns.iter().max().unwrap() + 9_000;
+            for (rank, at_ns) in posted_ns.into_iter().enumerate() {
+                let step = sum.saturating_sub(rank.min(late)) / 7;
+                rows[rank] += &format!("{rank},{step},compute,work,{now_ns},{at_ns},\n");
+                rows[rank] += &format!("{rank},{step},allreduce,sum,{at_ns},{end_ns},8\n");
+            }
+            now_ns = end_ns;
+        }
+        "rank,step,op,region,start_ns,end_ns,bytes\n".to_owned() + &rows.concat()
+    };
+    let site = Site::embedded();
+    import(&site, "even", &table(0));
+    import(&site, "uneven", &table(2));
+    for setting in ["keep=3", "step=2..6", "step=2..6,keep=4"] {
+        let [even, uneven] = ["even", "uneven"]
+            .map(|it| site.json(&format!("run {it} --drop region=sum,{setting}")));
+        assert_eq!(even["total_ns"], uneven["total_ns"], "{setting}");
+        assert_eq!(check_export(&site, &uneven), Ok(()), "{setting}");
+    }
+}
+
+#[test]
+fn the_recorders_flush_does_not_part_an_exchange() {
+    let table = |has_flush: bool| {
+        let calls = |rank: usize, turn: usize| {
+            let mut calls =
+                vec![("send", ""), ("compute", "before halo"), ("flush", "halo"), ("recv", "")];
+            calls.retain(|it| it.0 != "flush" || has_flush && (rank, turn) == (2, 5));
+            with(rank ^ 1, &calls)
+        };
+        pairs("before halo", calls, |_| 0)
+    };
+    gain_alike([true, false].map(table), MERGE);
+}
+
+/// The root gets to `MPI_Cart_create` long before the other has its broadcast.
+#[test]
+fn an_overlapped_collective_moves_in_a_call_that_makes_a_communicator() {
+    let site = Site::embedded();
+    let calls = [1_000, 3_000].map(|work_us| {
+        vec![
+            ("compute", "work", work_us, ",,,,"),
+            ("bcast", "input", 1, "0,,4,,0"),
+            ("compute", "work", 100, ",,,,"),
+            ("cart_create", "grid", 3_020 - work_us, ",,0,,0"),
+        ]
+    });
+    import(&site, "t", &looped(&calls).replace("request\n", "request,comm\n"));
+    let run = site.json("run t --overlap call=bcast");
+    assert!(int(&run["total_ns"]) <= int(&site.json("run t")["total_ns"]), "{run}");
 }

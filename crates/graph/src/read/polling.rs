@@ -88,6 +88,8 @@ pub(crate) struct Doubt {
     pub is_within_exchange: bool,
     /// As in an [`Action`](ripplecast_tile::Action).
     pub is_work: bool,
+    /// As in an [`Action`](ripplecast_tile::Action).
+    pub is_instant: bool,
     /// It ends a file request.
     pub file: Option<super::FileWait>,
 }

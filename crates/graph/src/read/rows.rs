@@ -3,7 +3,7 @@
 //! It gives that name to all the time before a call in X, whether that is a step's work or the instant between two
 //! calls of one halo. Lengths do not tell them apart on every rank alike, and the calls do: a halo sends to each
 //! neighbour once, and receives from each once. So a *row* of calls in one region goes on until one repeats a *way*.
-//! A block within a row that has never been short is also marked as work.
+//! A block within a row that has never been short is also marked as work, and an instant before a repeat as that.
 
 use ripplecast_trace::{Op, RegionKey, Step};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -20,6 +20,24 @@ const OPENS_ROWS: u64 = u64::MAX;
 /// Work within a row takes at least this long, and at least this part of the work before the row. Less is packing.
 const LEAST_WORK_NS: i64 = 100_000;
 const LEAST_PART_OF_WORK: i64 = 32;
+/// An instant is shorter than this. Those in a row take less than that part of the work before them.
+const INSTANT_NS: i64 = 10_000;
+
+/// What a block is to the calls around it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mark {
+    Within,
+    Work,
+    Instant,
+}
+
+/// Where a call stands to the one before.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Turn {
+    Elsewhere,
+    Repeats,
+    GoesOn,
+}
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Rows {
@@ -36,8 +54,12 @@ pub(super) struct Rows {
     shortest_ns: FxHashMap<(RegionKey, Way), i64>,
     /// That of the call with which the row began.
     lead_up_ns: i64,
-    /// A block that ended a batch, and so has yet to meet its call.
-    held: Option<Call>,
+    /// How much longer the instants since the last work may take.
+    spare_ns: i64,
+    /// Whether the last point-to-point call completed anything.
+    has_completed: bool,
+    /// A block that has yet to meet its call, and the flushes with which its batch ended. The last comes first.
+    held: Vec<Call>,
     /// Its start, if it was held at the rank's end.
     pub undecided_since_ns: Option<i64>,
 }
@@ -62,13 +84,11 @@ impl Rows {
         if self.lead_ups.is_empty() {
             return;
         }
-        if let Some(call) = self.held.take() {
-            batch.push_front(&call);
-        }
+        self.held.drain(..).for_each(|call| batch.push_front(&call));
         let leads_up = |it: &Kind| it.op == Op::Compute && self.lead_ups.contains(&it.region);
-        // By kind: none unless it is such a block, and then its two marked twins once those have numbers.
+        // By kind: none unless it is such a block, and then its marked twins once those have numbers.
         let mut twins =
-            Vec::from_iter(batch.kinds.items.iter().map(|it| leads_up(it).then_some([None; 2])));
+            Vec::from_iter(batch.kinds.items.iter().map(|it| leads_up(it).then_some([None; 3])));
         let (mut block, mut first_half) = (None::<usize>, 0);
         for index in 0..batch.kind.len() {
             let number = batch.kind[index] as usize;
@@ -79,46 +99,72 @@ impl Rows {
                 block = Some(index);
                 continue;
             }
-            let is_within = self.take((kind, batch.step[index]), halves, &batch.routes);
-            let site = ways_of(halves, &batch.routes).next().map(|way| (kind.region, way));
-            let is_work = block.zip(site).is_some_and(|(at, site)| {
-                self.is_work(site, batch.end[at].0 - batch.start[at].0, is_within)
-            });
-            if is_within && kind.op == Op::Other {
-                batch.kind[index] = within(batch, number, false);
+            // The recorder flushes between a block and its call.
+            if kind.op == Op::Flush {
+                continue;
             }
-            if let Some(block) = block.take().filter(|_| is_within) {
+            let turn = self.take((kind, batch.step[index]), halves, &batch.routes);
+            let way = ways_of(halves, &batch.routes).next();
+            let mark = block.take().and_then(|at| {
+                Some((at, self.judge(batch.end[at].0 - batch.start[at].0, (kind, way), turn)?))
+            });
+            if kind.op.is_point_to_point() {
+                self.has_completed = kind.closes > 0;
+            }
+            if turn == Turn::GoesOn && kind.op == Op::Other {
+                batch.kind[index] = marked(batch, number, Mark::Within);
+            }
+            if let Some((block, mark)) = mark {
                 let number = batch.kind[block] as usize;
                 let twins = twins[number].as_mut().expect("it leads up to a call");
-                batch.kind[block] = *twins[usize::from(is_work)]
-                    .get_or_insert_with(|| within(batch, number, is_work));
+                batch.kind[block] =
+                    *twins[mark as usize].get_or_insert_with(|| marked(batch, number, mark));
             }
         }
-        let is_undecided = block.is_some() && self.place.is_some();
-        self.undecided_since_ns = block.filter(|_| is_undecided).map(|at| batch.start[at].0);
-        self.held = (is_undecided && goes_on).then(|| batch.pop());
-    }
-
-    /// Takes the length of the block before a call.
-    fn is_work(&mut self, site: (RegionKey, Way), ns: i64, is_within: bool) -> bool {
-        let shortest_ns = self.shortest_ns.entry(site).or_insert(ns);
-        *shortest_ns = ns.min(*shortest_ns);
-        if !is_within {
-            self.lead_up_ns = *shortest_ns;
+        let undecided = block.filter(|_| self.place.is_some());
+        self.undecided_since_ns = undecided.map(|at| batch.start[at].0);
+        if let Some(at) = undecided.filter(|_| goes_on) {
+            self.held.extend((at..batch.kind.len()).map(|_| batch.pop()));
         }
-        *shortest_ns >= LEAST_WORK_NS.max(self.lead_up_ns / LEAST_PART_OF_WORK)
     }
 
-    /// Takes any event but such a block, and says whether it goes on with a row.
-    fn take(&mut self, (kind, step): (&Kind, Step), halves: &[Half], routes: &[Route]) -> bool {
+    /// Takes the length of the block before a call, and that call's first way.
+    fn judge(&mut self, ns: i64, (kind, way): (&Kind, Option<Way>), turn: Turn) -> Option<Mark> {
+        if turn == Turn::Repeats && ns < INSTANT_NS.min(self.spare_ns) {
+            self.spare_ns -= ns;
+            // Posts in a row are one exchange anyway, and each mark can give a loop's windows another shape.
+            return (self.has_completed || kind.closes > 0).then_some(Mark::Instant);
+        }
+        let (is_within, part_ns) = (turn == Turn::GoesOn, ns / LEAST_PART_OF_WORK);
+        self.spare_ns = if is_within { self.spare_ns.max(part_ns) } else { part_ns };
+        let sure_ns = match way {
+            Some(way) => {
+                let shortest_ns = self.shortest_ns.entry((kind.region, way)).or_insert(ns);
+                *shortest_ns = ns.min(*shortest_ns);
+                *shortest_ns
+            }
+            // Nothing tells one wait from another.
+            None if self.has_completed && kind.closes > 0 => ns,
+            None => 0,
+        };
+        if !is_within {
+            self.lead_up_ns = way.map_or(self.lead_up_ns, |_| sure_ns);
+            return None;
+        }
+        let is_work = sure_ns >= LEAST_WORK_NS.max(self.lead_up_ns / LEAST_PART_OF_WORK);
+        Some(if is_work { Mark::Work } else { Mark::Within })
+    }
+
+    /// Takes any event but such a block.
+    fn take(&mut self, (kind, step): (&Kind, Step), halves: &[Half], routes: &[Route]) -> Turn {
         let is_there = self.place == Some((kind.region, step));
         match kind.op {
-            Op::Flush | Op::OffCpu(_) | Op::Resume => return false,
-            Op::Other | Op::Compute if is_there => return true,
+            Op::OffCpu(_) | Op::Resume => return Turn::Elsewhere,
+            Op::Other | Op::Compute if is_there => return Turn::GoesOn,
             op if op.is_point_to_point() => {}
             _ => {
                 self.place = None;
-                return false;
+                return Turn::Elsewhere;
             }
         }
         // Requests keep a row going from the function that posts them to the one that waits.
@@ -138,12 +184,17 @@ impl Rows {
         let mark = if repeats || self.ways.is_empty() { OPENS_ROWS } else { self.row };
         self.row += u64::from(repeats);
         self.ways.extend(ways.map(|way| (way, mark)));
-        goes_on && !repeats
+        match (goes_on, repeats) {
+            (false, _) => Turn::Elsewhere,
+            (true, true) => Turn::Repeats,
+            (true, false) => Turn::GoesOn,
+        }
     }
 }
 
-fn within(batch: &mut Batch, number: usize, is_work: bool) -> u32 {
+fn marked(batch: &mut Batch, number: usize, mark: Mark) -> u32 {
     let mut kind = batch.kinds.items[number];
-    (kind.doubt.is_within_exchange, kind.doubt.is_work) = (true, is_work);
+    kind.doubt.is_within_exchange = mark != Mark::Instant;
+    (kind.doubt.is_work, kind.doubt.is_instant) = (mark == Mark::Work, mark == Mark::Instant);
     batch.kinds.number(kind)
 }

@@ -63,7 +63,8 @@ impl Words {
             | u32::from(action.unlinked) << 9
             | u32::from(action.is_within_exchange) << 10
             | u32::from(action.is_work) << 11
-            | action.ties << 12;
+            | u32::from(action.is_instant) << 12
+            | action.ties << 13;
         Self([
             pair(action.region.0, action.events),
             pair(u32::from(op_code) | flags, action.edges),
@@ -153,6 +154,7 @@ pub(super) fn whole(kind: &Kind, linked: Linked, sent: Sends) -> Action {
         completes,
         is_within_exchange: kind.is_within_exchange,
         is_work: kind.is_work,
+        is_instant: kind.is_instant,
         edit: Edit::None,
         label: Label::default(),
     }

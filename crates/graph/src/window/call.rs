@@ -38,6 +38,7 @@ pub(super) struct Kind {
     pub precedes_callback: bool,
     pub is_within_exchange: bool,
     pub is_work: bool,
+    pub is_instant: bool,
     pub file: Option<FileWait>,
     pub device: Option<ripplecast_trace::DeviceWork>,
 }
@@ -80,6 +81,7 @@ impl Kind {
             precedes_callback: doubt.precedes_callback,
             is_within_exchange: doubt.is_within_exchange,
             is_work: doubt.is_work,
+            is_instant: doubt.is_instant,
             file: doubt.file,
             device: doubt.device,
         }

@@ -3,13 +3,33 @@
 //! That depends on all windows before. So each window is [summed up](Sums) by itself, and the sums
 //! are chained into the [`Counters`] with which any window begins.
 
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
 use ripplecast_tile::{Action, Tile};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
+use super::drop::SharedSteps;
 use super::editor::{Calls, Editor};
-use crate::exchange::{Cue, Exchange, Standing};
+use crate::exchange::{Cue, Exchange, Reading, Standing};
 use crate::scenario::reshaping::CallChange;
+
+/// How calls are counted. A survey settles that, so that all ranks count alike.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Counting {
+    /// For merges.
+    pub reading: Reading,
+    /// By clause, unless each rank's own steps will do.
+    pub shared_steps: Vec<SharedSteps>,
+}
+
+impl Counting {
+    /// Tells it from the others of one graph.
+    pub fn key(&self) -> (Reading, bool) {
+        (self.reading, self.shared_steps.is_empty())
+    }
+}
 
 /// A rank's latest exchange, and the phase of its last entry unless that is over.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -53,9 +73,17 @@ pub(super) struct Counter {
     /// By communicator, ascending: the collectives in `phase` since the last that was kept, if any.
     turns: Vec<(u32, u32)>,
     phase: i32,
+    /// With [`SharedSteps`], in place of those: all of each communicator's so far.
+    calls: BTreeMap<u32, u64>,
 }
 
 impl Counter {
+    /// Counts some, and gives the number of the first.
+    pub fn number(&mut self, comm: u32, count: u32) -> u64 {
+        let calls = self.calls.entry(comm).or_default();
+        std::mem::replace(calls, *calls + u64::from(count))
+    }
+
     pub fn enter(&mut self, phase: i32) {
         if self.phase != phase && !self.turns.is_empty() {
             (self.turns, self.phase) = (Vec::new(), 0);
@@ -92,6 +120,8 @@ pub(super) enum Sum {
     Exchanges { head: Vec<(Cue, i32)>, rest: Option<(u32, Progress)> },
     /// How it ends if it begins with none. If it has one phase, that adds to what came before.
     Turns { only_phase: Option<i32>, end: Counter },
+    /// For [`SharedSteps`]: by communicator and phase, ascending, how many collectives it has.
+    Calls(Vec<((u32, i32), u32)>),
 }
 
 impl Sum {
@@ -135,6 +165,13 @@ impl Sum {
                 }
                 Self::Exchanges { head, rest: None }
             }
+            CallChange::Drop { .. } if calls.shared_steps.is_some() => {
+                let own =
+                    entries.filter(|it| !it.0.resumes && calls.selects_in_any_step(rank, it.0));
+                let counts =
+                    own.map(|(action, phase)| (action.comm, phase)).sorted().dedup_with_count();
+                Self::Calls(counts.map(|(count, place)| (place, count as u32)).collect())
+            }
             CallChange::Drop { keep: Some(keep) } => {
                 let (mut end, mut only_phase) = (Counter::default(), Some(first_phase));
                 entries.for_each(|entry @ (action, phase)| {
@@ -150,8 +187,8 @@ impl Sum {
         }
     }
 
-    /// Says whether any exchange begins.
-    fn apply(&self, change: CallChange, counter: &mut Counter) -> bool {
+    /// Says how many exchanges begin.
+    fn apply(&self, change: CallChange, counter: &mut Counter) -> u32 {
         match (self, change) {
             (Self::Exchanges { head, rest }, CallChange::Merge { every }) => {
                 let begins =
@@ -162,7 +199,7 @@ impl Sum {
                 }
                 let count = u64::from(counter.postponed) + u64::from(begun);
                 counter.postponed = (count % u64::from(every)) as u32;
-                return begun > 0;
+                return begun;
             }
             (
                 Self::Turns { only_phase: Some(phase), end },
@@ -174,9 +211,12 @@ impl Sum {
                 }
             }
             (Self::Turns { end, .. }, _) => counter.clone_from(end),
+            (Self::Calls(all), _) => {
+                all.iter().for_each(|&((comm, _), count)| _ = counter.number(comm, count))
+            }
             _ => {}
         }
-        false
+        0
     }
 }
 
@@ -214,7 +254,7 @@ impl<T: PartialEq + Clone> Runs<T> {
         all
     }
 
-    fn zip<U>(&self, others: &Runs<U>, to: impl Fn(&T, &U) -> T) -> Self {
+    fn zip<U>(&self, others: &Runs<U>, mut to: impl FnMut(u32, &T, &U) -> T) -> Self {
         let (mut all, mut others, mut left) = (Self(Vec::new()), others.0.iter(), None);
         for (count, value) in &self.0 {
             let mut count = *count;
@@ -222,7 +262,7 @@ impl<T: PartialEq + Clone> Runs<T> {
                 let (more, other) = (left.take().or_else(|| others.next().map(|it| (it.0, &it.1))))
                     .expect("both have all ranks");
                 let both = count.min(more);
-                all.push(both, to(value, other));
+                all.push(both, to(both, value, other));
                 (count, left) = (count - both, (more > both).then_some((more - both, other)));
             }
         }
@@ -267,6 +307,18 @@ impl Sums {
         self.0.iter().map(Runs::len).sum()
     }
 
+    /// For a clause with [`SharedSteps`], the counts of each run of like ranks: its first's place, a communicator, a phase and a count.
+    pub fn calls(&self, clause: usize) -> impl Iterator<Item = (u32, u32, i32, u32)> {
+        let runs = self.0[clause]
+            .0
+            .iter()
+            .scan(0, |next, (ranks, sum)| Some((std::mem::replace(next, *next + ranks), sum)));
+        runs.flat_map(|(first, sum)| {
+            let all = if let Sum::Calls(all) = sum { &all[..] } else { &[] };
+            all.iter().map(move |&((comm, phase), count)| (first, comm, phase, count))
+        })
+    }
+
     pub fn join(tiles: &[Vec<Vec<Sum>>]) -> Self {
         let of_clause = |at: usize| tiles.iter().flat_map(|own| &own[at]).cloned().collect();
         Self((0..tiles[0].len()).map(of_clause).collect())
@@ -277,21 +329,24 @@ impl Sums {
 pub(super) struct Chain {
     /// By clause and rank: the counter, and the last window so far in which an exchange began.
     all: Vec<Runs<(Counter, Option<u32>)>>,
+    /// Of all ranks and merges.
+    pub exchanges: u64,
 }
 
 impl Chain {
     pub fn new(clauses: usize, ranks: u32) -> Self {
-        Self { all: vec![Runs::even(ranks, Default::default()); clauses] }
+        Self { all: vec![Runs::even(ranks, Default::default()); clauses], exchanges: 0 }
     }
 
     /// The next window's base is later `by` so much.
     pub fn add(&mut self, editor: &Editor, (window, by): (u32, i32), sums: &Sums) {
         for ((all, sums), calls) in self.all.iter_mut().zip(&sums.0).zip(&editor.calls) {
-            *all = all.zip(sums, |(counter, last), sum| {
+            *all = all.zip(sums, |ranks, (counter, last), sum| {
                 let mut counter = counter.clone();
-                let begins = sum.apply(calls.change, &mut counter);
+                let begun = sum.apply(calls.change, &mut counter);
+                self.exchanges += u64::from(ranks) * u64::from(begun);
                 counter.rebase(by);
-                (counter, if begins { Some(window) } else { *last })
+                (counter, if begun > 0 { Some(window) } else { *last })
             });
         }
     }

@@ -1,13 +1,55 @@
 //! `--drop`: the selected collectives are not made.
 
+use std::collections::BTreeMap;
+
 use ripplecast_tile::remap::Share;
 use ripplecast_tile::{Edit, End, Link, LinkKind, Tile};
 use ripplecast_trace::Op;
+use serde::{Deserialize, Serialize};
 
-use super::counts::Counter;
+use super::counts::{Counter, Sums};
 use super::editor::{Deadlock, Editor, Findings, Nodes, Place};
 use super::entry::{Actions, Dropped, Edge, Entry, Post, Vertex};
 use crate::scenario::reshaping::CallChange;
+
+/// Gives each collective the step that it has on its first member. Ranks may end their steps at different calls.
+///
+/// By communicator: the number of the first collective in each phase that has any, and that phase.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct SharedSteps(BTreeMap<u32, Vec<(u64, u32)>>);
+
+impl SharedSteps {
+    /// Takes each window's base and sums.
+    pub fn of<'a>(clause: usize, windows: impl Iterator<Item = (u32, &'a Sums)> + Clone) -> Self {
+        // By communicator, its first member and that one's count.
+        let (mut firsts, mut all) = (BTreeMap::<u32, (u32, u64)>::new(), Self::default());
+        for (member, comm, ..) in windows.clone().flat_map(|it| it.1.calls(clause)) {
+            let (first, _) = firsts.entry(comm).or_insert((member, 0));
+            *first = member.min(*first);
+        }
+        for (base, sums) in windows {
+            for (member, comm, phase, count) in sums.calls(clause) {
+                let Some((_, number)) = firsts.get_mut(&comm).filter(|it| it.0 == member) else {
+                    continue;
+                };
+                let (starts, phase) =
+                    (all.0.entry(comm).or_default(), base.wrapping_add_signed(phase));
+                if starts.last().is_none_or(|last| last.1 != phase) {
+                    starts.push((*number, phase));
+                }
+                *number += u64::from(count);
+            }
+        }
+        all
+    }
+
+    /// The phase of a communicator's collective, and how many that has had with it.
+    fn place(&self, comm: u32, number: u64) -> Option<(u32, u64)> {
+        let starts = self.0.get(&comm)?;
+        let (first, phase) = starts[starts.partition_point(|it| it.0 <= number) - 1];
+        Some((phase, number - first + 1))
+    }
+}
 
 /// What a rank has dropped, and has yet to end.
 #[derive(Clone, Debug, Default, Hash)]
@@ -75,21 +117,32 @@ pub(super) fn mark(
         for entry in entries.iter_mut() {
             let (action, phase) = (&actions[entry], entry.phase);
             counter.enter(phase);
-            if !calls.selects(place.rank, action, place.phase(phase)) {
+            if !calls.selects_in_any_step(place.rank, action) {
                 continue;
             }
-            findings.selected |= 1 << at;
-            let is_dropped = match keep {
-                None => true,
-                Some(_) if action.resumes => was_dropping,
-                Some(keep) => !counter.turn((action.comm, phase), 1, keep),
+            let is_dropped = if action.resumes && calls.counts() {
+                was_dropping
+            } else {
+                let shared = calls
+                    .shared_steps
+                    .as_ref()
+                    .and_then(|it| it.place(action.comm, counter.number(action.comm, 1)));
+                if !calls.selects(place.rank, action, shared.map_or(place.phase(phase), |it| it.0))
+                {
+                    continue;
+                }
+                findings.selected |= 1 << at;
+                keep.is_none_or(|keep| match shared {
+                    Some((_, count)) => count % u64::from(keep) != 0,
+                    None => !counter.turn((action.comm, phase), 1, keep),
+                })
             };
             if is_dropped {
                 drop_call(entry, matches!(action.op, Op::Icollective(_)), vertices);
             }
         }
         // Without a count, the closing piece tells for itself.
-        if let Some(last) = entries.last().filter(|_| keep.is_some()) {
+        if let Some(last) = entries.last().filter(|_| calls.counts()) {
             dropping.has_call = last.edit == Edit::Dropped && actions[last].events == 0;
         }
     }

@@ -4,10 +4,12 @@ use ripplecast_tile::{Action, Attendance, End, GraphPlan, Phase, RegionId, Tile}
 use ripplecast_trace::{Op, RankId};
 use serde::{Deserialize, Serialize};
 
+use super::counts::Counting;
+use super::drop::SharedSteps;
 use super::entry::{Edge, Move, Node, Vertex, Vertices};
 use super::handshake::Reply;
 use super::prices::Prices;
-use crate::exchange::Cue;
+use crate::exchange::{Cue, Reading};
 use crate::scenario::reshaping::{CallChange, Edits};
 use crate::scenario::select::Selection;
 use crate::scenario::{ScenarioError, refuse};
@@ -20,11 +22,20 @@ pub(super) struct Calls {
     comms: Option<Vec<u32>>,
     pub change: CallChange,
     pub text: String,
+    pub reading: Reading,
+    /// For a drop whose collectives' members do not agree on their steps.
+    pub shared_steps: Option<SharedSteps>,
 }
 
 impl Calls {
     #[inline]
     pub fn selects(&self, rank: RankId, action: &Action, phase: u32) -> bool {
+        self.selects_in_any_step(rank, action)
+            && self.selection.has_any_phase(Phase(phase), Phase(phase))
+    }
+
+    #[inline]
+    pub fn selects_in_any_step(&self, rank: RankId, action: &Action) -> bool {
         self.change.takes(action.op)
             && self.selection.has_region(action.region)
             && self.ops.as_ref().is_none_or(|ops| ops.contains(&action.op))
@@ -32,19 +43,19 @@ impl Calls {
             && (self.comms.as_ref())
                 .is_none_or(|comms| action.resumes || comms.binary_search(&action.comm).is_ok())
             && self.selection.has_rank(rank)
-            && self.selection.has_any_phase(Phase(phase), Phase(phase))
     }
 
     /// That of an entry of a recorded tile.
     #[inline]
     pub fn cue(&self, (action, tile): (&Action, &Tile), is_selected: bool) -> Cue {
         let is_inside = self.selection.names_region(action.region);
-        Cue::of(action, tile.completed_by(action), [is_selected, is_inside])
+        Cue::of(action, tile.completed_by(action), [is_selected, is_inside], self.reading)
     }
 
     /// Whether what it does to a call depends on the calls before.
     pub fn counts(&self) -> bool {
         matches!(self.change, CallChange::Merge { .. } | CallChange::Drop { keep: Some(_) })
+            || self.shared_steps.is_some()
     }
 
     pub fn merges(&self) -> bool {
@@ -75,12 +86,30 @@ impl Editor {
         edits: &Edits,
         placed: &GraphPlan,
         (end, only_sure_edges): (Option<End>, bool),
+        counting: &Counting,
     ) -> Result<Self, ScenarioError> {
         let mut calls = Vec::<Calls>::new();
         for edit in &edits.calls {
             let (ops, change, text) = (edit.ops.clone(), edit.change, edit.text.clone());
-            let (selection, comms) = (edit.selector.select(placed)?, edit.comms.clone());
-            let own = Calls { selection, ops, comms, change, text };
+            let reading = if matches!(change, CallChange::Merge { .. }) {
+                counting.reading
+            } else {
+                Reading::Timed
+            };
+            let shared_steps = counting
+                .shared_steps
+                .get(calls.len())
+                .cloned()
+                .filter(|_| matches!(change, CallChange::Drop { .. }));
+            let own = Calls {
+                selection: edit.selector.select(placed)?,
+                ops,
+                comms: edit.comms.clone(),
+                change,
+                text,
+                reading,
+                shared_steps,
+            };
             if let Some(other) =
                 calls.iter().find(|it| it.merges() && own.merges() && it.meets(&own))
             {
@@ -133,6 +162,10 @@ impl Place {
 pub(super) struct Findings {
     /// A bit for each clause that selects a call.
     pub selected: u32,
+    /// And for each that would, but for an earlier one.
+    pub preceded: u32,
+    /// Whether a merge postpones only one end of some message.
+    pub is_out_of_step: bool,
     /// By [`End`]: whether it has other lengths or edges, and whether it has other edges.
     pub has_ends: [bool; 2],
     pub has_other_edges: [bool; 2],
@@ -152,6 +185,8 @@ impl Findings {
 
     pub fn merge(&mut self, other: Self) {
         self.selected |= other.selected;
+        self.preceded |= other.preceded;
+        self.is_out_of_step |= other.is_out_of_step;
         self.crosses_a_switch |= other.crosses_a_switch;
         self.has_ends = [0, 1].map(|at| self.has_ends[at] | other.has_ends[at]);
         self.has_other_edges =

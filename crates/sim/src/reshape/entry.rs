@@ -277,6 +277,7 @@ impl Actions {
             completes: 0,
             is_within_exchange: false,
             is_work: false,
+            is_instant: false,
             edit: Edit::Added,
             label: Label::default(),
         });

@@ -165,8 +165,12 @@ pub(super) fn edit(
     let (mut kept, mut waits, last_phase) = (0, Vec::new(), entries.last().map(|it| it.phase));
     entries.retain_mut(|entry| {
         if !entry.edges.is_empty() {
+            let is_postponed = entry.edit == Edit::Postponed;
             entry.edges.list().retain_mut(|edge| {
-                let Some(id) = nodes.source(edge).mark.sets_out else { return true };
+                let sets_out = nodes.source(edge).mark.sets_out;
+                findings.is_out_of_step |=
+                    edge.link.kind == LinkKind::Message && sets_out.is_some() != is_postponed;
+                let Some(id) = sets_out else { return true };
                 edge.from = Node { id, ..edge.from };
                 // A call that is not made moves nothing along.
                 way_of(edge).is_some() || edge.link.kind == LinkKind::Probe

@@ -46,6 +46,7 @@ use ripplecast_memo::Memo;
 use ripplecast_tile::remap::{Remap, write_shape};
 use ripplecast_tile::{Decoder, End, GraphPlan, Part, Phase, Reshaping, ShardId, WindowId};
 use ripplecast_trace::Crossing;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use self::editor::Editor;
@@ -69,6 +70,8 @@ const SHAPES: usize = 1 << 16;
 const COUNTED_RUNS: usize = 1 << 18;
 /// A reader goes to and fro between a window and its two neighbours.
 const EDITS_IN_USE: u64 = 3;
+/// One that makes many passes keeps the edits of all kinds of window, unless they take more than so many of the largest.
+const MOST_EDITS_KEPT: u64 = 8;
 
 /// Names one changed graph of a trace.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -228,7 +231,8 @@ impl Reshaper {
         let placed = placement::placed(place.as_ref(), &self.recorded, known.best.as_deref())?;
         // A change of links has the same edges at each end.
         let end = self.end.filter(|_| !self.edits.calls.is_empty());
-        let mut editor = Editor::new(&self.edits, &placed, (end, known.only_sure_edges()))?;
+        let mut editor =
+            Editor::new(&self.edits, &placed, (end, known.only_sure_edges()), &known.counting)?;
         if place.is_some() || !switches.is_empty() {
             let has_switches = !switches.is_empty();
             let routes_of = |plan| Routes::new(&self.edits, plan, self.topology.as_deref());
@@ -379,6 +383,18 @@ impl Reshaped {
     /// The edits that one reader has in use. If they were dropped, it would make them again for each shard.
     pub fn bytes_in_use(&self) -> u64 {
         self.edit_bytes() * EDITS_IN_USE.min(self.plan.windows.len() as u64)
+    }
+
+    /// The same for a reader that goes through all windows again and again. Without one of them, it would make each anew in each pass.
+    pub fn bytes_for_passes(&self) -> u64 {
+        let (survey, windows) = (&self.survey, &self.reshaper.recorded.windows);
+        let starts = survey.shapes.iter().zip(survey.windows.iter().map(|it| it.0));
+        let kinds = FxHashMap::from_iter(starts.zip(windows.iter().map(|it| it.weight())));
+        let largest = kinds.values().copied().max().unwrap_or(0).max(1);
+        // The last window's edit is like no other.
+        let edits = kinds.values().sum::<u64>().div_ceil(largest) + 1;
+        let edits = if edits <= MOST_EDITS_KEPT { edits.min(windows.len() as u64) } else { 0 };
+        self.bytes_in_use().max(edits * self.edit_bytes())
     }
 
     /// What its largest edit takes while it is kept.

@@ -24,6 +24,8 @@ pub(super) struct Started {
     /// Whether the exchange has had a compute block since its last call.
     has_worked: bool,
     poll: FailedPoll,
+    /// Whether the waits have been put off past the post of a later exchange's receive.
+    has_passed: bool,
     /// The waits, and the rests of the compute since the first.
     pub later: Vec<Later>,
     /// While there are any: the events that have ended since the first, the phase of the last entry, and the region of the last call.
@@ -65,14 +67,11 @@ impl Started {
             let ((calls, share, _), action, phase) =
                 (setting(self.clause), actions[&entry], entry.phase);
             let is_compute = action.op == Op::Compute;
-            let selecting = overlaps()
-                .filter(|_| !is_compute)
-                .find(|it| it.1.selects(place.rank, &action, place.phase(phase)));
-            let cue = if action.is_work {
-                Cue::Work
-            } else {
-                calls.cue((&action, tile), selecting.is_some())
-            };
+            let mut all = overlaps()
+                .filter(|it| !is_compute && it.1.selects(place.rank, &action, place.phase(phase)));
+            let selecting = all.next();
+            let (cue, before) =
+                (calls.cue((&action, tile), selecting.is_some()), self.progress.exchange);
             let standing = match entry.edit {
                 Edit::Dropped | Edit::Postponed => Standing::NoCall,
                 Edit::Added => self.progress.take_closing(cue, phase),
@@ -80,18 +79,40 @@ impl Started {
             };
             let exchange = self.progress.exchange;
             self.poll.take((&mut entry, &action), exchange.is_pending(), findings);
-            let is_within = standing == Standing::Continues
-                || standing == Standing::NoCall
-                    && exchange.is_pending()
-                    && (action.is_within_exchange && !action.is_work || exchange.is_in_flight());
+            let is_waiting = !self.later.is_empty();
+            // A receive that is posted again at once needs none of the data.
+            let passes = is_waiting
+                && matches!(cue, Cue::Post { sends: 0, awaited: 1.., .. })
+                && before.is_fresh()
+                && phase == self.phase
+                && (self.has_passed || standing == Standing::Begins)
+                || self.has_passed && cue == Cue::Rest;
+            self.has_passed |= passes;
+            // At the low end, the work between such waits only unpacks.
+            let consumes = is_waiting
+                && before.consumes(cue)
+                && findings.choose(editor.end, |end| end != Some(End::Low));
+            let is_within = !self.has_passed
+                && !consumes
+                && match standing {
+                    Standing::NoCall => {
+                        exchange.is_pending()
+                            && (action.is_within_exchange && !action.is_work
+                                || action.is_instant
+                                || exchange.is_in_flight())
+                    }
+                    _ => standing == Standing::Continues,
+                };
             if !self.later.is_empty() && phase != self.phase && !is_within {
                 self.end_step((editor, share), (entries, actions));
             }
             if !self.later.is_empty() && !is_within {
-                self.divide(&mut entry, self.share_left.unwrap_or(share), (entries, actions));
+                let share = self.share_left.unwrap_or(share);
+                self.divide((&mut entry, passes), share, (entries, actions));
             }
             if let Some((clause, _)) = selecting.filter(|_| standing.is_selected()) {
                 findings.selected |= 1 << clause;
+                all.for_each(|(other, _)| findings.preceded |= 1 << other);
                 self.clause =
                     if standing == Standing::Continues { self.clause } else { clause as u8 };
             }
@@ -157,16 +178,16 @@ impl Started {
         }
     }
 
-    /// Takes an entry that follows the exchange. If it is a call, the waits come first.
+    /// Takes an entry that follows the exchange. If it is a call, the waits come first, unless it `passes` them.
     fn divide(
         &mut self,
-        entry: &mut Entry,
+        (entry, passes): (&mut Entry, bool),
         share: u32,
         (entries, actions): (&mut Vec<Entry>, &mut Actions),
     ) {
         let (Action { op, region, .. }, Entry { phase, source, .. }) = (actions[entry], &*entry);
         let (phase, source, [gap, rest_of_gap]) = (*phase, *source, entry.gap.split(share));
-        if actions.is_call(entry) {
+        if actions.is_call(entry) && !passes {
             if !gap.is_nothing() {
                 entries.push(Entry { source, gap, ..actions.added(Op::Compute, region, phase) });
                 entry.gap = rest_of_gap;
@@ -198,7 +219,7 @@ impl Started {
         let mut later = std::mem::take(&mut self.later);
         entries.extend(later.drain(..).map(|own| self.labelled(own, phase, actions)));
         (self.later, self.events, self.phase) = (later, 0, 0);
-        (self.region, self.share_left) = Default::default();
+        (self.region, self.share_left, self.has_passed) = Default::default();
     }
 
     /// Moves a call's edges and its residual to a wait.

@@ -4,7 +4,7 @@
 //! its next call that drives the library. An edge that needs the rank then sets out from there, and one from a join
 //! from the join of its inputs' moves. No call blocks between a post and its move, so this closes no circle.
 
-use ripplecast_tile::{Attendance, Edit, End, Link, LinkKind};
+use ripplecast_tile::{Action, Attendance, Edit, End, Link, LinkKind};
 use ripplecast_trace::{Op, RankId};
 
 use super::editor::{Editor, Findings, Nodes};
@@ -52,10 +52,11 @@ impl Editor {
 }
 
 /// Whether a library moves open requests along in such a call. One that only posts does not.
-fn drives_library(op: Op) -> bool {
+fn drives_library(&Action { op, opens, .. }: &Action) -> bool {
     use Op::*;
     matches!(op, Send | Ssend | Recv | Sendrecv | Wait | Test | Probe | Collective(_))
         || matches!(op, BufferDetach | Unmodelled(_))
+        || matches!(op, Named(_)) && opens > 0
 }
 
 /// Gives the posts of a track's dropped and started calls their move. `next` is that which the rank has yet to make.
@@ -77,7 +78,10 @@ pub(super) fn mark(
                 let id = *next.get_or_insert_with(add);
                 nodes.moves.push((post, Move { id, is_told }));
             }
-        } else if drives_library(action.op) && !action.resumes && entry.edit != Edit::Postponed {
+        } else if (drives_library(action) || !entry.edges.is_empty())
+            && !action.resumes
+            && entry.edit != Edit::Postponed
+        {
             entry.posts.set(Post::Move, next.take());
         }
     }

@@ -38,7 +38,7 @@ impl Stepper<'_> {
         );
         let (cut, edges) = (
             reshaper.recorded.windows[window as usize].cut,
-            (end, survey.only_sure_edges(), survey.keeps_order),
+            (end, survey.only_sure_edges(), survey.keeps_order, survey.counting.key()),
         );
         hash(&(
             reshaper.edits_key,
@@ -95,8 +95,9 @@ impl Stepper<'_> {
         })
     }
 
-    /// The state at a window's start, as far as at least `depth` windows before it tell.
-    fn warmed_up(&self, window: u32, depth: u32) -> Result<Arc<State>, SimError> {
+    /// The state at a window's start, as far as at least `depth` windows before it tell. There is none
+    /// behind a deadlock, where each window would add all its entries to the state.
+    fn warmed_up(&self, window: u32, depth: u32) -> Result<Option<Arc<State>>, SimError> {
         let Survey { counters_of, counters, last_windows, .. } = self.survey;
         let earlier = (0..=window.saturating_sub(depth)).rev();
         let mut earlier = earlier.filter_map(|it| Some((it, counters_of[it as usize]?)));
@@ -109,7 +110,7 @@ impl Stepper<'_> {
             .take_while(|it| it.0 + (NEAR_WINDOWS as u32) >= window)
             .find(owes_nothing);
         let (first, at) = between_groups.or_else(|| earlier.next()).expect("the first has them");
-        let cold = Arc::new(State::cold(
+        let mut state = Arc::new(State::cold(
             (&self.reshaper.recorded, first),
             &counters[at as usize],
             last_windows,
@@ -120,15 +121,20 @@ impl Stepper<'_> {
         let recurs = |at: u32| {
             between_groups.is_some() && near.clone().any(|it| kind(it) == kind(at as usize))
         };
-        (first..window).try_fold(cold, |state, at| {
-            Ok(self.step((at, window), &state, recurs(at))?.after.clone())
-        })
+        for at in first..window {
+            let step = self.step((at, window), &state, recurs(at))?;
+            if step.findings.deadlock.is_some() {
+                return Ok(None);
+            }
+            state = step.after.clone();
+        }
+        Ok(Some(state))
     }
 
     /// Edits some windows for a survey.
     pub fn through(&self, windows: Range<u32>, depth: u32) -> Result<Steps, SimError> {
-        let mut state = self.warmed_up(windows.start, depth)?;
         let mut all = Steps::default();
+        let Some(mut state) = self.warmed_up(windows.start, depth)? else { return Ok(all) };
         for window in windows {
             let step = self.step((window, window), &state, true)?;
             all.windows.push((state.hash, step.outcome.clone()));
@@ -160,7 +166,7 @@ impl Stepper<'_> {
                     "a window was edited otherwise than in its survey",
                 ));
             }
-            (state, depth) = (Some(self.warmed_up(window, depth)?), (2 * depth).max(1));
+            (state, depth) = (self.warmed_up(window, depth)?, (2 * depth).max(1));
         }
         self.step((window, window), &state.expect("it has been found"), true)
     }

@@ -13,7 +13,8 @@ use ripplecast_tile::{Decoder, ShardId, Structure};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::counts::{Chain, Counters, Runs, Sums};
+use super::counts::{Chain, Counters, Counting, Runs, Sums};
+use super::drop::SharedSteps;
 use super::editor::{Deadlock, Editor, Findings};
 use super::links::Spread;
 use super::route_fit::{RouteCosts, Sample};
@@ -23,6 +24,7 @@ use super::steps::Stepper;
 use super::timed::Timed;
 use super::window::Outcome;
 use super::{Handling, Reshaper, placement, trial};
+use crate::exchange::Reading;
 use crate::scenario::refuse;
 use crate::scenario::reshaping::Order;
 use crate::{ReadTiles, SimError};
@@ -50,6 +52,7 @@ pub struct Survey {
     pub(super) traffic: Option<f64>,
     pub(super) route_costs: RouteCosts,
     pub(super) comms: BTreeMap<u32, Spread>,
+    pub(super) counting: Counting,
     /// For each window that can be begun cold, its index into `counters`.
     pub(super) counters_of: Vec<Option<u32>>,
     pub(super) counters: Vec<Counters>,
@@ -114,7 +117,7 @@ enum Answer {
     Trial(i64),
 }
 
-/// They end early at a deadlock.
+/// They end early at a deadlock, and have no windows behind one.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Steps {
     pub windows: Vec<(u64, Outcome)>,
@@ -125,6 +128,9 @@ pub(super) struct Steps {
 
 /// Gets the answers to some questions, each for the part of the windows at that index.
 pub type AskAll<'a> = &'a dyn Fn(&Survey, Vec<(usize, Ask)>) -> Result<Vec<Told>, SimError>;
+
+/// The first deadlock, with its window.
+type Stop = Option<(u32, Deadlock)>;
 
 struct Leader<'a> {
     reshaper: &'a Reshaper,
@@ -143,7 +149,8 @@ impl Reshaper {
             return Ok(survey);
         }
         let (windows, findings) = Default::default();
-        let survey = Survey { windows, findings, ..survey };
+        let counting = self.likeliest.as_ref().map(|it| it.counting.clone()).unwrap_or_default();
+        let survey = Survey { windows, findings, counting, ..survey };
         let mut leader = Leader { reshaper: self, parts, ask, survey };
         self.lead(&mut leader)?;
         let place = self.edits.place.as_ref().filter(|_| self.end.is_none());
@@ -168,14 +175,18 @@ impl Reshaper {
 
     fn lead(&self, leader: &mut Leader) -> Result<(), SimError> {
         loop {
+            let mut exchanges = 0;
             if leader.survey.shapes.is_empty() {
                 leader.find_shapes()?;
                 leader.search()?;
                 leader.fit_routes()?;
-                leader.count(&self.editor(&leader.survey)?.1)?;
+                exchanges = leader.count()?;
             }
-            let (_, editor) = self.editor(&leader.survey)?;
-            let Some((window, deadlock)) = leader.edit(&editor)? else { return Ok(()) };
+            let mut stop = leader.edit()?;
+            if self.end.is_none() && !leader.survey.only_sure_edges() {
+                leader.count_alike(exchanges, &mut stop)?;
+            }
+            let Some((window, deadlock)) = stop else { return leader.check_selections() };
             let words = deadlock.in_words(&self.recorded, self.base(window));
             let is_sure = self.end.is_none() && matches!(deadlock, Deadlock::PartlyDropped { .. });
             if is_sure || leader.survey.only_sure_edges() {
@@ -184,6 +195,7 @@ impl Reshaper {
             leader.survey = Survey {
                 possible_deadlock: Some(words),
                 keeps_order: leader.survey.keeps_order,
+                counting: std::mem::take(&mut leader.survey.counting),
                 ..Survey::default()
             };
         }
@@ -294,6 +306,7 @@ impl Reshaper {
             self.edits_key,
             known.shapes[window as usize],
             self.selected_phases(editor, window),
+            known.counting.key(),
         ));
         let of_tile = |(bytes, shard): (&bytes::Bytes, &ripplecast_tile::Shard)| {
             let has_comms = editor.prices.links.is_some()
@@ -447,8 +460,39 @@ impl Leader<'_> {
         Ok(all.into_traffic())
     }
 
-    /// Reads one window of each kind, for the counters and the communicators.
-    fn count(&mut self, editor: &Editor) -> Result<(), SimError> {
+    /// Where ranks have counted their calls unlike each other, looks for a way in which they do not.
+    /// So many `exchanges` were counted, and the edit came to that `stop`.
+    fn count_alike(&mut self, mut exchanges: u64, stop: &mut Stop) -> Result<(), SimError> {
+        if matches!(stop, Some((_, Deadlock::PartlyDropped { .. }))) {
+            self.survey.counting.shared_steps =
+                vec![SharedSteps::default(); self.reshaper.edits.calls.len()];
+            exchanges = self.count()?;
+            *stop = self.edit()?;
+        }
+        for reading in [Reading::Plain, Reading::Parted, Reading::Whole] {
+            if !self.survey.findings.is_out_of_step {
+                break;
+            }
+            let mut other = Leader { survey: self.survey.clone(), ..*self };
+            other.survey.counting.reading = reading;
+            let count = other.count()?;
+            if count == exchanges {
+                continue;
+            }
+            let other_stop = other.edit()?;
+            if reading == Reading::Plain
+                || !other.survey.findings.is_out_of_step && (other_stop.is_none() || stop.is_some())
+            {
+                (self.survey, *stop, exchanges) = (other.survey, other_stop, count);
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads one window of each kind, for the counters and the communicators. Gives the number of merged and postponed exchanges.
+    fn count(&mut self) -> Result<u64, SimError> {
+        (self.survey.counters, self.survey.counters_of, self.survey.windows) = Default::default();
+        let editor = &self.reshaper.editor(&self.survey)?.1;
         let (reshaper, plan) = (self.reshaper, &*self.reshaper.recorded);
         let (counts, links) =
             (editor.calls.iter().any(|it| it.counts()), editor.prices.links.as_ref());
@@ -476,6 +520,10 @@ impl Leader<'_> {
             let spread = |ranks| Spread::of(&Vec::from_iter(ranks), plan, links);
             survey.comms = members.into_iter().map(|(comm, ranks)| (comm, spread(ranks))).collect();
         }
+        for (clause, steps) in survey.counting.shared_steps.iter_mut().enumerate() {
+            let windows = (0..).zip(&kinds).map(|(at, &kind)| (reshaper.base(at), &sums[kind]));
+            *steps = SharedSteps::of(clause, windows);
+        }
         let (mut chain, mut known, mut runs) =
             (Chain::new(editor.calls.len(), plan.ranks()), FxHashMap::default(), 0);
         for (window, kind) in (0..).zip(kinds) {
@@ -492,12 +540,12 @@ impl Leader<'_> {
             }
         }
         survey.last_windows = chain.last_windows();
-        Ok(())
+        Ok(chain.exchanges)
     }
 
     /// Edits all parts side by side. One that did not begin as the part before it ends looks further back.
-    /// Gives the first deadlock, with its window.
-    fn edit(&mut self, editor: &Editor) -> Result<Option<(u32, Deadlock)>, SimError> {
+    fn edit(&mut self) -> Result<Stop, SimError> {
+        self.survey.findings = Findings::default();
         let (mut depths, mut all) = (vec![0; self.parts.len()], BTreeMap::<usize, Steps>::new());
         let mut due = Vec::from_iter(0..self.parts.len());
         while !due.is_empty() {
@@ -509,17 +557,20 @@ impl Leader<'_> {
             }
             due.clear();
             for (&at, own) in &all {
-                let before = at
-                    .checked_sub(1)
-                    .map(|before| &all[&before])
-                    .filter(|it| it.findings.deadlock.is_none());
-                if before.is_some_and(|before| before.after != own.windows[0].0) {
+                let before = at.checked_sub(1).map(|before| all[&before].after);
+                if before.is_some() && before != own.windows.first().map(|it| it.0) {
                     due.push(at);
                 } else if let Some(deadlock) =
                     own.findings.deadlock.as_ref().filter(|_| due.is_empty())
                 {
                     let window = self.parts[at].start + own.windows.len() as u32 - 1;
+                    self.survey.findings.is_out_of_step =
+                        all.range(..=at).any(|it| it.1.findings.is_out_of_step);
                     return Ok(Some((window, deadlock.clone())));
+                }
+                // What comes behind a deadlock matters only if that turns out to be none.
+                if own.windows.is_empty() || own.findings.deadlock.is_some() {
+                    break;
                 }
             }
             if due.first().is_some_and(|&at| depths[at] >= self.parts[at].start) {
@@ -532,16 +583,26 @@ impl Leader<'_> {
             self.survey.findings.merge(own.findings);
             self.survey.most_edit_bytes = self.survey.most_edit_bytes.max(own.most_edit_bytes);
         }
-        let is_idle = |&(at, _): &(usize, _)| self.survey.findings.selected >> at & 1 == 0;
+        Ok(None)
+    }
+
+    fn check_selections(&self) -> Result<(), SimError> {
+        let (findings, (_, editor)) = (&self.survey.findings, self.reshaper.editor(&self.survey)?);
+        let is_idle = |&(at, _): &(usize, _)| findings.selected >> at & 1 == 0;
         // An end of the range may read a call otherwise.
-        if let Some((_, calls)) =
+        if let Some((at, calls)) =
             editor.calls.iter().enumerate().find(is_idle).filter(|_| editor.end.is_none())
         {
             let (text, calls) = (&calls.text, calls.change.calls_in_words());
-            refuse(format!(
-                "{text} selects no {calls}; `ripplecast waits` lists the regions in which ranks wait"
-            ))?;
+            refuse(match findings.preceded >> at & 1 {
+                0 => format!(
+                    "{text} selects no {calls}; `ripplecast waits` lists the regions in which ranks wait"
+                ),
+                _ => format!(
+                    "{text} selects only calls that an earlier --overlap has taken; keep one, or put the narrower first"
+                ),
+            })?;
         }
-        Ok(None)
+        Ok(())
     }
 }

@@ -1,7 +1,11 @@
 //! Changed programs and placements, as graphs: they must not depend on windows, shards or the protocol.
 
-use ripplecast_sim::{LocalRun, MemoryGraph, Protocol, SimError};
-use ripplecast_synth::Pattern;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use ripplecast_sim::reshape::{Cache, Handling, Recording, Reshape, Reshaper, Workshop};
+use ripplecast_sim::{LocalRun, MemoryGraph, Protocol, SimError, Source};
+use ripplecast_synth::{Pattern, Spec};
 use ripplecast_trace::MemoryTrace;
 
 use crate::engine::random_program;
@@ -76,4 +80,48 @@ fn random_programs_change_alike_in_any_layout() {
     let each = (0..seeds)
         .map(|seed| is_the_same_in_any_layout(&random_program(seed), &format!("seed {seed}")));
     assert!(each.sum::<usize>() as u64 >= 6 * seeds);
+}
+
+/// Adds up the memory that its work is given.
+struct Counting(AtomicU64);
+
+impl Workshop for Counting {
+    fn threads(&self) -> usize {
+        1
+    }
+
+    fn run(&self, bytes: u64, work: &mut (dyn FnMut() + Send)) -> Result<(), SimError> {
+        self.0.fetch_add(bytes, Relaxed);
+        work();
+        Ok(())
+    }
+}
+
+/// A part behind one is edited once with all edges and once with the sure ones, and looks no further back.
+#[test]
+fn a_survey_edits_few_windows_behind_a_deadlock() {
+    let graph = laid_out(&Spec::new(Pattern::Coupled, 64, 400, 0).in_memory(), Some(8_000), 1);
+    let (plan, flags) = (&graph.plan, scenario("--merge step=5..33,every=3"));
+    let windows = plan.windows.len() as u32;
+    let work = |count: u32| {
+        let (cache, workshop) = (Arc::new(Cache::new(1 << 30)), Arc::new(Counting(0.into())));
+        let recording = Recording {
+            plan: plan.clone(),
+            key: 0,
+            topology: None,
+            cache,
+            workshop: workshop.clone(),
+        };
+        let reshaper = Reshaper::new(recording, &Reshape::of(&flags).unwrap(), None).unwrap();
+        let parts =
+            Vec::from_iter((0..count).map(|at| windows * at / count..windows * (at + 1) / count));
+        let survey = reshaper.survey_alone(&parts, &|read| graph.read(read));
+        assert!(survey.is_err_and(|it| it.to_string().contains("deadlock")));
+        workshop.0.load(Relaxed) / Handling::Edit.most_bytes(plan)
+    };
+    let (alone, shared) = (work(1), [3, 6, 12, 24].map(work));
+    assert!(
+        shared.iter().all(|&it| it < alone + 2 * u64::from(windows)),
+        "{alone}, {shared:?} of {windows}"
+    );
 }
