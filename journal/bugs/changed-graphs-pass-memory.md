@@ -8,6 +8,6 @@
 
 **Failed attempts.** At first a question reserved only the edits beside its usual estimate. At the least `--memory` that admitted it, a `why` then peaked at 870 MiB of 790 with 32,768 ranks. With 65,536 it still killed two servers of 1,100 MiB, although the script's 1 GiB was refused. Shedding the question's cached windows changed nothing, and was taken out. The estimate was too low: it had counted 16 shards, and none of the tiles that are made. It now counts two whole windows and their making.
 
-**Cost.** A question about a changed graph needs 1,600 MiB of room, or `--memory 1728MiB`, at 65,536 ranks and by the same estimate 800 MiB at 32,768, and is refused with that figure. That includes some `steps`, `waits` and `diagnose` that had stayed within less. Near that figure a `why` [is slow](changed-question-is-slow-near-its-memory.md).
+**Cost.** A question about a changed graph needs 1,600 MiB of room, or `--memory 1728MiB`, at 65,536 ranks and by the same estimate 800 MiB at 32,768, and is refused with that figure. That included some `steps`, `waits` and `diagnose` that had stayed within less, and near that figure a `why` [was slow](changed-question-is-slow-near-its-memory.md).
 
 **Tests.** `reshaped::tests::a_question_reserves_the_memory_for_edits_and_keeps_those_that_it_has_in_use`, and the ledger's `readers_of_one_trace_hold_the_room_for_its_edits_once`.

@@ -1,11 +1,27 @@
-# A question about a changed graph is slow near the memory that it names (open)
+# A question about a changed graph is slow near the memory that it names
 
 **Found by** a developer (a model), who ran [the tester's case](changed-graphs-pass-memory.md) with the least `--memory` that admits it.
 
 **Seen.** `why` about an `--overlap` of 65,536 ranks is refused below `--memory 1728MiB`. With 1,730 MiB, three servers on four busy cores gave no answer in 90 s. One peaked at 1,927 MiB, which is within the safe hard limit of 2,306. One server of 1,730 MiB gave none in 150 s, after 234 s of CPU and with a peak of 1,590 MiB. With 4 GiB it answered after 18 s of CPU.
 
-**Cause**, by reading. The question takes more than its estimate, so the server keeps dropping the windows that it has cached.
+`steps` and `waits` shared that estimate, and so were refused where 0.7.0 had answered.
 
-**Not done.** A higher estimate would refuse more of the lighter questions that share it, such as `steps`, which 0.7.0 answered. Each kind of question needs an estimate of its own.
+**Causes.** The first guess was that the question outgrew its estimate and lost its cached windows. It did neither.
 
-**Test.** None yet. It was seen only with tens of thousands of ranks.
+- Past seven eighths of `--memory`, the server gave back its spare pages every 25 ms, on each thread of two pools. All that it held was in use, so that freed nothing. In a profile it was over half of the CPU.
+- A shortage kept three edits. The job has four kinds of window, and `why` goes through them many times, so each pass made each edit again.
+
+**Fix.** A try at shedding is repeated only once the process has grown by a 32nd of `--memory`, or after a second. A question that tries changes reserves the edits of all kinds of window, up to eight.
+`steps` and `waits` reserve one edit and its making, and three where those fit. Their refusal names the memory for three.
+
+| `why` at 65,536 ranks, near the memory that it names | CPU | With 4 GiB |
+|---|---|---|
+| Before | 143 s | 15 s |
+| With all edits kept | 76 s | 18 s |
+| And with fewer tries at shedding | 20 s | 14 s |
+
+Each ran once, with unoptimised builds on a busy machine. At 16,384 ranks, `steps` needed `--memory 529MiB` and now needs 294, where 0.7.0 needed 266.
+
+**Cost.** `why` and `diagnose` name 7% more memory. With room for only one edit, `steps` takes several times as long, as in 0.7.0. A job with over eight kinds of window still edits each in each pass.
+
+**Tests.** `reshaped::tests::a_question_of_many_passes_keeps_all_edits_and_one_of_a_single_pass_needs_one` and `memory::resident::tests::shedding_that_did_not_help_is_tried_again_only_after_growth_or_a_while` in `crates/server`.

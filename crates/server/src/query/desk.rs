@@ -71,7 +71,9 @@ pub(crate) enum Work {
     Sample,
     /// Re-simulates a few windows with the detail of a few shards, and these events besides.
     Path { events: u64 },
-    /// The same with the detail of all shards.
+    /// The same, and it goes through a changed graph only once, since it tries no changes.
+    Tally { events: u64 },
+    /// A path with the detail of all shards.
     Detail { events: u64 },
     /// Reads the programs of so many events, and simulates them a few times without their detail.
     Sweep { events: u64 },
@@ -182,7 +184,7 @@ impl Opened {
                 move |opened: &Self, run: MaybeRun| make(opened, run).map_err(opened.failure());
             let (done, _leaving) = self.clone().start(ticket, make);
             let (made, bytes) = done.await?;
-            if matches!(work, Work::Path { .. } | Work::Sweep { .. }) {
+            if matches!(work, Work::Path { .. } | Work::Tally { .. } | Work::Sweep { .. }) {
                 self.desk.answered.insert(&self.run.key, (), 1);
             }
             Ok::<_, ApiError>((Arc::new(made) as Kept, bytes))
@@ -211,8 +213,10 @@ impl Opened {
             Work::Totals => (quick, 0, all),
             Work::Sample => (quick, window_bytes / 4, all),
             // One window as it was, beside the same window without a stall.
-            Work::Path { events: ..=QUICK_EVENTS } => (quick, 2 * path_bytes, all),
-            Work::Path { .. } => (wide, 2 * path_bytes, half),
+            Work::Path { events: ..=QUICK_EVENTS } | Work::Tally { events: ..=QUICK_EVENTS } => {
+                (quick, 2 * path_bytes, all)
+            }
+            Work::Path { .. } | Work::Tally { .. } => (wide, 2 * path_bytes, half),
             Work::Detail { events: ..=QUICK_EVENTS } => (quick, 2 * window_bytes, all),
             Work::Detail { .. } => (wide, 2 * window_bytes, half),
             Work::Sweep { events: ..=QUICK_EVENTS } => (quick, 2 * window_bytes, all),
@@ -225,7 +229,7 @@ impl Opened {
             }
         };
         let bytes = match work {
-            Work::Path { .. } | Work::Sweep { .. } => {
+            Work::Path { .. } | Work::Tally { .. } | Work::Sweep { .. } => {
                 let regions = plan.regions.len() as u64;
                 let rows = (plan.events() / u64::from(plan.ranks().max(1)))
                     .min(regions * TABLE_ROWS_AT_ONCE.min(plan.phases() as u64));
@@ -252,6 +256,10 @@ impl Opened {
         let (graph, least_bytes) = (&self.run.graph, bytes);
         let need = |bytes| match work {
             Work::Totals | Work::Task { bytes: 0, .. } => Need::from(bytes),
+            Work::Tally { .. } => graph.need_for_one_pass(&self.server, least_bytes, bytes),
+            Work::Path { .. } | Work::Sweep { .. } => {
+                graph.need_for_passes(&self.server, least_bytes, bytes)
+            }
             _ => graph.need(&self.server, least_bytes, bytes),
         };
         memory::check_fits(&self.server, "this question", need(bytes).all_bytes())?;
@@ -260,7 +268,7 @@ impl Opened {
         let steps_bytes =
             memory::guess_bytes(&self.server, plan.phases() as u64 * WORKING_BYTES_PER_STEP);
         let bytes = match work {
-            Work::Path { .. } | Work::Detail { .. } | Work::Sweep { .. } => {
+            Work::Path { .. } | Work::Tally { .. } | Work::Detail { .. } | Work::Sweep { .. } => {
                 bytes.max(working_bytes).max(steps_bytes)
             }
             Work::Task { bytes: 1.., .. } => bytes.max(working_bytes),
@@ -270,10 +278,14 @@ impl Opened {
             Work::Totals | Work::Sample => window_events,
             Work::Task { events, .. } | Work::Sweep { events } => events,
             // The first question about a run may read all of it, and later ones find that done.
-            Work::Path { events } | Work::Detail { events } if self.was_answered() => {
+            Work::Path { events } | Work::Tally { events } | Work::Detail { events }
+                if self.was_answered() =>
+            {
                 events.max(window_events)
             }
-            Work::Path { .. } | Work::Detail { .. } | Work::Stream { .. } => plan.events(),
+            Work::Path { .. } | Work::Tally { .. } | Work::Detail { .. } | Work::Stream { .. } => {
+                plan.events()
+            }
         };
         claim::set(claim::current().sized(Cost::Question, events));
         // Many watched jobs fill the cores by themselves, and starting threads is most of a small share's work.

@@ -131,7 +131,7 @@ impl Question for StepsQuery {
         } else if opened.detail.is_ok() {
             let steps = self.steps;
             let list = |opened: Opened| {
-                opened.ask(&self, Work::Path { events: 0 }, move |_, run| run?.steps(steps))
+                opened.ask(&self, Work::Tally { events: 0 }, move |_, run| run?.steps(steps))
             };
             let is_stored = steps.is_none() && summary.group().steps.len() <= STORED_STEPS;
             if is_stored { opened.stored(&self, list).await } else { list(opened).await }
@@ -221,7 +221,7 @@ impl Question for WaitsQuery {
             Ok((waits, WAITS_BYTES_PER_LINE * lines))
         };
         let question = opened.answer_key(&Self { whole_path: None, ..self });
-        Arc::new(opened).once(question, Work::Path { events }, answer).await
+        Arc::new(opened).once(question, Work::Tally { events }, answer).await
     }
 }
 

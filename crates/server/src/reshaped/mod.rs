@@ -41,6 +41,36 @@ impl Graph {
         beside(server, self.derived.as_ref().map(|own| own.edits), least_bytes, wanted_bytes)
     }
 
+    /// The same for a question that replays it many times.
+    pub(crate) fn need_for_passes(
+        &self,
+        server: &Server,
+        least_bytes: u64,
+        wanted_bytes: u64,
+    ) -> Need {
+        let all =
+            |own: &Arc<Derived>| Edits { kept_bytes: own.reshaped.bytes_for_passes(), ..own.edits };
+        beside(server, self.derived.as_ref().map(all), least_bytes, wanted_bytes)
+    }
+
+    /// The same for one that reads it once. It can do with one edit, and has its windows open in turn with that's making.
+    pub(crate) fn need_for_one_pass(
+        &self,
+        server: &Server,
+        least_bytes: u64,
+        wanted_bytes: u64,
+    ) -> Need {
+        let Some(own) = &self.derived else { return self.need(server, least_bytes, wanted_bytes) };
+        let least_bytes = least_bytes.saturating_sub(own.edits.shared_bytes);
+        let sure_bytes = least_bytes + own.edits.shared_bytes + own.reshaped.edit_bytes();
+        let (need, room_bytes) = (
+            self.need(server, least_bytes, wanted_bytes),
+            memory::room_bytes(server.config.memory_bytes),
+        );
+        // That is slow, so a refusal names the memory for more.
+        if sure_bytes <= room_bytes { need.keeping_within(room_bytes) } else { need }
+    }
+
     /// The same for work that goes through the windows in order. It keeps only its last edit, and can do without.
     pub(crate) fn need_in_order(
         &self,

@@ -172,3 +172,44 @@ async fn a_survey_waits_out_other_surveys_but_not_work_that_may_wait_for_it() {
     drop(other);
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_question_of_many_passes_keeps_all_edits_and_one_of_a_single_pass_needs_one() {
+    let (folder, spec) = (tempfile::tempdir().unwrap(), Spec::new(Pattern::Ocean, 8192, 12, 1));
+    let (server, trace) = server_with(folder.path(), &spec).await;
+    server.control.until(|all| all.traces[&trace.id].summary.clone()).await;
+    let id = overlap(&server, &trace, 50).await;
+    let opened = Opened::new(&server, id).await.unwrap();
+    let derived = opened.run.graph.derived.clone().unwrap();
+    let edits_in_a_pass = || {
+        let edits = AtomicU32::new(0);
+        let recorded = |read: &Read| {
+            edits.fetch_add(u32::from(read.shards.len() > 1), Relaxed);
+            Ok(derived.recorded.local(&server, read).unwrap())
+        };
+        for window in 0..derived.recorded.plan.windows.len() as u32 {
+            let read = Read { window: WindowId(window), shards: 0..1, part: Part::Program };
+            tokio::task::block_in_place(|| derived.reshaped.read(&read, &recorded)).unwrap();
+            run::drop_kept(&server);
+        }
+        edits.into_inner()
+    };
+    let ticket = opened.admit(Work::Path { events: 0 }).await.unwrap();
+    edits_in_a_pass();
+    assert_eq!(edits_in_a_pass(), 0);
+
+    let one_edit_bytes =
+        Handling::Edit.most_bytes(&derived.recorded.plan) + derived.reshaped.edit_bytes();
+    drop((ticket, opened, derived));
+    server.stop().await;
+    drop(server);
+    let memory_bytes = one_edit_bytes + one_edit_bytes.min(128 << 20);
+    let config = Config { memory_bytes, ..Config::new(folder.path(), "127.0.0.1:0") };
+    let server =
+        Server::start(Config { embedded: true, alone: true, threads: 1, ..config }).await.unwrap();
+    server.ready().await;
+    crate::query::answer(&server, id, ripplecast_api::queries::StepsQuery::default())
+        .await
+        .unwrap();
+    server.stop().await;
+}
