@@ -7,6 +7,9 @@
 
 **Fix.** No step counts as quicker than the pace that the job has kept for 7.5 s in all, on either side of the ratio. A recurring fault goes on across twice its longest gap.
 
+A tester of the fix (a model) found two alerts that it had lost. The longer gap also hid a rank that turned slow, so it now holds only for more hiccups.
+And a job with nine cheap steps in ten had them all raised, so that half its pace read as 1.10. No step is now raised above the quickest of the latest. Such a job's spin-up still raises the alert.
+
 **What lost.** These are ratios of a job of 200 ms steps, with 40 steps of 20 ms at its start or in its middle. Both should be 1.
 
 | The reference | Start | Middle |

@@ -7,6 +7,7 @@
 **Fix.** It adds up the compute in what it merges. If no success follows, and that is most of the time, the merged call becomes one block of compute in the region that had most.
 
 A second tester (a model) showed that this broke a wait which sleeps between 2,100 tests and then blocks: +57% for a real 1%. So a merged loop that ends in a wait is joined to it, and its range reaches to work.
+The same tester found that the block ended at a multiple of 2,048 items, so that a rank with 1% more work "computed 100% longer". It now has the whole loop. Ranks on both sides of 2,048 items still differ in kind.
 
 **Not taken.** Holding all calls has no bound. Leaving such loops unmerged would turn every long wait that sleeps between polls into work.
 

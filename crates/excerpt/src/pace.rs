@@ -47,8 +47,9 @@ fn quickest(marks: &[Mark], steps: u32) -> Option<Nanos> {
 }
 
 /// The same marks, had no step been quicker than the job has gone for a whole stretch in all.
-/// A moment of quick steps, as in a spin-up, is no pace that it could keep.
-fn kept_up(marks: &[Mark]) -> Vec<Mark> {
+/// A moment of quick steps, as in a spin-up, is no pace that it could keep. Such steps as it
+/// still has among its `latest` marks are its own.
+fn kept_up(marks: &[Mark], latest: &[Mark]) -> Vec<Mark> {
     let mut paces = Vec::from_iter(
         marks.array_windows().map(|[from, to]| (mean(from, to), to.took - from.took)),
     );
@@ -59,6 +60,7 @@ fn kept_up(marks: &[Mark]) -> Vec<Mark> {
         lasted >= STRETCHES[0]
     });
     let (least, mut took) = (kept.or(paces.last()).map_or(0, |it| it.0.0), Nanos::ZERO);
+    let least = latest.array_windows().map(|[from, to]| mean(from, to).0).fold(least, i64::min);
     let later = marks.array_windows().map(|[from, to]| {
         took += (to.took - from.took).max(Nanos(least * i64::from(to.steps - from.steps)));
         Mark { took, ..*to }
@@ -87,10 +89,11 @@ impl Pace {
             earlier.partition_point(|it| it.steps.saturating_add(steps) <= last.steps).max(1) - 1
         };
         let recent = earlier.partition_point(|it| it.took < last.took - JUDGED);
-        let from = earlier.get(recent.min(steps_back(FEWEST_JUDGED_STEPS)))?;
+        let recent = recent.min(steps_back(FEWEST_JUDGED_STEPS));
+        let from = earlier.get(recent)?;
         let span =
             |from: &Mark, to: &Mark| Span { first: from.next, last: to.step, mean: mean(from, to) };
-        let (latest, kept) = (span(from, last), kept_up(&marks));
+        let (latest, kept) = (span(from, last), kept_up(&marks, &marks[recent..]));
         let slowdown = |stretch: Nanos| {
             let steps = u32::try_from(stretch.0 / latest.mean.0.max(1)).ok()?;
             let steps = steps.max(FEWEST_IN_STRETCH);
@@ -154,6 +157,8 @@ mod tests {
             let slow = |step| length_ms(step) * if step >= 1000 { 15 } else { 10 } / 10;
             assert!((1.45..1.55).contains(&pace(2000, slow).slowdown), "{quick:?}");
         }
+        let cheap = |step| (if step % 10 == 0 { 200 } else { 1 }) * if step < 2000 { 1 } else { 2 };
+        assert!(pace(5000, cheap).slowdown > 1.9);
         assert!(pace(2000, |step| if step < 100 { 100 } else { 130 }).slowdown > 1.25);
     }
 

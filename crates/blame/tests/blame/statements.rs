@@ -214,6 +214,21 @@ fn a_rank_that_is_slower_between_polls_is_named() {
 }
 
 #[test]
+fn ranks_with_like_work_between_thousands_of_polls_are_alike() {
+    let found = diagnosis(&Built::new(&Job::run(4, 12, |job| {
+        for rank in 0..4 {
+            for _ in 0..if rank == 0 { 4110 } else { 4080 } {
+                let end_ns = job.rank(rank).region("main").compute(100 * US).now_ns() + 200;
+                job.rank(rank).call(Op::Test, &[], end_ns);
+            }
+        }
+        job.allreduce();
+    })));
+    assert_eq!(faults(&found), []);
+    assert!(!found.answer.contains("100%"), "{}", found.answer);
+}
+
+#[test]
 fn many_stalls_in_start_up_are_priced_without_a_later_one() {
     let found = diagnosis(&Built::new(&Job::run(8, 440, |job| {
         if job.step < 400 {

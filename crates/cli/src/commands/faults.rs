@@ -22,6 +22,8 @@ struct Fault {
     step_ns: i64,
     /// It goes on in a step that comes so soon after its last.
     reach: u32,
+    /// The same for hiccups that follow its own, which may come unevenly.
+    recurs_within: u32,
     /// The look that listed it last.
     look: u64,
 }
@@ -37,9 +39,12 @@ impl Fault {
             runs: finding.steps.iter().map(|&[first, last]| (first, last)).collect(),
             ns,
             step_ns: ns / steps.max(1),
+            recurs_within: match finding.kind {
+                FindingKind::Recurring => gaps.clone().max().unwrap_or(0).saturating_mul(2),
+                _ => 0,
+            },
             reach: match finding.kind {
                 FindingKind::Stall => 1,
-                FindingKind::Recurring => gaps.max().unwrap_or(0).saturating_mul(2).max(LEAST_GAP),
                 _ => gaps.min().unwrap_or(0).saturating_mul(2).max(LEAST_GAP),
             },
             look,
@@ -71,6 +76,8 @@ impl Fault {
     /// A slow rank's steps before the `judged` ones may have needed no look.
     fn reaches(&self, later: &Self, first: u32, judged: u32) -> bool {
         let reach = self.reach.min(if later.lasts() { u32::MAX } else { later.reach });
+        let reach =
+            reach.max(if later.kind == FindingKind::Recurring { self.recurs_within } else { 0 });
         let stands = matches!(self.kind, FindingKind::Slow | FindingKind::Slowdown)
             && self.look + 1 >= later.look;
         let before = self.runs.range(..=first.saturating_add(reach)).next_back();
@@ -111,8 +118,8 @@ impl Shown {
             let end = known.runs.entry(start).or_insert(last);
             (*end, known.look) = (last.max(*end), look);
             if own.lasts() && (known.lasts() || own.kind != FindingKind::Recurring) {
-                let reach = if own.kind == FindingKind::Recurring { own.reach } else { LEAST_GAP };
-                (known.kind, known.reach) = (own.kind, known.reach.max(reach));
+                (known.kind, known.reach) = (own.kind, known.reach.max(LEAST_GAP));
+                known.recurs_within = known.recurs_within.max(own.recurs_within);
                 known.ns = known.ns.max(own.ns);
             }
         }
@@ -154,6 +161,8 @@ fn each_fault_is_new_once() {
         (1100, Recurring, 3, &[[1100, 1100], [1103, 1103], [1137, 1137]], 1500, true),
         (1110, Recurring, 3, &[[1137, 1137], [1140, 1140], [1174, 1174]], 1500, false),
         (1150, Recurring, 3, &[[1174, 1174], [1211, 1211], [1213, 1213]], 1500, false),
+        // They do not hide that the rank turns slow.
+        (1240, Slow, 3, &[[1260, 1266]], 1000, true),
         // The whole run has nothing more.
         (0, Recurring, 5, &[[10, 10], [45, 45], [230, 230]], 8000, false),
         (0, Slow, 1, &[[300, 940], [960, 965]], 38_820, false),

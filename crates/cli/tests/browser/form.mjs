@@ -128,6 +128,7 @@ test('a placement has only what was typed', async () => {
 
 for (const [adder, label, value, others] of [
   ['Slower compute', 'Ranks', '3..,8', { Region: 'halo', Steps: '3' }],
+  ['Slower compute', 'Whole path', 'hallo', { Steps: '3' }],
   ['Another network', 'Topology', 'SwitchName=s0 Nodez=n0', { Switch: 's0' }],
 ]) {
   test(`a typo in ${label} marks no sound field`, async () => {
@@ -153,4 +154,10 @@ test('a network that changes nothing is refused', async () => {
 test('a call goes by its name in MPI too', async () => {
   await command('generate solver --name solver --ranks 8 --steps 10 --seed 1');
   assert.equal((await command('run solver --drop call=MPI_Allreduce')).run, (await command('run solver --drop call=allreduce')).run);
+});
+
+test('a sweep of another kind takes the place of the suggested noise', async () => {
+  await newForm();
+  await page.getByLabel('Sweep a setting').fill('network.latency=+1us,+10us');
+  assert.equal(await shown(), 'ripplecast run ring --sweep network.latency=+1us,+10us');
 });

@@ -243,6 +243,12 @@ impl Polling {
 
     /// Lets go of polls that led to nothing.
     fn give_up(&mut self, out: &mut Vec<Call>) {
+        // Its end belongs to the same block, or ranks with like work would have unlike blocks.
+        if !self.merged_work.is_empty() && !self.pauses.is_empty() {
+            let rest = self.held.split_off(self.last_poll() + 1);
+            self.merge_loop(out);
+            self.held.extend(rest);
+        }
         self.unmerge();
         let last = self.held[self.last_poll()];
         if last.kind.op == Op::Probe {

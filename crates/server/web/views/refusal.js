@@ -10,7 +10,7 @@ import { FILES } from '../words.js';
 /** @param {string} cause @param {HTMLElement} clauses @param {Field} sweep */
 function refused(cause, clauses, sweep) {
   const [, flag, clause = '', reason = cause] = /^--([\w-]+) (.*?): (.*)/s.exec(cause) ?? [];
-  const lacked = /has no (\w+)(?: path)? "?([^";]*)/.exec(reason);
+  const lacked = /has no (\w+)(?: path)? "?([^";]*)/.exec(reason) ?? /no (region) has the whole path "?([^";]*)/.exec(reason);
   const all = /** @type {Field[]} */ ([...clauses.querySelectorAll(`${flag ? `[name=${flag.replaceAll('-', '_')}]` : 'fieldset'} [name]`)]);
   // A clause shows only the length of a file's text.
   const given = all.filter(({ name, value }) => value.trim() && (!flag || clause.includes(name in FILES ? `${name}=` : value.trim())));
