@@ -9,7 +9,7 @@ use ripplecast_tile::{GraphPlan, Phase};
 use ripplecast_trace::Collective;
 use ripplecast_trace::words::{counted, shorten};
 
-use super::counts::{Counts, Fewer, Scope};
+use super::counts::{Counts, Fewer, Scope, Selected};
 use super::sites::{Kind, Site, Sites};
 use super::{
     NAMED_REGIONS, PAYING_PARTS, Proposal, Proposals, clause, holds, listed, name_of, named,
@@ -136,7 +136,7 @@ impl Place<'_> {
     ) -> (AdviceKind, String, &'static str) {
         let (place, calls) = (format!("{} ({often})", self.in_words()), self.calls());
         let whose = match change {
-            Change::Fewer(_, scope) => scope.in_words(),
+            Change::Fewer(fewer, scope) => scope.in_words(fewer.size()),
             _ => String::new(),
         };
         match change {
@@ -179,7 +179,7 @@ impl Place<'_> {
                     "Make fewer {calls}{place}{whose}: pack {} in a row into one call{}.",
                     if *size == 2 { "two".to_owned() } else { size.to_string() },
                     if scope.has_rests {
-                        ", and make none for those that a step has left over"
+                        ", and any that a step has left over into its last"
                     } else {
                         ""
                     }
@@ -243,27 +243,34 @@ impl Place<'_> {
         let names_calls =
             self.kind != Kind::Exchange || self.has_collectives && *change == Change::Overlap;
         let call = names_calls.then(|| ops.map(|op| op.word()).join(","));
-        let all = Scope::default();
-        let scope = if let Change::Fewer(_, scope) = change { scope } else { &all };
-        let some_steps = scope.phases.as_ref().map(|phases| {
-            listed(phases.iter().filter_map(|&phase| Some(plan.step_of(phase)?.0)).sorted().dedup())
-        });
-        let selector = clause([
-            (
-                "region",
-                Some(self.region.to_owned()).filter(|name| !name.is_empty() && only.is_none()),
-            ),
-            ("only", only),
-            ("rank", scope.ranks.as_ref().map(|ranks| listed(ranks.iter().map(|rank| rank.0)))),
-            ("step", some_steps.or(steps.map(str::to_owned))),
-        ]);
-        let with = |more: Clause| Clause(selector.0.clone().into_iter().chain(more.0).collect());
+        let scope = if let Change::Fewer(_, scope) = change { Some(scope) } else { None };
+        let ranks = scope.and_then(|scope| scope.ranks.as_ref());
+        let with = |phases: Option<&BTreeSet<Phase>>, more: Clause| {
+            let some_steps = phases.map(|phases| {
+                let steps = phases.iter().filter_map(|&phase| Some(plan.step_of(phase)?.0));
+                listed(steps.sorted().dedup())
+            });
+            let region =
+                Some(self.region.to_owned()).filter(|name| !name.is_empty() && only.is_none());
+            let selector = clause([
+                ("region", region),
+                ("only", only.clone()),
+                ("rank", ranks.map(|ranks| listed(ranks.iter().map(|rank| rank.0)))),
+                ("step", some_steps.or(steps.map(str::to_owned))),
+            ]);
+            Clause(selector.0.into_iter().chain(more.0).collect())
+        };
+        let all = [Selected::default()];
         let own = |key, count: Option<u32>| {
-            vec![with(clause([
-                ("call", call.clone()),
-                ("comm", scope.comms.as_ref().map(|comms| comms.iter().join(","))),
-                (key, count.map(|count| count.to_string())),
-            ]))]
+            let flag = |Selected { comms, phases }: &Selected| {
+                let settings = clause([
+                    ("call", call.clone()),
+                    ("comm", comms.as_ref().map(|comms| comms.iter().join(","))),
+                    (key, count.map(|count| count.to_string())),
+                ]);
+                with(phases.as_ref(), settings)
+            };
+            scope.map_or(&all[..], |scope| &scope.flags).iter().map(flag).collect()
         };
         let none = Scenario::default();
         match *change {
@@ -272,12 +279,15 @@ impl Place<'_> {
             Change::Fewer(Fewer::Keep(keep), _) => {
                 Scenario { drop: own("keep", Some(keep)), ..none }
             }
-            Change::Fewer(Fewer::Pack(size), _) => {
+            Change::Fewer(Fewer::Pack(size), ref scope) => {
                 let growth =
                     Some(self.growth(size, scope)).filter(|&growth| growth >= LEAST_GROWTH);
                 let longer = growth.map(|growth| {
                     let by = format!("{:.1}%", 100. * growth);
-                    with(clause([("kind", Some("collective".to_owned())), ("by", Some(by))]))
+                    with(
+                        scope.phases().as_ref(),
+                        clause([("kind", Some("collective".to_owned())), ("by", Some(by))]),
+                    )
                 });
                 Scenario {
                     drop: own("keep", Some(size)),

@@ -249,7 +249,7 @@ impl Summary {
                 gain_range_ns: None,
                 ..fixed.clone()
             };
-            let moving = anew(format!("Fixed weights would gain no more than about {}", time(most_ns)));
+            let moving = anew(format!("Evening out the ranks' totals by fixed weights gains about {}, or more if the load keeps to a few ranks that they can relieve", time(most_ns)));
             let varying = anew("The load varies on the same ranks, so try fixed weights first, which may gain as much".to_owned());
             let varying = Proposal { beyond: Some((about(most_ns), moving.into())), ..varying };
             (about(steady_ns), varying.into())

@@ -1,4 +1,4 @@
-//! The uneven load that stays with its ranks, which is all that a fixed decomposition can share.
+//! The uneven load that stays with its ranks, which a fixed decomposition can share.
 
 use std::collections::BTreeMap;
 
@@ -19,7 +19,7 @@ pub struct SteadyLoads {
 }
 
 impl SteadyLoads {
-    /// About the least and the most that fixed weights gain among some peers, in the regions with some `paths`, or else in all.
+    /// About the least and the most that evening out their totals gains among some peers, in the regions with some `paths`, or else in all.
     pub(super) fn excess_ns(
         &self,
         plan: &GraphPlan,

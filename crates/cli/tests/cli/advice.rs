@@ -189,11 +189,13 @@ fn import_calls(site: &Site, calls: impl Fn(usize, usize) -> Vec<(&'static str, 
 fn sums_are_packed_beside_those_that_cannot_be() {
     // The sums over all ranks and over a row in a step, and the calls that packing pairs saves in all.
     type Case = (fn(usize) -> [usize; 2], usize);
-    let cases: [Case; 4] = [
+    let cases: [Case; 6] = [
         (|_| [8, 1], 4 * STEPS),
         (|_| [1, 8], 4 * STEPS),
         (|step| [if step == 1 { 1 } else { 8 }, 0], 4 * (STEPS - 1)),
-        (|step| [if step % 6 == 0 { 9 } else { 8 }, 0], 4 * (STEPS - 2)),
+        (|step| [if step % 6 == 0 { 9 } else { 8 }, 0], 4 * STEPS + 2),
+        (|step| [8, 1 + usize::from(step % 6 == 0)], 4 * STEPS + 2),
+        (|step| [if step % 3 == 0 { 8 } else { 1 }, 2], 4 * STEPS / 3 + STEPS),
     ];
     for (counts, saved) in cases {
         let site = Site::embedded();
@@ -273,7 +275,7 @@ fn weights_get_no_low_bound_for_a_load_that_grows_on_one_rank() {
     let work_us = |rank, step| if rank == 0 { 1000 + 150 * step as i64 } else { 1000 };
     import(&site, &[("physics", &work_us, Some("allreduce"))]);
     let lines = advice(&site);
-    assert!(!line(&lines, "balance").contains("no more than"), "{lines:?}");
+    assert!(line(&lines, "balance").contains("try fixed weights first"), "{lines:?}");
 }
 
 #[test]
