@@ -20,8 +20,9 @@ Where the recordings fit both truths, the answer has [both readings](../layout.m
 
 **Failed attempts.** Lengths within a tenth of each other first counted as a fixed duty, which took in loads of random size by chance. Delays in other steps first needed four pairs, which a short recording lacks.
 A bare majority of steps first decided, and took dense noise for work in 3 of 26 jobs. The votes must now pass their own scatter, or the delays are open.
+A second tester found that a serial checkpoint which was 15% quicker on another day passed for work, and that the busiest rank over the median one misjudged slow nodes beside one rank's duty or a half-covered rank. One rank's delays must now scale closely, and stay open. Slow nodes are compared with a part that is as wide.
 Noise that happens to be half as long in the larger recording still passes for work, and a patch narrower than a rank's share is likeliest to keep its length.
 
 **Cost.** Each recording's departures and who talks to whom stay in memory until the search begins.
 
-**Tests.** In `crates/cli/tests/cli/layout.rs`: `a_load_that_moves_is_shared_like_other_work` and its twin `a_duty_of_one_rank_keeps_its_length`, `a_heavy_part_that_fills_a_node_in_one_recording_is_work`, `each_models_own_solver_scales_with_its_own_ranks`, and the three that end in `both_readings`, which build both twins.
+**Tests.** In `crates/cli/tests/cli/layout.rs`: `a_load_that_moves_is_shared_like_other_work` and its twin `a_duty_of_one_rank_keeps_its_length`, `a_heavy_part_that_fills_a_node_in_one_recording_is_work`, `each_models_own_solver_scales_with_its_own_ranks`, `a_checkpoint_that_was_quicker_on_another_day_is_no_shared_work`, `only_a_part_as_wide_shows_that_slow_nodes_have_more_work`, and the four that end in `both_readings`, which build both twins.

@@ -391,6 +391,9 @@ fn a_models_groups_for_output_are_no_models() {
 
 #[test]
 fn like_models_of_equal_sizes_are_known_by_their_times() {
+    predicts([([3, 4], STEPS), ([4, 3], STEPS)], [6, 2], |split, rank, _| {
+        beside_ice(split, rank, ("compute", "ice", 30_000 / split[0]))
+    });
     predicts([([4, 4], STEPS), ([8, 8], STEPS)], [12, 4], |split, rank, _| {
         beside_ice(split, rank, ("compute", "ice", 120_000 / split[0]))
     });
@@ -404,4 +407,69 @@ fn another_model_does_not_stand_in_for_one() {
         import_job(&site, name, 2 * ranks, STEPS, work);
     }
     assert!(site.error("layout air ocean").contains("give recordings of one job"));
+}
+
+#[test]
+fn a_checkpoint_that_was_quicker_on_another_day_is_no_shared_work() {
+    with_load([([12, 8], STEPS), ([16, 12], STEPS)], [32, 16], |place, count, step| {
+        let write = if count == 16 { 51 } else { 60 } * count;
+        100 + if place == 0 && step % 4 == 0 { write } else { 0 }
+    });
+}
+
+#[test]
+fn a_patch_narrower_than_a_ranks_share_gets_both_readings() {
+    let recorded = [([4, 8], STEPS), ([8, 4], STEPS)];
+    holds_both(recorded, [32, 16], "Read the other way", |is_work, split, rank, step| {
+        let heavy = if is_work { (split[0] / 8).max(1) } else { 1 };
+        let us = if rank < heavy && step % 3 == 0 { 60_000 / heavy } else { 0 };
+        beside_ice(split, rank, ("compute", "ocean", 160_000 / split[0] + us))
+    });
+}
+
+#[test]
+fn only_a_part_as_wide_shows_that_slow_nodes_have_more_work() {
+    let verdict = |second: i64, percent: fn(i64, i64) -> i64| {
+        let site = Site::embedded();
+        for (name, split) in [("a", [8, 8]), ("b", [second, 4])] {
+            import_job(&site, name, split[0] + split[1], STEPS, |rank, _| {
+                let us = 1_600 * percent(rank, split[0]) / split[0];
+                beside_ice(split, rank, ("compute", "ocean", us))
+            });
+        }
+        site.json("layout a b")["notes"][0].as_str().unwrap().contains("as a fault")
+    };
+    let with_duty = |place, count| {
+        (100 + if place == 0 { 2 * count } else { 0 })
+            * if count == 8 && place >= 4 { 17 } else { 10 }
+            / 10
+    };
+    assert!(verdict(24, with_duty));
+    assert!(!verdict(15, |place, count| 100 + 30 * (count - 2 * place).clamp(0, 2)));
+}
+
+#[test]
+fn a_slow_node_makes_no_second_model_of_a_pool() {
+    predicts([([8, 4], STEPS), ([16, 8], STEPS)], [12, 6], |split, rank, _| {
+        let us = 120_000 / split[0] * if split[0] == 8 && rank / 4 == 1 { 2 } else { 1 };
+        let mut all = beside_ice(split, rank, ("compute", "ocean", us));
+        all[0].3 = if rank < split[0] { 3 + (2 * rank / split[0]) as u32 } else { 2 };
+        all
+    });
+}
+
+#[test]
+fn nests_that_have_a_communicator_together_are_two_models() {
+    predicts(
+        [([4, 8, 2], STEPS), ([8, 16, 2], STEPS)],
+        [12, 6, 2],
+        |[outer, inner, _], rank, _| {
+            let (region, us, comm) = match rank {
+                _ if rank < outer => ("nest", 120_000 / outer, 1),
+                _ if rank < outer + inner => ("nest", 72_000 / inner, 2),
+                _ => ("output", 100, 3),
+            };
+            vec![("compute", region, us, comm), ("compute", region, 1, comm.max(2) + 2)]
+        },
+    );
 }

@@ -9,7 +9,7 @@ use ripplecast_wire::Talk;
 
 use super::delays::{Spells, most_delayed};
 use super::ranks::{MOST_COMPONENTS, Ranks, Signs, share_in};
-use super::slow_nodes::{SlowNodes, Verdict, unevenness};
+use super::slow_nodes::{SlowNodes, Verdict};
 use super::times::Times;
 use crate::summary::{Kind, Role, Steps, TraceSummary};
 
@@ -26,8 +26,8 @@ pub(super) struct Component {
     /// The pieces of compute of its mean rank.
     pub pieces: f64,
     pub has_several_nodes: bool,
-    /// Its busiest rank's compute over its median rank's.
-    pub unevenness: f64,
+    /// Each rank's, the longest first.
+    pub compute_ns: Vec<f64>,
     times: Times,
     pub spells: Spells,
     /// With the times of the other ranks.
@@ -164,7 +164,9 @@ impl Component {
             pieces: pieces as f64 / members.len() as f64,
             has_several_nodes: !members.iter().map(|&rank| summary.node_of(rank)).all_equal(),
             times: times(members),
-            unevenness: unevenness(ranks, members),
+            compute_ns: (members.iter().map(|&rank| ranks.total_ns(rank, Kind::Compute).max(1.)))
+                .sorted_by(|a, b| b.total_cmp(a))
+                .collect(),
             spells: Spells::new(ranks, members),
             slow,
             verdict: Verdict::Open,

@@ -19,6 +19,10 @@ const DELAY_PARTS: f64 = 1000.;
 const ALIKE: f64 = 3.;
 /// Lengths agree with a reading if they miss it by under this share of the way to the other reading.
 const AGREE: f64 = 0.125;
+/// A stall may differ by less than this ratio from one recording to another.
+const APART: f64 = 1.5;
+/// Delays are one rank's duty if it has this share of them.
+const SERIAL: f64 = 0.9;
 /// So many delays can show how they scale though they fall in other steps.
 const HABIT: usize = 2;
 /// With fewer, a component's median rank is no reference.
@@ -62,14 +66,22 @@ impl Spells {
         Self { by_region, steady_ns, step_numbers: numbers.to_vec() }
     }
 
-    /// The longest in each step, with its rank.
-    fn longest(&self, key: &(String, Time)) -> (Vec<f64>, Vec<u32>) {
-        let mut all = vec![(0., 0); self.step_numbers.len()];
+    /// The longest in each step.
+    fn longest_ns(&self, key: &(String, Time)) -> Vec<f64> {
+        let mut all_ns = vec![0.; self.step_numbers.len()];
         for spell in self.by_region.get(key).into_iter().flatten() {
-            let shorter = all[spell.places.clone()].iter_mut().filter(|own| own.0 < spell.step_ns);
-            shorter.for_each(|own| *own = (spell.step_ns, spell.rank));
+            all_ns[spell.places.clone()].iter_mut().for_each(|ns| *ns = spell.step_ns.max(*ns));
         }
-        all.into_iter().unzip()
+        all_ns
+    }
+
+    /// Whether one rank has nearly all of them. A load would spread to more ranks, or move.
+    fn is_serial(&self, key: &(String, Time)) -> bool {
+        let spells = self.by_region.get(key).into_iter().flatten();
+        let each = spells.map(|spell| (spell.rank, spell.step_ns * spell.places.len() as f64));
+        let ranks_ns =
+            each.into_grouping_map().sum().into_values().sorted_by(f64::total_cmp).collect_vec();
+        ranks_ns.last().is_some_and(|&ns| ns > SERIAL * ranks_ns.iter().sum::<f64>())
     }
 }
 
@@ -81,15 +93,16 @@ enum Seen {
     /// It has one as long in that step.
     AsLong,
     Scaled,
-    /// It has such delays, but in other steps.
-    ScaledElsewhere,
+    /// It has such delays, but in other steps, or where chance could give that ratio.
+    MayScale,
     /// It has some whose lengths neither show that nor rule it out.
     Unclear,
 }
 
 /// Compares the longest delay of each step with those of a recording whose other time is `ratio` times as long.
 /// None for a step that the other lacks, unless both have one like it.
-fn compare(own: &[f64], other: &[f64], ratio: f64) -> Vec<Option<Seen>> {
+/// A duty of one rank `is_serial`, and its length changes from day to day.
+fn compare(own: &[f64], other: &[f64], ratio: f64, is_serial: bool) -> Vec<Option<Seen>> {
     // It is 0 for a delay that keeps its length, and 1 for one that scales.
     let power = |ns: f64, other_ns: f64| libm::log(other_ns / ns) / libm::log(ratio);
     let both = || own.iter().copied().zip(other.iter().copied());
@@ -132,8 +145,12 @@ fn compare(own: &[f64], other: &[f64], ratio: f64) -> Vec<Option<Seen>> {
     let seen = |(ns, other_ns): (f64, f64)| match habit_ns {
         // Among delays that scale, some of random lengths come near by chance.
         _ if power(ns, other_ns).abs() < if scales { AGREE * AGREE } else { AGREE } => Seen::AsLong,
-        _ if scales && ns <= ALIKE * typical_ns.max(other_ns / ratio) => Seen::Scaled,
-        Some(habit_ns) if ns <= ALIKE * habit_ns => Seen::ScaledElsewhere,
+        _ if scales && ns <= ALIKE * typical_ns.max(other_ns / ratio) => match is_serial {
+            true if (power(ns, other_ns) - 1.).abs() >= 2. * AGREE => Seen::Unclear,
+            false if ratio.max(1. / ratio) >= APART => Seen::Scaled,
+            _ => Seen::MayScale,
+        },
+        Some(habit_ns) if ns <= ALIKE * habit_ns => Seen::MayScale,
         _ if (is_unclear || other_ns == 0.) && has_near(ns * ratio) => Seen::Unclear,
         _ => Seen::Stall,
     };
@@ -158,13 +175,13 @@ struct Nature {
 }
 
 impl Nature {
-    /// A load that is narrower than one rank's share is as long in all recordings too, but then it `moves`.
-    fn of(seen: &[Seen], moves: bool, most_ranks: u32) -> Self {
-        let scaled = seen.iter().filter(|own| matches!(own, Seen::Scaled | Seen::ScaledElsewhere));
+    /// A load that is narrower than one rank's share is as long in all recordings too.
+    fn of(seen: &[Seen], most_ranks: u32) -> Self {
+        let scaled = seen.iter().filter(|own| matches!(own, Seen::Scaled | Seen::MayScale));
         let scaled = scaled.count();
         let open_above = match scaled {
             _ if seen.is_empty() || seen.contains(&Seen::Unclear) => 0,
-            0 if moves && seen.contains(&Seen::AsLong) => most_ranks,
+            0 if seen.contains(&Seen::AsLong) => most_ranks,
             0 => u32::MAX,
             _ if seen.iter().all(|&own| own == Seen::Scaled) => u32::MAX,
             _ => 0,
@@ -242,18 +259,17 @@ fn of_component(
         if spells.peek().is_none() {
             continue;
         }
-        let (longest_ns, ranks) = own.spells.longest(key);
-        let seen = Vec::from_iter(ratios.iter().filter_map(|(other, ratios)| {
-            Some(compare(&longest_ns, &other.spells.longest(key).0, ratios[&time]?))
-        }));
-        let is_as_long = |at: &usize| seen.iter().any(|own| own[*at] == Some(Seen::AsLong));
-        let moves = !(0..ranks.len()).filter(is_as_long).map(|at| ranks[at]).all_equal();
+        let (longest_ns, is_serial) = (own.spells.longest_ns(key), own.spells.is_serial(key));
+        let seen =
+            Vec::from_iter(ratios.iter().filter_map(|(Component { spells, .. }, ratios)| {
+                let is_serial = is_serial && spells.is_serial(key);
+                Some(compare(&longest_ns, &spells.longest_ns(key), ratios[&time]?, is_serial))
+            }));
         for spell in spells {
             for at in spell.places.clone() {
                 let seen = seen.iter().filter_map(|own| own[at]).collect_vec();
                 let cell = (spell.rank, own.spells.step_numbers[at], time);
-                *lost_ns.entry((cell, Nature::of(&seen, moves, most_ranks))).or_default() +=
-                    spell.step_ns;
+                *lost_ns.entry((cell, Nature::of(&seen, most_ranks))).or_default() += spell.step_ns;
                 *cells_ns.entry(cell).or_default() += spell.step_ns;
             }
         }
@@ -283,14 +299,16 @@ mod tests {
         let own = [300., 40., 41., 240., 39., 40., 40., 900.];
         let other = [301., 20., 20., 21., 170., 20.];
         let seen = [AsLong, Scaled, Scaled, Stall, Scaled, Scaled, Scaled].map(Some);
-        assert_eq!(compare(&own, &other, 0.5), [&seen[..], &[None]].concat());
+        assert_eq!(compare(&own, &other, 0.5, false), [&seen[..], &[None]].concat());
     }
 
     #[test]
     fn stalls_that_meet_in_one_step_by_chance_stay_stalls() {
         let (own, other) = ([40., 0., 50., 0., 30., 0.], [20., 45., 0., 35., 0., 60.]);
         assert!(
-            compare(&own, &other, 0.5).iter().all(|seen| matches!(seen, Some(Stall | Unclear)))
+            compare(&own, &other, 0.5, false)
+                .iter()
+                .all(|seen| matches!(seen, Some(Stall | Unclear)))
         );
     }
 }

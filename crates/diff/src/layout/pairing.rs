@@ -95,14 +95,22 @@ fn divide_models(all: &mut [Recording]) -> Vec<Guess> {
             let [own_ranks, other_ranks] = [own, other].map(|all| all.iter().sum::<usize>() as f64);
             let apart = |(&a, &b): (&usize, &usize)| a as f64 / own_ranks - b as f64 / other_ranks;
             let most = own.iter().zip(other).map(|pair| apart(pair).abs()).fold(0., f64::max);
-            most * own_ranks.min(other_ranks) > rounding
+            most * own_ranks.min(other_ranks) > if own_ranks == other_ranks { 0. } else { rounding }
         });
-        let differ = teams.iter().any(|own| own.signs.differ_in_time);
-        let is_sure = teams.iter().any(|own| own.signs.have_regions) || differ && change_shares;
+        // Where the longer team lies on whole nodes in only some recordings, those were slow.
+        let differing =
+            each.iter().filter(|own| own.teams.as_ref().is_some_and(|it| it.signs.differ_in_time));
+        let differing = differing.collect_vec();
+        let differ =
+            differing.len() == teams.len() || differing.iter().any(|own| own.slow.is_none());
+        let is_sure = teams.iter().any(|own| own.signs.have_regions)
+            || !differing.is_empty() && change_shares;
         let may_be_rows = sizes.iter().all(|own| own.iter().all_equal())
             && teams.iter().any(|own| own.signs.have_messages);
-        let are_likely = !teams.iter().any(|own| own.signs.are_enclosed)
-            && (are_unequal || differ && !may_be_rows);
+        let are_likely = match teams.iter().any(|own| own.signs.are_enclosed) {
+            true => are_unequal && differ,
+            false => are_unequal || differ && !may_be_rows,
+        };
         let has_room = all[0].components.len() + divided.len() + count - 1 <= MOST_COMPONENTS;
         let are_models = (is_sure || are_likely) && teams.len() == all.len() && has_room;
         divided.extend(std::iter::repeat_n(at, if are_models { count - 1 } else { 0 }));

@@ -50,15 +50,15 @@ impl SlowNodes {
     }
 }
 
-/// The busiest rank's compute over the median rank's.
-pub(super) fn unevenness(ranks: &Ranks, members: &[u32]) -> f64 {
-    let each = members.iter().map(|&rank| ranks.total_ns(rank, Kind::Compute).max(1.));
-    let all = each.sorted_by(f64::total_cmp).collect_vec();
-    all[all.len() - 1] / all[(all.len() - 1) / 2]
+/// The middle of a `share` of some falling times, over the middle of the rest. So neither one rank's duty
+/// counts, nor the rank that a heavy part covers in part.
+fn unevenness(times_ns: &[f64], share: f64) -> f64 {
+    let (heavy, count) = (share * times_ns.len() as f64, times_ns.len());
+    times_ns[heavy as usize / 2] / times_ns[((heavy.ceil() as usize + count) / 2).min(count - 1)]
 }
 
-/// What a component's slow nodes are taken for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What a component's slow nodes are taken for. The first that any recording shows counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Verdict {
     /// Another recording lacks a part that is so heavy.
     Fault,
@@ -72,19 +72,22 @@ impl Verdict {
     /// On a component, beside `all` its recordings.
     pub fn on(own: &Component, all: &[&Component]) -> Self {
         let Some((slow, _)) = &own.slow else { return Self::Open };
+        let share = slow.ranks.len() as f64 / own.ranks.len() as f64;
+        let as_work = unevenness(&own.compute_ns, share);
+        let as_fault = unevenness(&own.compute_ns[slow.ranks.len()..], share);
         let shows = |other: &&Component| {
-            let heavy_ranks =
-                (slow.ranks.len() * other.ranks.len()) as f64 / own.ranks.len() as f64;
+            let heavy_ranks = share * other.ranks.len() as f64;
             // A heavy part that is smaller than a rank's share adds less to it.
-            let ratio = 1. + (slow.ratio - 1.) * heavy_ranks.min(1.);
-            let is_heavy = other.unevenness > own.unevenness / slow.ratio * ratio.sqrt();
-            (other.slow.is_none() && (other.has_several_nodes || heavy_ranks >= 1.))
-                .then_some(is_heavy)
+            let ratio = 1. + (as_work / as_fault - 1.).max(slow.ratio - 1.) * heavy_ranks.min(1.);
+            match unevenness(&other.compute_ns, share) > as_fault * ratio.sqrt() {
+                _ if other.slow.is_some() || !other.has_several_nodes && heavy_ranks < 1. => {
+                    Self::Open
+                }
+                false => Self::Fault,
+                true if heavy_ranks >= 2. => Self::Work,
+                true => Self::Open,
+            }
         };
-        match all.iter().filter_map(shows).min() {
-            Some(false) => Self::Fault,
-            Some(true) => Self::Work,
-            None => Self::Open,
-        }
+        all.iter().map(shows).min().unwrap_or(Self::Open)
     }
 }
