@@ -67,16 +67,20 @@ fn a_rank_that_turns_slow_is_named_on_a_home_that_others_use_meanwhile() {
     assert_eq!(fs::read_dir(site.path("home/recordings")).unwrap().count(), 0);
 }
 
-/// With fewer cores than ranks, `diagnose` also finds them shared. That `watch` does not is the known issue
-/// `watch-omits-shared-cores`.
-fn as_watched(mut diagnosis: Value) -> Value {
-    let findings = diagnosis["findings"].as_array_mut().unwrap();
-    if cores() < 6 {
-        findings.retain(|it| it["kind"] != "binding");
-        let causes = findings.iter_mut().filter_map(|it| it.get_mut("cause"));
-        causes.filter(|it| **it == "shared-core").for_each(|cause| *cause = "preempted".into());
+/// On few cores, `diagnose` may also find them shared, which renumbers the other findings and changes their causes.
+/// That `watch` does not is the known issue `watch-omits-shared-cores`.
+fn have_same_findings(diagnosis: &Value, look: &Value) -> bool {
+    let [diagnosed, watched] = [diagnosis, look].map(|it| it["findings"].as_array().unwrap());
+    let is_binding = |it: &Value| it["kind"] == "binding";
+    if cores() >= 6 || !diagnosed.iter().any(is_binding) {
+        return diagnosed == watched;
     }
-    diagnosis["findings"].take()
+    let bare = |finding: &Value| {
+        let mut fields = finding.as_object().unwrap().clone();
+        fields.retain(|name, _| !["behind", "text", "cause"].contains(&name.as_str()));
+        fields
+    };
+    diagnosed.iter().filter(|it| !is_binding(it)).map(bare).eq(watched.iter().map(bare))
 }
 
 #[test]
@@ -105,7 +109,7 @@ fn the_findings_on_a_recorded_job_are_those_that_diagnose_gives_for_the_same_eve
         let judged = &look["trend"]["judged"];
         let steps = format!("{}..{}", judged["first_step"], judged["last_step"]);
         look["step"] == snapshot["last_step"]
-            && as_watched(site.json(&format!("diagnose s --steps {steps}"))) == look["findings"]
+            && have_same_findings(&site.json(&format!("diagnose s --steps {steps}")), look)
     });
     assert!(names_it(&look) && look["snapshot"].is_null(), "{look}");
     job.wait().unwrap();

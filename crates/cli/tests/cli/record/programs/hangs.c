@@ -159,7 +159,7 @@ int main(int argc, char **argv) {
     } else if (IS("jumps")) {
         MPI_Errhandler handler;
         MPI_Comm_create_errhandler(jump_back, &handler), MPI_Comm_set_errhandler(WORLD, handler);
-        if (setjmp(before_error)) stand();
+        if (setjmp(before_error)) for (;;) pause();
         if (rank == 2) MPI_Send(&out, -1, MPI_INT, 0, 1, WORLD);
     } else if (IS("pairs")) {
         if (rank == 2) stand();
