@@ -18,8 +18,10 @@ use self::capture::Target;
 pub use self::capture::{Blocked, State};
 pub use self::modules::{Mapping, Modules};
 pub use self::unwind::{Frame, Unwinder};
+use crate::libraries::Library;
+use crate::loaded;
 use crate::process::now;
-use crate::{libraries, loaded};
+use crate::symbols::Symbols;
 
 /// Samples are this far apart, or a share of the time that the block has lasted.
 const LEAST_GAP: Nanos = Nanos(35_000_000);
@@ -55,7 +57,9 @@ impl Sampler {
         let ((wake, woken), (taken, arriving)) = (sync_channel(1), channel());
         // Reading another process's memory and files may block.
         crate::expendable::spawn(move || {
-            let mut tools = None;
+            let (mut tools, mut symbols) = (None, Symbols::default());
+            // By file. One that cannot be read may be the recorder.
+            let mut are_recorders = BTreeMap::new();
             for () in woken {
                 let (target, unwinder) = tools
                     .get_or_insert_with(|| (Target::open(process, thread), Unwinder::new(process)));
@@ -63,8 +67,16 @@ impl Sampler {
                 if let Some(state) = target.capture() {
                     unwinder.modules.review(Vec::new());
                     let (at, (frames, is_whole)) = (now(), unwinder.unwind(&state));
-                    let is_recorders = |it: &Frame| {
-                        libraries::has_name(loaded::path_of(&it.file), "libripplecast_recorder")
+                    let is_recorders = |Frame { file, .. }: &Frame| {
+                        let read = || {
+                            Some(
+                                Library::of(loaded::path_of(file), Some(symbols.elf(file)?))
+                                    == Some(Library::Recorder),
+                            )
+                        };
+                        *are_recorders
+                            .entry(file.clone())
+                            .or_insert_with(|| loaded::reading(read).flatten().unwrap_or(true))
                     };
                     let outside_calls =
                         (is_whole && !frames.iter().any(is_recorders)).then_some(began);
