@@ -17,6 +17,11 @@ Two more ways to the same loss were found by reading, and are closed by the same
 - Two voters of three are rolled back, while the third runs on, cut off and without the pin. No start is cold then, and that one may still lead.
 - `cluster recover` took a rolled-back disk for one that is known to be the latest.
 
+A tester (a model) of this fix found a hole and a needless hold:
+
+- Servers moved to copies of their folders, took a pin, and went back. Witnesses were named by folder, so the old ones still agreed. They are now named by server.
+- Two voters of five rebooted while a third paused, and only those that had answered at the start were asked. A late one now counts too, for up to 30 s, if it has caught up with the leader without giving up an entry.
+
 Nothing else deletes on such a catalogue's word. Packs are freed only under ids that it has issued, and a lost id has another tag. A drain that was called off only moves copies.
 
 | Rejected | Why |
@@ -31,7 +36,8 @@ Nothing else deletes on such a catalogue's word. Packs are freed only under ids 
 **Cost.** After a power loss of most voters, disks that are sized for the lifetime fill unless an admin acts. The same follows a stop of all servers to upgrade from 0.7.0, and a restart of most voters in new containers or on a shared file system.
 Each write of the log also writes 32 bytes to memory twice, and a round of expiry that has work asks the voters once, and once more for each trace. Nothing grows with the cluster.
 
-**What no start can see.** A virtual machine that goes back with its memory never starts. Nor can a host tell that a volume was used on another and then put back to the very entry at which it left, under the same device number and with no reboot between.
+**What no start can see.** A virtual machine that goes back with its memory never starts. Nor can a host tell that its server went on from another host, or as another user, if it then gets the folder back exactly as it left it, with no reboot between. For most voters at once, that loses a pin as before.
+Holding each witness's start against the one that the longest log lists would show it where they moved in turn. That was not built.
 
 **Tests.** `scenarios::expiry` in `crates/control` has both twins, kills in the midst of writes and the two further ways. `retention::a_trace_whose_pin_a_rollback_has_lost_…` in `crates/cli` has the real witness.
 The seeded scene of expiry and the audit now set `retention` again when they are told of a hold, and the scene fails if one machine's fault brings one.

@@ -6,6 +6,8 @@
 
 **Fix.** They follow the build for up to 0.6 s. If it fails, the job warns and the spool stays, so that `slurm collect` builds it again.
 
+Servers also build again, unasked, a trace whose chunks an earlier release refused for their format. `a_refused_rebuild_…` in `crates/server` tests that.
+
 **Not taken.** Keeping the spool until the build has ended would leave that of every large job, since Slurm ends the agents with their step.
 
 **Left.** A build that fails later loses its spool as before. Its chunks are safe, and `rebuild` mends it. No fix for that has been tried yet. The likeliest leaves such a spool to `slurm collect`, which removes it once the trace is ready.

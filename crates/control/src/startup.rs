@@ -164,7 +164,12 @@ impl Startup {
         let (heard, id) = (self.heard(), |view: &View| view.card.contact.id);
         let at_work = heard.clone().filter(|it| it.card.joined_at.is_some()).map(id).collect();
         match configs.iter().any(|voters| voters.contains(&self.me)) {
-            true => Sources { configs: configs.clone(), heard: heard.map(id).collect(), at_work },
+            true => Sources {
+                configs: configs.clone(),
+                heard: heard.map(id).collect(),
+                at_work,
+                found: None,
+            },
             false => Sources::default(),
         }
     }

@@ -160,8 +160,10 @@ impl Folder {
             None => false,
         };
         (settings.profile.id, settings.mount) = (identity.id, self.mount()?);
-        settings.witness =
-            self.claim.as_ref().and_then(|_| crate::witness::of_folder(&self.path.join(CONTROL)));
+        settings.witness = self
+            .claim
+            .as_ref()
+            .and_then(|_| crate::witness::of_server(identity.id, &self.path.join(CONTROL)));
         Ok(identity)
     }
 

@@ -7,12 +7,15 @@ use std::sync::Arc;
 
 use ripplecast_control::WitnessFile;
 use ripplecast_store::disk::RealDisk;
+use ripplecast_trace::ServerId;
 
 /// Beside each witness is a link to its folder, so that it can go once that has.
 const LINK: &str = "folder";
 
 /// None where a witness would prove nothing, or cannot be kept.
-pub(crate) fn of_folder(control: &Path) -> Option<WitnessFile> {
+///
+/// A server has one, whichever folder it starts on, so that a start on a copy ends that of the original.
+pub(crate) fn of_server(server: ServerId, control: &Path) -> Option<WitnessFile> {
     let (boot_id, user) = (crate::config::kernel()?.boot_id, rustix::process::geteuid().as_raw());
     let control = control.canonicalize().ok().filter(|it| is_local(it))?;
     let memory = PathBuf::from(format!("/dev/shm/ripplecast.witnesses.{user}"));
@@ -21,22 +24,15 @@ pub(crate) fn of_folder(control: &Path) -> Option<WitnessFile> {
     if !found.is_dir() || found.uid() != user || found.mode() & 0o077 != 0 {
         return None;
     }
-    let (name, device) = (name_of(&control)?, fs::metadata(&control).ok()?.dev());
+    let (name, folder) = (server.0.to_string(), fs::metadata(&control).ok()?);
     let link = memory.join(&name).with_extension(LINK);
     fs::remove_file(&link).ok();
     symlink(&control, link).ok()?;
-    let place = [&boot_id.to_le_bytes()[..], &device.to_le_bytes()].concat();
+    let place = format!("{boot_id} {} {}", folder.dev(), folder.ino()).into_bytes();
     let file = WitnessFile { memory: Arc::new(RealDisk::open(&memory).ok()?), name, place };
     // Another folder's disk may hang.
     std::thread::Builder::new().spawn(move || remove_orphans(&memory)).ok();
     Some(file)
-}
-
-/// It stays when the folder is moved, or mounted elsewhere.
-fn name_of(folder: &Path) -> Option<String> {
-    let found = fs::metadata(folder).ok()?;
-    let born = found.created().ok().and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
-    Some(format!("{:x}-{:x}", found.ino(), born.unwrap_or_default().as_nanos()))
 }
 
 /// A folder that other hosts mount may have been changed from there.

@@ -211,6 +211,24 @@ fn a_recovery_that_may_have_lost_a_pin_ends_expiry_and_a_move_does_not() {
 }
 
 #[test]
+fn a_folder_whose_server_went_on_from_a_copy_holds_its_traces() {
+    let mut site = Site::embedded();
+    let [own, copied] = ["own", "copied"].map(|it| site.path(it));
+    let mut on = |data: &str, lines: &[&str]| {
+        let address = free_address();
+        let mut serve = site.command(&format!("serve --alone --data {data} --listen {address}"));
+        let _server = crate::waits::Running(serve.stdout(Stdio::null()).spawn().unwrap());
+        site.cluster = Some(json!({ "url": address, "token": "" }));
+        eventually("it answers", || site.command("traces").output().unwrap().status.success());
+        lines.iter().map(|line| site.json(line)).collect::<Vec<_>>()
+    };
+    on("own", &[&format!("{GENERATE} --name t"), "retention --events 90d"]);
+    crate::accidents::copy(&own, &copied);
+    on("copied", &["pin t"]);
+    assert!(on("own", &["retention"])[0]["held"].is_string());
+}
+
+#[test]
 fn a_server_that_is_alone_on_a_copy_may_lack_a_pin_and_so_expires_nothing() {
     let mut site = Site::embedded();
     let [own, copied] = ["own", "copied"].map(|it| site.path(it));

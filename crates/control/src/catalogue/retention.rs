@@ -223,9 +223,10 @@ impl Catalogue {
         }
         (count > 0).then(|| {
             format!(
-                "traces that are held from expiry: {count}; the voters have restarted together, as \
+                "traces that are held from expiry: {count}; too many voters have restarted at once, as \
                  after a power loss, and a rollback of their disks would look the same; if there was \
-                 one, pin again what was pinned; then have an admin run `ripplecast retention{flags}`"
+                 one, later pins and lifetimes are lost, so pin again and check these; an admin ends \
+                 the hold with `ripplecast retention{flags}`"
             )
         })
     }

@@ -196,6 +196,8 @@ struct State {
     ahead: Option<(Bytes, RecordFile, OwnedMutexGuard<()>)>,
     /// Whether the file has been found damaged since the last snapshot began.
     is_flawed: bool,
+    /// When it may last have given up entries for a leader's.
+    overruled: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -370,6 +372,16 @@ impl Log {
 
     pub fn snapshot_bytes(&self) -> u64 {
         self.state.lock().image.snapshot.as_ref().map_or(0, |(_, bytes)| bytes.len() as u64)
+    }
+
+    pub(super) fn note_overruled(&self) {
+        self.state.lock().overruled = Some(Instant::now());
+    }
+
+    /// Whether the leader of a `term` has all that this log has had for so long.
+    pub fn has_only_grown_into(&self, term: u64, time: Duration) -> bool {
+        self.last_log_id().is_some_and(|last| last.leader_id.term >= term)
+            && self.state.lock().overruled.is_none_or(|it| it.elapsed() > time)
     }
 
     pub fn note_damage(&self) {
@@ -663,6 +675,9 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        if last < self.last_log_id() {
+            self.note_overruled();
+        }
         self.edit(Edit::TruncateAfter(last));
         Ok(())
     }

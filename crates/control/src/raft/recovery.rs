@@ -169,7 +169,7 @@ async fn recover(node: &Arc<Node>, own: &Standing) -> Membership {
     }
     node.log.flushed().await;
     *node.floor.lock() = best.last;
-    *node.floor_sources.lock() = startup.sources();
+    *node.floor_sources.lock() = Sources { found: Some(Instant::now()), ..startup.sources() };
     best.membership
 }
 

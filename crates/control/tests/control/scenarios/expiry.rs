@@ -247,3 +247,42 @@ fn a_recovery_from_a_disk_that_may_be_rolled_back_holds_traces() {
         });
     }
 }
+
+#[test]
+fn a_voter_that_answers_late_vouches_unless_it_had_more_than_the_others() {
+    for is_rolled_back in [false, true] {
+        on_each_seed(&[0, 1, 2, 3, 4], async |world| {
+            begin_with_witnesses(world).await;
+            let leader = world.leader().unwrap();
+            let [other, late, first, second] = [1, 2, 3, 4].map(|after| (leader + after) % 5);
+            let earlier = [first, second].map(|index| (index, world.disk(index).snapshot()));
+            if is_rolled_back {
+                for (one, another) in [leader, other]
+                    .into_iter()
+                    .flat_map(|one| [late, first, second].map(|it| (one, it)))
+                {
+                    cut_both_ways(world, one, another);
+                }
+                pin(world, late).await;
+            }
+            for (index, disk) in earlier {
+                world.kill(index, |own| if is_rolled_back { disk } else { own.power_loss() });
+                world.reboot(index);
+            }
+            world.network.heal();
+            (0..5).for_each(|index| cut_both_ways(world, late, index));
+            world.start_all();
+            sleep(ms(3000)).await;
+            world.network.heal();
+            sleep(ms(60_000)).await;
+            let catalogue = world.get(first).unwrap().read().await.unwrap();
+            let is_kept =
+                catalogue.expiry_hold().is_some() || catalogue.trace_named("t").unwrap().pinned;
+            assert_eq!(is_kept, is_rolled_back);
+            if is_rolled_back {
+                // Two disks that go back at once give other changes the lost ones' versions.
+                world.forget_history();
+            }
+        });
+    }
+}
