@@ -13,3 +13,5 @@
 **The same kind.** LAMMPS leaves out empty messages. At the edge of its atoms, one rank calls `MPI_Irecv`, `MPI_Wait` and `MPI_Send`, which was two exchanges, and its peer `MPI_Send`, `MPI_Irecv` and `MPI_Wait`, which was one. A last reading lets an exchange go on after its wait.
 
 **Tests.** `exchanges::a_producer_may_wait_for_all_its_sends_last` and `a_halo_may_leave_out_its_empty_messages` in `crates/cli`.
+
+The prediction is 523 ms. The tester's 503 is for a program that also sends before it receives. With the recorded order, that executor gives 523 too.

@@ -667,3 +667,15 @@ fn an_overlapped_collective_moves_in_a_call_that_makes_a_communicator() {
     let run = site.json("run t --overlap call=bcast");
     assert!(int(&run["total_ns"]) <= int(&site.json("run t")["total_ns"]), "{run}");
 }
+
+/// Rank 2 is the slowest, and spends 30 us of each step in a reduce that has no edge.
+#[test]
+fn the_low_end_hides_a_brief_wait_in_a_reduce() {
+    let site = Site::embedded();
+    let calls = [(500, 530), (900, 1), (1_000, 30), (900, 1)].map(|(work_us, own_us)| {
+        vec![("compute", "work", work_us, ",,,"), ("reduce", "sum", own_us, "0,,8,")]
+    });
+    import(&site, "t", &looped(&calls));
+    let run = site.json("run t --overlap region=sum");
+    assert!(int(&run["range"]["total_ns"][0]) < 20 * 1_005_000, "{run}");
+}

@@ -252,6 +252,11 @@ impl Started {
             other => other,
         };
         if edges.is_empty() {
+            // An inner rank of a tree may have waited too briefly for an edge.
+            if matches!(action.op, Op::Collective(_)) {
+                entry.residual = entry.residual.except_at(End::Low);
+                findings.has_ends[End::Low as usize] = true;
+            }
             return;
         }
         let mut residual = if is_of_file {
