@@ -32,6 +32,7 @@ These are known from the journal's pages, from reviews and from testers (models)
 | An unmarked recording has under 100 µs of work between calls with different peers, or over 10 µs of packing between two with one | `--overlap` and `--merge` [miscount its exchanges](bugs/exchanges-are-misread.md). 0.7.0 had the first right |
 | Other processes often interrupt the recorded job | `--drop` of its barriers [promises too much](bugs/drop-misses-real-lammps.md), also in its range |
 | One node's links are mended | The figure is [often too low](bugs/repaired-link-gains-nothing.md). For less latency only the range is printed |
+| `--place` moves a job away from a slow switch | It [keeps that time](bugs/switches-use-one-fit.md), with a note |
 | A switch was slow only for a spell, and every wait has a message through it | Mending it [gains little in the figure](bugs/switches-use-one-fit.md). The range holds |
 | A GPU's waits were all hidden in the recording | The trace does not say which stream each was for, so the figure can be at the wrong end of its range |
 | Kernels are launched by other threads or APIs | They are left out, with a note |

@@ -12,6 +12,8 @@
 | Shrink as the time for a byte does | 218 | 69% | 28% |
 | Shrink by eight times that share, as for a node | 221 | 81% | 30% |
 
+On the fresh seeds 147000000..147001999, 284 of 286 hold, with median widths of 39% and 44%, and the test passes.
+
 **Cost.** The width above. The low end's pass also scales residuals.
 
 **Test.** `remedies::the_range_holds_the_gain_of_more_bandwidth_on_all_links` in `crates/sim`.

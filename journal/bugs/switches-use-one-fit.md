@@ -35,7 +35,12 @@ Each cell has the figures within a tenth of the change, and then those that are 
 
 Three ranges that had held then missed, by under half a millisecond. So the low end now keeps its own reading of a slow call, and gives a handshake none of a farther route's time.
 
-**Left.** A figure is still too low where every call has a message on the slow route and it was slow only for a spell, since that looks like a slower network. A job of only collectives has no flights, and keeps the one fit.
+**A regression**, found by a tester (a model). Its large messages paid a slow switch's latency three times, in a handshake, and the line through two sizes took that for bytes. A quarter of the bandwidth cost 171 ms, for a true 74.
+Such a multiple is now read as latency, and any other line has a second reading with that much less time for bytes.
+
+**Another:** beside one slow switch or node, a placement gave that part's time to a whole level, and invented losses of up to a third. That part is undone: levels count only where they explain nearly all calls.
+
+**Left.** A placement away from a slow switch keeps its time. A figure is still too low where every call has a message on the slow route and it was slow only for a spell, since that looks like a slower network. A job of only collectives has no flights, and keeps the one fit.
 A collective's figure goes by the model's count of rounds between nodes.
 
 **Cost.** A what-if of a switch, or a placement with a topology, first reads the single events of up to 4 million events, or of 8 windows. Where a route differs from the fit, its passes read all single events too.

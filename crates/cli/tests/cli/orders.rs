@@ -92,3 +92,17 @@ fn the_best_order_is_not_one_that_only_helps_hidden_messages() {
     };
     assert!(overlapped("best") <= overlapped("cyclic"));
 }
+
+#[test]
+fn the_best_order_helps_the_messages_if_only_those_are_waited_for() {
+    let site = Site::embedded();
+    let recorded_ns = import(&site, "columns", column, (8_000, 0));
+    let overlapped = |order: &str| {
+        total_ns(&site, "columns", &format!("order={order} --overlap call=alltoall,progress=async"))
+    };
+    let [best_ns, block_ns, cyclic_ns] = ["best", "block", "cyclic"].map(overlapped);
+    assert!(
+        best_ns == block_ns && block_ns < cyclic_ns && cyclic_ns < recorded_ns,
+        "{best_ns} {block_ns} {cyclic_ns}"
+    );
+}

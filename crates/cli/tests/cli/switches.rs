@@ -14,6 +14,16 @@ const TOPOLOGY: &str = "SwitchName=s0 Nodes=n[0-3]\nSwitchName=s1 Nodes=n[4-7]\n
 
 /// Each host swaps messages with two on its switch and two on others. Those that `is_slow` take 300 us longer in some steps.
 fn write(site: &Site, name: &str, steps: Range<usize>, is_slow: impl Fn(usize, usize) -> bool) {
+    write_sizes(site, name, (steps, is_slow), |_| (64, 1));
+}
+
+/// `message` gives the bytes of a step's messages, and how often each pays for a slow path.
+fn write_sizes(
+    site: &Site,
+    name: &str,
+    (steps, is_slow): (Range<usize>, impl Fn(usize, usize) -> bool),
+    message: fn(usize) -> (usize, usize),
+) {
     let (mut rows, mut clocks_ns) = (vec![String::new(); HOSTS], [0; HOSTS]);
     for (step, bit) in STEPS.flat_map(|step| [1, 2, 4, 8].map(|bit| (step, bit))) {
         let work_ns = |rank: usize| 500_000 + (rank * 31 + step * 17 + bit + name.len()) % 13 * 100;
@@ -21,10 +31,12 @@ fn write(site: &Site, name: &str, steps: Range<usize>, is_slow: impl Fn(usize, u
         for (rank, rows) in rows.iter_mut().enumerate() {
             let peer = rank ^ bit;
             let is_slow = steps.contains(&step) && (is_slow(rank, peer) || is_slow(peer, rank));
-            let arrival_ns = sent_ns[peer] + 5_000 + 300_000 * usize::from(is_slow);
+            let (bytes, crossings) = message(step);
+            let arrival_ns =
+                sent_ns[peer] + 5_000 + bytes / 100 + 300_000 * crossings * usize::from(is_slow);
             let mut row = |op: &str, region: &str, to_ns: usize| {
                 let from_ns = std::mem::replace(&mut clocks_ns[rank], to_ns);
-                let message = if op == "compute" { ",".into() } else { format!("{peer},64") };
+                let message = if op == "compute" { ",".into() } else { format!("{peer},{bytes}") };
                 writeln!(rows, "{rank},n{rank},{step},{op},{region},{from_ns},{to_ns},{message}")
                     .unwrap();
             };
@@ -192,6 +204,22 @@ fn mending_a_switch_gives_the_sound_job() {
 }
 
 #[test]
+fn a_handshake_through_a_slow_switch_is_not_taken_for_lost_bandwidth() {
+    let site = Site::embedded();
+    for (name, steps) in [("sound", 0..0), ("leaf", STEPS)] {
+        write_sizes(&site, name, (steps, |own, _| own / 4 == 1), |step| {
+            [(64, 1), (30_000, 3)][step % 2]
+        });
+        site.json(&format!("import t.csv --name {name} --topology topology.conf"));
+    }
+    let totals_ns = ["leaf", "sound"].map(|it| total_ns(&site, it));
+    let mended = site.json("run leaf --network switch=s1,latency=-300us");
+    assert!(predicts(&mended, totals_ns), "{totals_ns:?}: {mended}");
+    let narrower_ns = total_ns(&site, "leaf --network switch=s1,bandwidth=25%");
+    assert!(narrower_ns < totals_ns[0] + totals_ns[0] / 100, "{totals_ns:?}: {narrower_ns}");
+}
+
+#[test]
 fn a_placement_under_one_switch_is_rid_of_the_far_links_once_the_trace_has_a_topology() {
     let site = Site::embedded();
     import(&site, "near", 0..0, |_, _| false);
@@ -207,6 +235,14 @@ fn a_placement_under_one_switch_is_rid_of_the_far_links_once_the_trace_has_a_top
     site.json("restep far --name far --topology wider.conf");
     let run = site.json("run far --place file=hosts");
     assert!(predicts(&run, totals_ns), "{totals_ns:?}: {run}");
+    // One slow switch is no level's cost.
+    write(&site, "leaf", STEPS, |own, peer| own / 4 == 1 && peer / 4 != 1);
+    site.json("import t.csv --name leaf --topology wider.conf");
+    assert!(
+        site.json("run leaf --place per-node=2")["notes"]
+            .to_string()
+            .contains("as if some were slow")
+    );
     // The earlier run stays as it was.
     for run in [blind, run] {
         site.json(&format!("why {} --step 7", run["run"].as_str().unwrap()));

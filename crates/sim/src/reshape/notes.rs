@@ -6,12 +6,13 @@ use ripplecast_trace::words::counted;
 
 use super::Survey;
 use super::editor::Editor;
+use super::search::OrderBy;
 use crate::scenario::reshaping::{CallChange, Edits, Order};
 
 pub(super) fn of(
     (edits, editor): (&Edits, &Editor),
     [recorded, placed]: [&GraphPlan; 2],
-    Survey { findings, keeps_order, .. }: &Survey,
+    Survey { findings, order_by, .. }: &Survey,
 ) -> Vec<String> {
     let (mut notes, [_, is_likely_attended]) = (Vec::new(), recorded.attendance.collectives);
     for calls in &editor.calls {
@@ -61,6 +62,8 @@ pub(super) fn of(
             counted(moved as u64, "rank"),
             counted(placed.nodes.len() as u64, "node"),
             match editor.prices.links.iter().flat_map(|it| &it.routes).all(Option::is_some) {
+                true if editor.prices.links.as_ref().is_some_and(|it| it.route_costs.are_uneven) => "Recorded links differ otherwise than \
+                    by how high they go in the switches, as if some were slow. So the figure has one cost for all, and keeps the slow ones' time.",
                 true => "A link between nodes costs what recorded ones did that go as high in the switches.",
                 false => "Without a topology that has all hosts, links between nodes cost the same under any switches, \
                     so neither the figure nor its range has what nearer or farther ones would change.",
@@ -85,13 +88,11 @@ pub(super) fn of(
             );
         }
         if place.order == Some(Order::Best) {
-            let order = match keeps_order {
+            let order = match *order_by == OrderBy::Nothing {
                 true => {
                     "The order that was found to spend least time between nodes is no quicker, so the ranks keep theirs."
                 }
-                false => {
-                    "The order is the one found to spend least time on messages and collectives between nodes."
-                }
+                false => "The order is the one found to spend least time between nodes.",
             };
             notes.push(format!("{order} `ripplecast export RUN --format hostfile` writes it."));
         }

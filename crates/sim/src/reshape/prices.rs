@@ -193,7 +193,11 @@ impl Prices {
     fn other_level_ns(&self, link: &Link, (old, new): (Option<Route>, Route)) -> Readings {
         let shown = self.links.iter().flat_map(|it| &it.route_costs.shown).map(|it| it.level);
         let order = old.map(|old| new.level.cmp(&old.level));
-        if order == Some(Ordering::Equal) || shown.clone().any(|it| it == new.level) {
+        let are_uneven = self.links.as_ref().is_some_and(|it| it.route_costs.are_uneven);
+        if order.is_none() && are_uneven
+            || order == Some(Ordering::Equal)
+            || shown.clone().any(|it| it == new.level)
+        {
             // Flights do not tell levels apart that differ by less than their scatter.
             let by_ns =
                 order.map_or(0, |it| it as i64) * (SCATTER_NS + self.costs.cost_ns(link) / MARGIN);

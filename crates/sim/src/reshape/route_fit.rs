@@ -128,10 +128,19 @@ impl Sample {
 /// A route whose flights took longer than sound ones.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Slow {
-    /// Its costs if the excess is latency, and if it is time for bytes. Messages of several sizes make them the same.
+    /// Its costs if the excess is latency, and if it is time for bytes. Messages of several sizes bring them together.
     pub readings: [LogGps; 2],
     /// Whether none was quick. Otherwise only some of its paths were slow, or only for a while.
     pub is_lasting: bool,
+    /// If large messages pay its latency again in a handshake: above which size, and how often in all.
+    handshake: Option<(u64, i64)>,
+}
+
+impl Slow {
+    /// How often a message pays what its flights take longer.
+    pub fn crossings(&self, bytes: u64) -> i64 {
+        self.handshake.filter(|it| bytes > it.0).map_or(1, |it| it.1)
+    }
 }
 
 /// One account of what the routes cost.
@@ -142,6 +151,8 @@ pub(super) struct Account {
     /// Those on a node, if their fit has taken a slow route's time.
     pub on_node: Option<LogGps>,
     pub slow: BTreeMap<Route, Slow>,
+    /// Whether all but the odd call had just those costs.
+    is_even: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -151,6 +162,8 @@ pub(super) struct RouteCosts {
     accounts: [Account; 2],
     /// The routes that calls were seen to wait for. Any other may have had other costs.
     pub shown: BTreeSet<Route>,
+    /// Whether they were left out, since paths of one level differ.
+    pub are_uneven: bool,
 }
 
 /// Some bytes, and what their flight took.
@@ -192,6 +205,19 @@ fn readings((bytes, ns): Point, sound: &LogGps) -> [LogGps; 2] {
     })
 }
 
+/// Takes a route's slow flights by size. If the larger all take two or three times the excess of the smaller, and their bytes
+/// do not explain that, gives the largest of the smaller, and that factor.
+fn handshake(points: &[Point], sound: &LogGps) -> Option<(Point, i64)> {
+    let excess_ns = |&(bytes, ns): &Point| (ns - flight_ns(sound, bytes)).max(1) as f64;
+    let first_ns = excess_ns(points.first()?);
+    let takes =
+        |times: i64, it: &Point| (excess_ns(it) / (first_ns * times as f64) - 1.).abs() < 0.125;
+    let (small, large) = points.split_at(points.iter().take_while(|it| takes(1, it)).count());
+    let is_beyond_bytes = large.last()?.0 / 6 > points[0].0;
+    let times = [2, 3].into_iter().find(|&times| large.iter().all(|it| takes(times, it)))?;
+    Some((*small.last()?, times)).filter(|_| is_beyond_bytes)
+}
+
 /// A sampled call, as the sound line explains it.
 struct Judged<'a> {
     call: &'a Call,
@@ -227,6 +253,15 @@ impl RouteCosts {
     /// Whether the fit to all links serves every route.
     pub fn are_fitted(&self) -> bool {
         self.accounts.iter().all(|it| it.sound.or(it.on_node).is_none() && it.slow.is_empty())
+    }
+
+    /// For a placement alone, whose routes do not tell which switch or node is slow. Its time would follow the wrong messages.
+    #[must_use]
+    pub fn by_level(self) -> Self {
+        match self.are_fitted() || self.accounts[0].is_even {
+            true => self,
+            false => Self { are_uneven: true, ..Self::default() },
+        }
     }
 
     pub fn at(&self, end: Option<End>) -> &Account {
@@ -271,20 +306,30 @@ impl RouteCosts {
                     .min(*ns);
             }
         }
-        let accounts = [&usual, &ceilings].map(|own| Account::fit(&calls, own, fitted));
+        // Beside a slow route, a node that seems slower than the network has likelier been given that route's time.
+        let likeliest =
+            Some(Account::fit(&calls, &usual, fitted, false)).filter(|it| !it.slow.is_empty());
+        let likeliest = likeliest.unwrap_or_else(|| Account::fit(&calls, &usual, fitted, true));
+        let accounts = [likeliest, Account::fit(&calls, &ceilings, fitted, true)];
         let hidden =
             BTreeSet::from_iter(usual.iter().filter(|it| *it.1 != ceilings[it.0]).map(|it| it.0.1));
         let shown = ceilings.keys().filter(|it| is_shown(it)).map(|it| it.1);
         Self {
             accounts,
             shown: shown.filter(|it| *it != Route::ON_NODE && !hidden.contains(it)).collect(),
+            are_uneven: false,
         }
     }
 }
 
 impl Account {
     /// Takes calls, each with how many it stands for.
-    fn fit(calls: &[(&Call, f64)], ceilings: &Ceilings, fitted: &Network) -> Self {
+    fn fit(
+        calls: &[(&Call, f64)],
+        ceilings: &Ceilings,
+        fitted: &Network,
+        trusts_node: bool,
+    ) -> Self {
         let sound = sound_line(ceilings, fitted, true);
         let path = &sound.unwrap_or(fitted.off_node);
         let cost_ns = |line: Option<LogGps>, off_node, bytes| match line {
@@ -297,6 +342,10 @@ impl Account {
                 && is_far_over(cost_ns(None, false, bytes) - sound_ns(bytes), sound_ns(bytes))
         });
         let on_node = sound_line(ceilings, fitted, false).filter(|_| is_slower_on_node);
+        let is_still_slower =
+            |line: LogGps| ceilings.values().any(|it| flight_ns(&line, it.0) > sound_ns(it.0));
+        let is_doubted = is_slower_on_node && !trusts_node && on_node.is_none_or(is_still_slower);
+        let on_node = if is_doubted { Some(*path) } else { on_node };
 
         let mut left = Vec::from_iter(calls.iter().filter_map(|&(call, weight)| {
             let excess_ns = |it: &Flight| match it.route {
@@ -314,7 +363,7 @@ impl Account {
             let has_waited = 2 * call.open_ns >= last.age_ns;
             Some(Judged { call, weight, last, has_waited, is_unexplained })
         }));
-        let mut costs = Self { sound, on_node, slow: BTreeMap::new() };
+        let mut costs = Self { sound, on_node, slow: BTreeMap::new(), is_even: false };
 
         let is_never_quick = |size: u32, route: Route| {
             let is_slow = |&(bytes, ns): &Point| is_far_over(ns - sound_ns(bytes), sound_ns(bytes));
@@ -352,12 +401,37 @@ impl Account {
                     .and_then(|it| line_through(&[dearest, it], path))
                     .unwrap_or(reading)
             };
-            let line = line_through(&Vec::from_iter(slow.values().copied()), path);
-            let readings =
-                line.map_or_else(|| readings(dearest, path).map(within_ceilings), |it| [it; 2]);
-            costs.slow.insert(route, Slow { readings, is_lasting });
+            let points = Vec::from_iter(slow.values().copied());
+            let handshake = handshake(&points, path);
+            let readings = match (handshake, line_through(&points, path)) {
+                (Some((small, _)), _) => [readings(small, path)[0]; 2],
+                // Some of what seems time for bytes may still be a handshake's latency.
+                (None, Some(line)) => {
+                    let less_fs = 2_000_000 * (line.latency_ns - path.latency_ns).max(0)
+                        / dearest.0.max(1) as i64;
+                    let per_byte_fs =
+                        (line.per_byte_fs - less_fs).max(path.per_byte_fs.min(line.per_byte_fs));
+                    [line, LogGps { per_byte_fs, ..line }]
+                }
+                (None, None) => readings(dearest, path).map(within_ceilings),
+            };
+            let handshake = handshake.map(|((bytes, _), times)| (bytes + bytes / 2, times));
+            costs.slow.insert(route, Slow { readings, is_lasting, handshake });
             left.retain(|it| !it.has(route));
         }
+        let is_odd = |call: &Call| {
+            let own_ns = |it: &Flight| match costs.slow.get(&it.route) {
+                Some(slow) => slow.crossings(it.bytes) * flight_ns(&slow.readings[0], it.bytes),
+                None if it.route == Route::ON_NODE => cost_ns(on_node, false, it.bytes),
+                None => sound_ns(it.bytes),
+            };
+            call.flights
+                .iter()
+                .all(|it| is_far_over((it.age_ns - own_ns(it)).min(call.open_ns), own_ns(it)))
+        };
+        let odd: f64 = calls.iter().filter(|it| is_odd(it.0)).map(|it| it.1).sum();
+        let is_usual = odd <= ODD_SHARE * calls.iter().map(|it| it.1).sum::<f64>();
+        costs.is_even = is_usual && costs.slow.values().all(|it| it.is_lasting);
         costs
     }
 }

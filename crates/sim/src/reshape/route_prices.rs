@@ -64,6 +64,11 @@ impl Anchor<'_> {
         if leg.is_among_many { Prices::rounds_on(self.fitted, leg.link) } else { 1 }
     }
 
+    /// And how many can be slow on a route.
+    fn slow_flights(&self, leg: &Leg, slow: &Slow) -> i64 {
+        if leg.is_among_many { self.rounds(leg) } else { slow.crossings(self.bytes(leg)) }
+    }
+
     /// What one of those costs more on a path than on the fitted one.
     fn round_ns(&self, leg: &Leg, off_node: LogGps) -> i64 {
         let link = match leg.link.kind {
@@ -156,7 +161,7 @@ impl Anchor<'_> {
             if let Some(slow) = slow.filter(|it| is_unexplained || it.is_lasting) {
                 let (sound_ns, excess_ns) =
                     (self.sound_ns(leg), self.excess_ns(leg, slow.readings[0]));
-                let most_ns = sound_ns + self.rounds(leg) * excess_ns;
+                let most_ns = sound_ns + self.slow_flights(leg, slow) * excess_ns;
                 let own_ns =
                     most_ns.min(closed_ns - timed.cause_ns(leg.edge)).max(cost_ns[leg.edge]);
                 cost_ns[leg.edge] = own_ns;
@@ -177,7 +182,8 @@ impl Anchor<'_> {
             [old, new] if old == new => before,
             // About half of a tree's rounds are between its farthest members.
             [_, new] => self.slow(leg, new).filter(|it| it.is_lasting).map(|slow| {
-                let usual = (self.rounds(leg) + 1) / 2;
+                let all = self.slow_flights(leg, slow);
+                let usual = if leg.is_among_many { (all + 1) / 2 } else { all };
                 (slow, before.map_or(usual as f64, |it| it.1))
             }),
         };

@@ -27,6 +27,17 @@ fn summed(mut all: Traffic) -> Traffic {
     all
 }
 
+/// Which transfers an order keeps on their nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum OrderBy {
+    #[default]
+    All,
+    /// Work may hide the collectives.
+    Messages,
+    /// It is the one that the search began with.
+    Nothing,
+}
+
 /// What some tiles' transfers take longer between nodes than on one.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Transfers {
@@ -48,8 +59,9 @@ impl Transfers {
         }
     }
 
-    /// Divides each member's time in collectives among its ties to the others.
-    pub fn into_traffic(mut self) -> Traffic {
+    /// That of the messages, and that of all. A member's time in collectives is divided among its ties to the others.
+    pub fn into_traffic(mut self) -> [Traffic; 2] {
+        let messages = self.messages.clone();
         for members in self.collectives.chunk_by(|a, b| a.0[0] == b.0[0]) {
             let next = |&by: &usize| Some(if by < NEAR_MEMBERS { by + 1 } else { 2 * by });
             let distances = std::iter::successors(Some(1), next);
@@ -61,7 +73,7 @@ impl Transfers {
                 }));
             }
         }
-        summed(self.messages)
+        [messages, summed(self.messages)]
     }
 }
 

@@ -38,7 +38,7 @@ impl Stepper<'_> {
         );
         let (cut, edges) = (
             reshaper.recorded.windows[window as usize].cut,
-            (end, survey.only_sure_edges(), survey.keeps_order, survey.counting.key()),
+            (end, survey.only_sure_edges(), survey.order_by, survey.counting.key()),
         );
         hash(&(
             reshaper.edits_key,

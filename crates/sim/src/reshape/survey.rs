@@ -18,7 +18,7 @@ use super::drop::SharedSteps;
 use super::editor::{Deadlock, Editor, Findings};
 use super::links::Spread;
 use super::route_fit::{RouteCosts, Sample};
-use super::search::{self, Traffic, Transfers};
+use super::search::{self, OrderBy, Transfers};
 use super::state::hash;
 use super::steps::Stepper;
 use super::timed::Timed;
@@ -46,8 +46,9 @@ pub struct Survey {
     pub(super) shapes: Vec<u64>,
     /// For each rank, the node that the search gives it.
     pub(super) best: Option<Vec<u32>>,
-    /// Whether the search's order replayed no quicker than the one that it began with.
-    pub(super) keeps_order: bool,
+    pub(super) order_by: OrderBy,
+    /// Those that give other orders, which are yet to be tried.
+    other_orders: Vec<OrderBy>,
     /// As in its [`Links`](super::links::Links).
     pub(super) traffic: Option<f64>,
     pub(super) route_costs: RouteCosts,
@@ -153,24 +154,31 @@ impl Reshaper {
         let survey = Survey { windows, findings, counting, ..survey };
         let mut leader = Leader { reshaper: self, parts, ask, survey };
         self.lead(&mut leader)?;
-        let place = self.edits.place.as_ref().filter(|_| self.end.is_none());
-        let given = place.map(|it| placement::first_order(it, &self.recorded)).transpose()?;
-        if leader.survey.best.is_none() || given.is_none() || leader.survey.best == given {
+        let Some(place) = self.edits.place.as_ref().filter(|_| self.end.is_none()) else {
+            return Ok(leader.survey);
+        };
+        let others = std::mem::take(&mut leader.survey.other_orders);
+        if others.is_empty() {
             return Ok(leader.survey);
         }
-        // The search does not know which transfers the job waits for, so its order must beat the given one in a replay.
+        // The search does not know which transfers the job waits for, so a replay decides. A later order wins a tie.
         let windows = trial::windows(&self.recorded, &leader.survey);
-        let found_ns = leader.try_out(&windows)?;
-        let is_recorded =
-            given.as_ref() == Some(&self.recorded.rank_node) && self.edits.only_places();
-        if is_recorded && found_ns < 0 {
-            return Ok(leader.survey);
+        let mut best = (leader.try_out(&windows)?, std::mem::take(&mut leader.survey));
+        let is_recorded = self.edits.only_places()
+            && placement::first_order(place, &self.recorded)? == self.recorded.rank_node;
+        for order_by in others {
+            let changes_nothing = order_by == OrderBy::Nothing && is_recorded;
+            if changes_nothing && best.0 < 0 {
+                continue;
+            }
+            leader.survey = Survey { order_by, ..Survey::default() };
+            self.lead(&mut leader)?;
+            let ns = if changes_nothing { 0 } else { leader.try_out(&windows)? };
+            if ns <= best.0 {
+                best = (ns, std::mem::take(&mut leader.survey));
+            }
         }
-        let keeping = Survey { keeps_order: true, ..Survey::default() };
-        let found = std::mem::replace(&mut leader.survey, keeping);
-        self.lead(&mut leader)?;
-        let is_quicker = !is_recorded && found_ns < leader.try_out(&windows)?;
-        Ok(if is_quicker { found } else { leader.survey })
+        Ok(best.1)
     }
 
     fn lead(&self, leader: &mut Leader) -> Result<(), SimError> {
@@ -194,7 +202,7 @@ impl Reshaper {
             }
             leader.survey = Survey {
                 possible_deadlock: Some(words),
-                keeps_order: leader.survey.keeps_order,
+                order_by: leader.survey.order_by,
                 counting: std::mem::take(&mut leader.survey.counting),
                 ..Survey::default()
             };
@@ -372,7 +380,7 @@ impl Leader<'_> {
         let Reshaper { edits, recorded, likeliest, .. } = self.reshaper;
         if let Some(likeliest) = likeliest {
             (self.survey.best, self.survey.traffic) = (likeliest.best.clone(), likeliest.traffic);
-            self.survey.keeps_order = likeliest.keeps_order;
+            self.survey.order_by = likeliest.order_by;
             return Ok(());
         }
         let Some(place) = &edits.place else { return Ok(()) };
@@ -381,12 +389,26 @@ impl Leader<'_> {
         if !searches && !scatters {
             return Ok(());
         }
-        let traffic = self.traffic()?;
+        let [messages, traffic] = self.transfers()?.into_traffic();
         if searches {
             let given = placement::first_order(place, recorded)?;
-            let keeps_order = self.survey.keeps_order;
-            self.survey.best =
-                Some(if keeps_order { given } else { search::best_order(&traffic, &given) });
+            let of_all = search::best_order(&traffic, &given);
+            let of_messages = if messages == traffic {
+                of_all.clone()
+            } else {
+                search::best_order(&messages, &given)
+            };
+            let differ = [
+                (OrderBy::Messages, of_messages != of_all && of_messages != given),
+                (OrderBy::Nothing, given != of_all),
+            ];
+            self.survey.other_orders =
+                differ.into_iter().filter(|it| it.1).map(|it| it.0).collect();
+            self.survey.best = Some(match self.survey.order_by {
+                OrderBy::All => of_all,
+                OrderBy::Messages => of_messages,
+                OrderBy::Nothing => given,
+            });
         }
         if scatters {
             let placed = placement::placed(Some(place), recorded, self.survey.best.as_deref())?;
@@ -427,12 +449,14 @@ impl Leader<'_> {
             let Answer::Flights(own) = answer else { return Err(MISFIT) };
             sample = sample.and(own);
         }
-        self.survey.route_costs = RouteCosts::fit(&sample, &recorded.network);
+        let costs = RouteCosts::fit(&sample, &recorded.network);
+        self.survey.route_costs =
+            if self.reshaper.edits.switches.is_empty() { costs.by_level() } else { costs };
         Ok(())
     }
 
     /// Reads the most frequent kinds of window.
-    fn traffic(&self) -> Result<Traffic, SimError> {
+    fn transfers(&self) -> Result<Transfers, SimError> {
         let recorded = &self.reshaper.recorded;
         let mut kinds = FxHashMap::<u64, (u32, i64)>::default();
         (0..)
@@ -457,7 +481,7 @@ impl Leader<'_> {
         }
         let mut all = Transfers::default();
         all.add(each);
-        Ok(all.into_traffic())
+        Ok(all)
     }
 
     /// Where ranks have counted their calls unlike each other, looks for a way in which they do not.

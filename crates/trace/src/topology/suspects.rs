@@ -123,13 +123,9 @@ impl Fabric<'_> {
             it.bytes >= bytes && 2 * (it.at_most_ns - it.usual_ns) < slow[0].added_ns()
         };
         let slow_pairs = BTreeSet::from_iter(slow.iter().map(|it| it.pair()));
-        let quick = paths
-            .iter()
-            .filter(is_quick)
-            .map(TimedPath::pair)
-            .filter(|it| !slow_pairs.contains(it));
-        let quick = Some(BTreeSet::from_iter(quick)).filter(|all| !all.is_empty())?;
-        if paths.iter().any(|it| it.pair()[1] >= self.hosts.len()) {
+        let ever_quick = BTreeSet::from_iter(paths.iter().filter(is_quick).map(TimedPath::pair));
+        let quick = &ever_quick - &slow_pairs;
+        if quick.is_empty() || paths.iter().any(|it| it.pair()[1] >= self.hosts.len()) {
             return None;
         }
 
@@ -143,26 +139,29 @@ impl Fabric<'_> {
         for &timed in &slow {
             let own =
                 by_host.entry(timed.ends[0]).or_insert(Suspects { pairs: BTreeSet::new(), timed });
-            own.pairs.insert(timed.pair());
             own.timed = timed;
         }
-        for path in paths.iter().filter(|it| !quick.contains(&it.pair())) {
+        for path in paths.iter().filter(|it| !ever_quick.contains(&it.pair())) {
             let Some(own) = by_host.get_mut(&path.ends[0]) else { continue };
-            let is_as_old = 2 * path.at_most_ns >= own.timed.at_least_ns
-                && path.at_most_ns <= 2 * own.timed.at_least_ns;
+            let is_as_old = path.added_ns() > 0
+                || 2 * path.at_most_ns >= own.timed.at_least_ns
+                    && path.at_most_ns <= 2 * own.timed.at_least_ns;
             own.pairs.extend(is_as_old.then(|| path.pair()));
         }
         let mut together = Vec::from_iter(by_host.into_values());
         together.sort_by_key(|it| it.timed.added_ns());
 
-        let readings = [&alone, &together].map(Vec::from_iter);
-        let of_one = |all: &Vec<&Suspects>| Some(self.explaining(all, &quick, MOST)?.0);
-        let of_two = |all: &Vec<&Suspects>| {
-            let (first, rest) =
-                self.explaining(all, &quick, FEW).filter(|it| it.1.len() >= SECOND_PATHS)?;
-            Some(SlowPart { second: self.explaining(&rest, &quick, MOST)?.0.parts, ..first })
-        };
-        readings.iter().find_map(|all| of_one(all).or_else(|| of_two(all)))
+        [(&alone, &quick), (&together, &ever_quick)].into_iter().find_map(|(all, quick)| {
+            let all = Vec::from_iter(all);
+            if let Some((only, _)) = self.explaining(&all, quick, MOST) {
+                return Some(only);
+            }
+            let (mut both, rest) =
+                self.explaining(&all, quick, FEW).filter(|it| it.1.len() >= SECOND_PATHS)?;
+            both.second = self.explaining(&rest, quick, MOST)?.0.parts;
+            both.parts.retain(|part| !both.second.contains(part));
+            (!both.parts.is_empty()).then_some(both)
+        })
     }
 
     /// The parts that fit best of those that lie on a `share` of the slow paths, which ascend by their times. Also gives the paths that they leave.
@@ -187,7 +186,9 @@ impl Fabric<'_> {
             }
             Some(misfits)
         };
-        let Suspects { pairs, timed: median } = slow.get(slow.len() / 2)?;
+        let later = slow.iter().skip(slow.len() / 2);
+        let Suspects { pairs, timed: median } =
+            later.chain(slow).find(|it| !it.pairs.is_empty())?;
         let searched = pairs.iter().step_by(pairs.len().div_ceil(SEARCHED_PATHS));
         let found =
             BTreeSet::from_iter(searched.flat_map(|&ends| self.best_parts_near(ends, misfits)));
@@ -300,8 +301,9 @@ mod tests {
     #[test]
     fn faults_in_two_places_are_both_named() {
         let SlowPart { parts, second, .. } = found(|one, _| one == 0 || one == 8).unwrap();
-        let hosts = BTreeSet::from_iter(parts.into_iter().chain(second).map(|it| it.link_to));
-        assert_eq!(hosts, ["n0", "n8"].map(|it| Some(it.into())).into());
+        let mut hosts = Vec::from_iter(parts.into_iter().chain(second).map(|it| it.link_to));
+        hosts.sort();
+        assert_eq!(hosts, ["n0", "n8"].map(|it| Some(it.into())));
     }
 
     /// Each host of a ring waits at once for its two neighbours, so both seem slow if either is.
