@@ -20,7 +20,7 @@ Two more ways to the same loss were found by reading, and are closed by the same
 A tester (a model) of this fix found a hole and a needless hold:
 
 - Servers moved to copies of their folders, took a pin, and went back. Witnesses were named by folder, so the old ones still agreed. They are now named by server.
-- Two voters of five rebooted while a third paused, and only those that had answered at the start were asked. A late one now counts too, for up to 30 s, if it has caught up with the leader without giving up an entry.
+- Two voters of five rebooted while a third paused, and only those that had answered at the start were asked. A late one now counts too, for up to 30 s, if it has caught up with the leader without giving up an entry. So if the late one led, there may still be a hold, since its last entries may have been confirmed.
 
 Nothing else deletes on such a catalogue's word. Packs are freed only under ids that it has issued, and a lost id has another tag. A drain that was called off only moves copies.
 

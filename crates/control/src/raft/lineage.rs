@@ -69,7 +69,7 @@ impl Lineage {
     }
 
     /// True only if it surely does not hold all of these entries.
-    fn lacks(&self, wanted: &Stretch) -> bool {
+    pub fn lacks(&self, wanted: &Stretch) -> bool {
         let holds = |it: &Stretch| it.tag == wanted.tag && it.last >= wanted.last;
         Some(wanted.last) > self.forgotten && !self.of_same_leader(wanted).is_some_and(holds)
     }

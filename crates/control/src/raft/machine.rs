@@ -229,7 +229,10 @@ impl RaftStateMachine<Types> for Machine {
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Bytes) -> io::Result<()> {
         // First, so that one which cannot be read never replaces the log.
         let state = State::decode(snapshot.clone()).await?;
-        self.log.note_overruled();
+        let own = self.log.history().and_then(|history| history.lineage.last());
+        if own.is_some_and(|own| state.lineage.lacks(&own)) {
+            self.log.note_overruled();
+        }
         self.log.write_ahead(meta, &snapshot).await;
         self.log.commit(Edit::Snapshot(meta.clone(), snapshot)).await?;
         self.adopt(meta.clone(), state);

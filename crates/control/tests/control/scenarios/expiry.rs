@@ -8,7 +8,7 @@ use ripplecast_store::disk::{Disk, SimDisk};
 use tokio::time::{sleep, timeout};
 
 use super::{commit, cut_both_ways, kill_all, on_each_seed, ready};
-use crate::world::{World, ms};
+use crate::world::{World, address, ms};
 
 async fn set_lifetime(world: &World) {
     let (by, rules) = (Caller::admin(), vec![RetentionRule::Events(Some(ms(1 << 40)))]);
@@ -248,41 +248,54 @@ fn a_recovery_from_a_disk_that_may_be_rolled_back_holds_traces() {
     }
 }
 
+/// Two voters of five reboot, on disks that may have lost a pin, while a third is cut off. Gives that one.
+async fn reboot_two_without_a_third(world: &Arc<World>, is_rolled_back: bool) -> usize {
+    begin_with_witnesses(world).await;
+    // A leader that is cut off may make entries that no other has, with or without a rollback.
+    let late = (world.leader().unwrap() + usize::from(!is_rolled_back)) % 5;
+    let [one, other, first, second] = [1, 2, 3, 4].map(|after| (late + after) % 5);
+    let earlier = [first, second].map(|index| (index, world.disk(index).snapshot()));
+    if is_rolled_back {
+        [one, other].into_iter().for_each(|index| cut_both_ways(world, late, index));
+        pin(world, late).await;
+    }
+    for (index, disk) in earlier {
+        world.kill(index, |own| if is_rolled_back { disk } else { own.power_loss() });
+        world.reboot(index);
+    }
+    (0..5).for_each(|index| cut_both_ways(world, late, index));
+    sleep(ms(100)).await;
+    world.forget_history();
+    world.start_all();
+    sleep(ms(3000)).await;
+    late
+}
+
 #[test]
 fn a_voter_that_answers_late_vouches_unless_it_had_more_than_the_others() {
     for is_rolled_back in [false, true] {
         on_each_seed(&[0, 1, 2, 3, 4], async |world| {
-            begin_with_witnesses(world).await;
-            let leader = world.leader().unwrap();
-            let [other, late, first, second] = [1, 2, 3, 4].map(|after| (leader + after) % 5);
-            let earlier = [first, second].map(|index| (index, world.disk(index).snapshot()));
-            if is_rolled_back {
-                for (one, another) in [leader, other]
-                    .into_iter()
-                    .flat_map(|one| [late, first, second].map(|it| (one, it)))
-                {
-                    cut_both_ways(world, one, another);
-                }
-                pin(world, late).await;
-            }
-            for (index, disk) in earlier {
-                world.kill(index, |own| if is_rolled_back { disk } else { own.power_loss() });
-                world.reboot(index);
-            }
-            world.network.heal();
-            (0..5).for_each(|index| cut_both_ways(world, late, index));
-            world.start_all();
-            sleep(ms(3000)).await;
+            let late = reboot_two_without_a_third(world, is_rolled_back).await;
+            world.network.reset(&address(late));
             world.network.heal();
             sleep(ms(60_000)).await;
-            let catalogue = world.get(first).unwrap().read().await.unwrap();
-            let is_kept =
-                catalogue.expiry_hold().is_some() || catalogue.trace_named("t").unwrap().pinned;
-            assert_eq!(is_kept, is_rolled_back);
+            let catalogue = world.get((late + 1) % 5).unwrap().read().await.unwrap();
+            assert_eq!(catalogue.expiry_hold().is_some(), is_rolled_back);
             if is_rolled_back {
-                // Two disks that go back at once give other changes the lost ones' versions.
+                // The next test is about the late one's catalogue.
                 world.forget_history();
             }
         });
     }
+}
+
+/// See journal/bugs/parted-logs-meet-on-old-connections.md.
+#[test]
+#[should_panic(expected = "two catalogues have version")]
+fn a_voter_whose_connections_outlast_two_rollbacks_follows_no_other_history() {
+    on_each_seed(&[0, 1, 2, 3, 4], async |world| {
+        reboot_two_without_a_third(world, true).await;
+        world.network.heal();
+        sleep(ms(10_000)).await;
+    });
 }
