@@ -6,6 +6,8 @@
 
 **Fix.** Another thread writes (`agent/src/spool/backlog.rs`). The agent waits for each write as before, unless the ring is three quarters full. Then up to 32 MiB of chunks wait in its memory, and only after that does the ring grow.
 
+**A failed attempt.** An agent that goes on looks alive, so a spool that had long been stuck then held `MPI_Finalize` for 4 to 6 s. Now the ring says when the current write began, and the agent's own thread writes the last chunks.
+
 **Cost.** One more thread in each agent, and two switches for each chunk. While the spool blocks, a rank and its agent may hold 96 MiB for 64.
 
 **Test.** `record::hung_folders::a_spool_that_blocks_for_more_calls_than_the_ring_holds_loses_none`, with 2.5 million calls.

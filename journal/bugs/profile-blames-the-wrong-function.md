@@ -21,11 +21,13 @@ The answer no longer stretches samples beyond chance. If they fall short of a bl
 |---|---|---|---|
 | Fortran's internal writes were 2.5 s of file I/O for 0.04, beside a log of 5 KB a step. So was `fprintf` to `open_memstream` | Any page that the thread moved paid for a tick of any formatting | The stream says what it is (`profiler/streams.rs`). It is found in the registers that the runtime's frames hold: a `FILE`, a C++ type's name, or gfortran's parameters | Under 1% |
 | `fprintf` to an unbuffered stream went to `libc.so.6+0x5e841` | Its frame has a buffer of 8 KiB, which was all of a sample's stack | Samples have 12 KiB. If the program's frame is still out of reach, the code is unknown | 1.79 s for 1.91 |
-| With `-static-libgfortran`, `report` had 0.01 s for 2.3 | A runtime was known only by its file, and its inner functions have no prefix | All beneath a call to a reserved name in the same file is the runtime's | 2.32 s for 2.30 |
+| With `-static-libgfortran`, `report` had 0.01 s for 2.3 | A runtime was known only by its file, and its inner functions have no prefix | All beneath a call to a reserved name in the same file is the runtime's, unless a name there is that of a callback | 2.32 s for 2.30 |
 
 **Rejected.** A stricter count of bytes for each tick still fails beside a binary checkpoint. A search of the whole stack would find the pointers that earlier calls left in buffers.
 
 **A failed attempt.** Trying all three kinds of stream on every pointer risks taking a structure of `printf`'s for gfortran's: a C function then had 8% of its file I/O as compute. Now the runtime's entry says which kind to look for.
+
+The first rule for static runtimes also took a program's own `streambuf` for the runtime's, as another tester (a model) found.
 
 **Cost.** The kernel copies half as much again for each tick, into a buffer of the same size. So the agent reads that every 80 ms for 100, and may be 0.2 s late for 0.3 before ticks are lost.
 

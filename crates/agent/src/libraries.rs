@@ -56,6 +56,15 @@ pub fn is_of_runtime(symbol: &str) -> bool {
     starts.split(' ').any(|start| symbol.starts_with(start))
 }
 
+/// Whether a function beneath such an `entry` is one that the runtime has called back, as a stream's buffer is.
+pub fn is_callback(symbol: &str, entry: &str) -> bool {
+    let of_cpp = "_ZNS _ZNKS _ZS _ZZNS _ZN9__gnu_cxx _ZNK9__gnu_cxx _ZN10__cxxabi _ZNK10__cxxabi _Znw _Zna _Zdl _Zda __";
+    match entry.starts_with("_Z") {
+        true => !of_cpp.split(' ').any(|start| symbol.starts_with(start)),
+        false => symbol.contains("_MOD_") || symbol.ends_with('_'),
+    }
+}
+
 /// Whether a runtime has been linked into a file.
 pub fn holds_runtime(elf: &Elf) -> bool {
     elf.symbols().filter(Symbol::is_definition).any(|it| it.name().is_ok_and(is_of_runtime))

@@ -219,7 +219,9 @@ fn serve(
     let node = launch::of_slurm_task(hello.process, "SLURMD_NODENAME")
         .filter(|node| node != host::split(&host).0);
     let file = Arc::new(seat.file);
-    let backlog = Backlog::start(file.clone(), source.leeway())?;
+    let (ring, leeway) = (source.ring, source.leeway());
+    let can_wait = move || ring.stays_until_ns.load(Relaxed) == 0 && leeway();
+    let backlog = Backlog::start(file.clone(), &ring.writing_since_ns, can_wait)?;
     let mut rank = Rank::new(&hello, node.as_ref().unwrap_or(&host), &backlog);
     rank.sites.can_wait = Some(Box::new(source.leeway()));
     if let Some(name) =
@@ -326,7 +328,7 @@ fn serve(
         true => rank.timeline.finish()?,
         false => rank.timeline.abandon()?,
     }
-    backlog.flush()?;
+    backlog.finish()?;
     file.sync()?;
     on_saved();
     upload.into_iter().for_each(|upload| upload.finish(source.time_to_warn()));

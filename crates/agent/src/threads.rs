@@ -1,6 +1,6 @@
 //! Adds up what each of a rank's threads has had of its cores, and where it may run.
 //!
-//! A thread that is made after another has ended takes that one's place in the team, and adds to its counts.
+//! A thread that is made after another has ended takes that one's place on the same cores, and adds to its counts.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -28,6 +28,8 @@ const PAUSE_A_THREAD: Nanos = Nanos(4_000_000);
 /// That goes on for so long after one has, and a place shares what nobody was seen to use for so long.
 const WATCHED_FOR: Nanos = Nanos(10_000_000_000);
 const SHARES_FOR: Nanos = Nanos(1_000_000_000);
+/// While no thread that ends has been seen to work for so long, too little is seen of them to count them.
+const LEAST_WORK_NS: u64 = 2_000_000;
 /// Less than this may be a matter of when the counts were read.
 const LEAST_UNSEEN_NS: u64 = 1_000_000;
 
@@ -45,16 +47,16 @@ struct Member {
     thread: Option<(u32, [u64; 2])>,
     /// When one that had it was found to have ended.
     vacated: Option<Nanos>,
-    /// What its threads were seen to use since the end of `MPI_Init`, and its part of what was not seen.
+    /// What its threads were seen to use since the end of `MPI_Init`, and its part of the unseen time on a core.
     seen_ns: [u64; 2],
-    unseen_ns: [u64; 2],
+    unseen_ns: u64,
     cores: Vec<usize>,
 }
 
 impl Member {
     fn used(&self) -> ThreadUse {
-        let [cpu_ms, queued_ms] =
-            [0, 1].map(|at| ((self.seen_ns[at] + self.unseen_ns[at]) / 1_000_000) as u32);
+        let used_ns = [self.seen_ns[0] + self.unseen_ns, self.seen_ns[1]];
+        let [cpu_ms, queued_ms] = used_ns.map(|ns| (ns / 1_000_000) as u32);
         let cores = CoreSet::of_ascending(self.cores.iter().map(|&core| core as u16));
         ThreadUse { cores, cpu_ms, queued_ms }
     }
@@ -68,6 +70,8 @@ struct Team {
     counted_ns: u64,
     /// When threads were last found to come and go.
     changed: Option<Nanos>,
+    /// When one that had been seen at work was last found to have ended.
+    worker_ended: Option<Nanos>,
 }
 
 impl Team {
@@ -78,56 +82,57 @@ impl Team {
         mut threads: BTreeMap<u32, [u64; 2]>,
         cores_of: impl Fn(u32) -> Vec<usize>,
     ) {
-        let mut take = |member: &mut Member, id, counts: [u64; 2]| {
-            let before = member.thread.replace((id, counts)).map(|it| it.1);
-            let more = [0, 1].map(|at| counts[at].saturating_sub(before.unwrap_or_default()[at]));
+        let is_recent = |at: Option<Nanos>| at.is_some_and(|at| now - at <= SHARES_FOR);
+        let mut take = |member: &mut Member, id, before: [u64; 2], counts: [u64; 2]| {
+            let more = [0, 1].map(|at| counts[at].saturating_sub(before[at]));
             member.seen_ns = [0, 1].map(|at| member.seen_ns[at] + more[at]);
+            member.thread = Some((id, counts));
             self.counted_ns += more[0];
-            if before != Some(counts)
-                && let cores @ [_, ..] = &cores_of(id)[..]
-            {
-                member.cores = cores.into();
-            }
         };
+        let mut moved = BTreeMap::new();
         for member in &mut self.members {
-            match member.thread.map(|(id, _)| (id, threads.remove(&id))) {
-                Some((id, Some(counts))) => take(member, id, counts),
-                Some(_) => {
-                    (member.thread, member.vacated, self.changed) = (None, Some(now), Some(now))
+            let Some((id, before)) = member.thread else { continue };
+            let Some(&counts) = threads.get(&id) else {
+                (member.thread, member.vacated, self.changed) = (None, Some(now), Some(now));
+                self.worker_ended =
+                    (before[0] >= LEAST_WORK_NS).then_some(now).or(self.worker_ended);
+                continue;
+            };
+            let cores = (counts != before).then(|| cores_of(id));
+            match cores.filter(|cores| !cores.is_empty() && *cores != member.cores) {
+                // Earlier threads' time stays on their cores.
+                Some(_) if member.vacated.is_some() => {
+                    (member.thread, _) = (None, moved.insert(id, before));
+                    continue;
                 }
-                None => {}
+                cores => member.cores = cores.unwrap_or(std::mem::take(&mut member.cores)),
             }
+            take(member, id, before, counts);
+            threads.remove(&id);
         }
-        let has_ended = Vec::from_iter(self.members.iter().map(|it| it.thread.is_none()));
+        let are_counted = self.worker_ended.is_some_and(|at| now - at < WATCHED_FOR);
+        let is_heir = |it: &Member| are_counted && it.thread.is_none() && is_recent(it.vacated);
+        let heirs =
+            Vec::from_iter((1..self.members.len()).filter(|&at| is_heir(&self.members[at])));
         for (id, counts) in threads {
             let (cores, all) = (cores_of(id), self.members.len());
-            let free = (1..all).filter(|&at| self.members[at].thread.is_none());
-            let place = free.min_by_key(|&at| self.members[at].cores != cores).unwrap_or(all);
-            if place == all && all < MOST_THREADS {
-                self.members.push(Member::default());
+            let fits = |it: &Member| it.thread.is_none() && it.cores == cores;
+            let place = (1..all).find(|&at| fits(&self.members[at])).unwrap_or(all);
+            if place == all && all < MOST_THREADS && !cores.is_empty() {
+                self.members.push(Member { cores, ..Member::default() });
             }
-            self.members.get_mut(place).into_iter().for_each(|member| take(member, id, counts));
+            let before = moved.remove(&id).unwrap_or_default();
+            let counts = if are_counted || counts[0] >= LEAST_WORK_NS { counts } else { before };
+            self.members.get_mut(place).into_iter().for_each(|it| take(it, id, before, counts));
         }
+        // What threads used after they were last read, or without ever being read.
         let unseen_ns = process_ns.saturating_sub(self.counted_ns);
         if unseen_ns >= LEAST_UNSEEN_NS && self.members.len() < MOST_THREADS {
-            self.changed = Some(now);
-            self.share(now, unseen_ns, &has_ended);
+            (self.changed, self.counted_ns) = (Some(now), process_ns);
+            heirs
+                .iter()
+                .for_each(|&at| self.members[at].unseen_ns += unseen_ns / heirs.len() as u64);
         }
-    }
-
-    /// Gives what threads used after they were last read, or without ever being read, to the places whose
-    /// threads have lately ended. It is taken to have waited for a core as much as what was seen there.
-    fn share(&mut self, now: Nanos, unseen_ns: u64, has_ended: &[bool]) {
-        let is_recent = |it: &Member| it.vacated.is_some_and(|at| now - at <= SHARES_FOR);
-        let heirs = self.members.iter_mut().zip(has_ended).skip(1);
-        let heirs = Vec::from_iter(heirs.filter(|it| *it.1 && is_recent(it.0)).map(|it| it.0));
-        let seen_ns = [0, 1].map(|at| heirs.iter().map(|it| it.seen_ns[at]).sum::<u64>());
-        let cpu_ns = unseen_ns / heirs.len().max(1) as u64;
-        let queued_ns = cpu_ns as f64 * seen_ns[1] as f64 / seen_ns[0].max(LEAST_UNSEEN_NS) as f64;
-        for heir in heirs {
-            heir.unseen_ns = [heir.unseen_ns[0] + cpu_ns, heir.unseen_ns[1] + queued_ns as u64];
-        }
-        self.counted_ns += unseen_ns;
     }
 }
 
@@ -158,7 +163,7 @@ impl Threads {
             next_read_at_age: YOUNG.start,
             allocation: allocation() as u16,
             quotas: Quotas::of(process),
-            team: Team { members: vec![main], ..Team::default() },
+            team: Team { members: vec![main], worker_ended: Some(now), ..Team::default() },
             read_at: now,
             idle_ticks: idle_ticks(),
             idle_ms: 0.,
@@ -166,7 +171,7 @@ impl Threads {
         };
         threads.read(now);
         threads.team.members.iter_mut().for_each(|member| member.seen_ns = [0; 2]);
-        threads.team.changed = None;
+        (threads.team.changed, threads.team.worker_ended) = (None, None);
         threads
     }
 
@@ -261,5 +266,24 @@ fn threads_that_are_made_in_each_step_are_one_team_with_all_their_time() {
     read(1800, &[(1, 600)]);
     let used =
         Vec::from_iter(team.members.iter().map(Member::used).map(|it| (it.cpu_ms, it.queued_ms)));
-    assert_eq!(used, [(600, 1200); 3]);
+    assert_eq!(used, [(600, 1200), (600, 400), (600, 400)]);
+}
+
+#[test]
+fn a_thread_on_other_cores_and_threads_too_brief_to_be_seen_get_no_workers_time() {
+    const MS: u64 = 1_000_000;
+    let main = Member { thread: Some((1, [0; 2])), ..Member::default() };
+    let mut team = Team { members: vec![main], ..Team::default() };
+    let mut read = |at_ms: u64, process_ms: u64, (id, ms): (u32, u64), core: usize| {
+        let threads = BTreeMap::from([(1, [0; 2]), (id, [ms * MS, 0])]);
+        team.update((Nanos((at_ms * MS) as i64), process_ms * MS), threads, |_| vec![core]);
+    };
+    read(500, 500, (2, 500), 0);
+    // The next is made on the same core, and then moves.
+    read(520, 500, (3, 0), 0);
+    read(540, 510, (3, 10), 1);
+    read(560, 510, (4, 0), 1);
+    (1..100).for_each(|turn| read(20_000 + 20 * turn, 510 + 20 * turn, (4 + turn as u32, 1), 1));
+    let used = team.members[1..].iter().map(|it| (it.cores[0], it.used().cpu_ms));
+    assert_eq!(Vec::from_iter(used), [(0, 500), (1, 10)]);
 }

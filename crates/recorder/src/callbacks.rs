@@ -114,11 +114,6 @@ pub fn has_left([inner, outer]: [Word; 2], address: Word) -> bool {
     nesting == Nesting::After
 }
 
-/// Whether plain calls lead from an outer call to an inner one, given the `frames` of the two.
-pub fn is_within(frames: [Word; 2]) -> bool {
-    nesting(frames) == Nesting::Within
-}
-
 /// Whether a call that returns to `address` is the program's, and is to be recorded. It has `frames`,
 /// its own and the outer call's, if MPI is running that. Any other call of the program's is counted.
 pub fn is_recorded(
@@ -131,7 +126,7 @@ pub fn is_recorded(
     let caller = Caller::of(key);
     if caller.is_some_and(Caller::is_known_as_others) {
         return false;
-    } else if frames.is_some_and(is_within) {
+    } else if frames.is_some_and(|frames| nesting(frames) == Nesting::Within) {
         return caller.map_or_else(|| is_programs(key), Caller::judge);
     }
     if let Some(caller) = caller.filter(|_| family.communicates()) {

@@ -18,7 +18,7 @@ use crate::nested::{Outer, Running};
 use crate::point::Which;
 use crate::table::Family;
 use crate::wire::part;
-use crate::{linker, session, stubs, sys, world};
+use crate::{linker, session, stubs, world};
 
 pub type Word = usize;
 /// As long as the longest argument list, Fortran's `MPI_Rget_accumulate`.
@@ -326,16 +326,6 @@ unsafe fn within(
         }
         if let (Family::Init, Family::Finalize) = (outer.0.family, entry.family) {
             return session::finalize_within_init(entry, arguments);
-        }
-        // An error handler ends the program, by itself or through `exit`.
-        if matches!(entry.family, Family::Finalize)
-            && session::recording().is_some()
-            && !stubs::is_other_mpi(arguments.layer())
-            && thread.running.get().is_some()
-            && callbacks::is_within([arguments.0 as Word, outer.1.0 as Word])
-        {
-            thread.running.take().into_iter().for_each(Running::abandon);
-            return session::finalize(entry, arguments, sys::now_ns());
         }
         if let Some(mpi) = session::recording().filter(|mpi| mpi.tools_place.is_some())
             && !stubs::is_other_mpi(arguments.layer())

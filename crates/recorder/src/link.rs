@@ -315,9 +315,10 @@ impl Link {
     }
 
     /// Tells the agent how long the rank will stay. That counts from when the agent last came, so the
-    /// rank does not wait anew for one that has long stood still.
+    /// rank does not wait anew for one that has long stood still, or whose spool has.
     pub fn announce_end(&self) {
-        let from_ns = self.ring.beat_ns.load(Relaxed).min(sys::now_ns());
+        let writing_ns = Some(self.ring.writing_since_ns.load(Relaxed)).filter(|&ns| ns > 0);
+        let from_ns = self.ring.beat_ns.load(Relaxed).min(writing_ns.unwrap_or_else(sys::now_ns));
         self.ring.stays_until_ns.store(from_ns + self.patience.as_nanos() as u64, Relaxed);
     }
 

@@ -45,7 +45,9 @@ pub struct Ring {
     pub beat_ns: AtomicU64,
     /// The agent's process.
     pub agent: AtomicU64,
-    _rest_of_second_line: [u64; 12],
+    /// When the write to the spool began that is under way, or 0.
+    pub writing_since_ns: AtomicU64,
+    _rest_of_second_line: [u64; 11],
     /// How far the agent has got, as a [`stage`].
     pub stage: AtomicU32,
     /// The agent's warnings, and their length. The library prints them, since a launcher would wait

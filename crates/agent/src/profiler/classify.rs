@@ -128,7 +128,9 @@ struct Meanings {
     callees: FxHashMap<(Arc<str>, u64), Option<Doing>>,
     /// Whether a runtime has been linked into a file, and the same for the calls that lead into that.
     hold_runtime: FxHashMap<Arc<str>, bool>,
-    linked_callees: FxHashMap<(Arc<str>, u64), Option<Option<Doing>>>,
+    linked_callees: FxHashMap<(Arc<str>, u64), Option<&'static str>>,
+    /// By file and entry, the names of the functions that were found beneath those.
+    names: FxHashMap<(Arc<str>, u64), Option<&'static str>>,
 }
 
 type Meaning = (Option<Library>, Option<Doing>);
@@ -166,21 +168,27 @@ impl Meanings {
         *self.callees.entry((file.clone(), *address)).or_insert_with(|| loaded::reading(read)?)
     }
 
-    /// If the frame has called a runtime that is linked into its own file, what that call means.
-    fn of_linked_callee(&mut self, Frame { file, address, .. }: &Frame) -> Option<Option<Doing>> {
+    /// If the frame has called a runtime that is linked into its own file, and no function of the program's
+    /// is among those `beneath`, what that call means.
+    fn of_linked_callee(
+        &mut self,
+        Frame { file, address, .. }: &Frame,
+        beneath: &[Frame],
+    ) -> Option<Option<Doing>> {
         let holds = || self.symbols.elf(file).is_some_and(libraries::holds_runtime);
         let holds = || loaded::reading(holds).unwrap_or(false);
         self.hold_runtime.entry(file.clone()).or_insert_with(holds).then_some(())?;
-        let read = || {
-            self.calls
-                .own_callee(file, *address)
-                .filter(|it| libraries::is_of_runtime(it))
-                .map(meaning_of)
+        let read =
+            || self.calls.own_callee(file, *address).filter(|it| libraries::is_of_runtime(it));
+        let key = (file.clone(), *address);
+        let entry = (*self.linked_callees.entry(key).or_insert_with(|| loaded::reading(read)?))?;
+        let is_runtimes = |inner: &Frame| {
+            let read = || self.symbols.symbol(&inner.file, inner.address);
+            let key = (inner.file.clone(), inner.entry);
+            let name = *self.names.entry(key).or_insert_with(|| loaded::reading(read)?);
+            inner.file == *file && name.is_some_and(|name| !libraries::is_callback(name, entry))
         };
-        *self
-            .linked_callees
-            .entry((file.clone(), *address))
-            .or_insert_with(|| loaded::reading(read)?)
+        beneath.iter().all(is_runtimes).then(|| meaning_of(entry))
     }
 }
 
@@ -206,14 +214,15 @@ impl Classifier {
         let blocked = state.system_call.map(|call| Doing::Surely(activity_of_system_call(call)));
         let (mut own, mut doing, mut depth) = (None, blocked, 0);
         let (mut is_found, mut passed, mut outermost) = (false, Vec::new(), None);
-        let mut held_beneath = Vec::new();
+        let (mut held_beneath, mut beneath) = (Vec::new(), Vec::new());
         unwinder.modules.sampled_at = Some(at);
         unwinder.go_outwards(state, |frame, held| {
             let (library, means) = meanings.of_function(&frame);
             // Such a runtime's inner functions look like the program's, so only the call into it tells.
             let linked = (library.is_none() && depth > 0)
-                .then(|| meanings.of_linked_callee(&frame))
+                .then(|| meanings.of_linked_callee(&frame, &beneath))
                 .flatten();
+            beneath.extend(library.is_none().then(|| frame.clone()));
             outermost = Some((library, frame.file.clone()));
             passed.extend(library.is_none().then(|| frame.file.clone()));
             if library == Some(Library::Recorder) {

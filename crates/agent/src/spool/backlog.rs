@@ -4,12 +4,14 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use ripplecast_trace::{Chunk, ChunkSink, Notes, RankDeclaration, SinkError, TraceHeader};
 
 use crate::events::Store;
+use crate::process::now;
 
 /// With more, the agent waits for the spool, and the ring takes the rest.
 const MOST_BYTES: usize = 32 << 20;
@@ -24,6 +26,9 @@ struct Queue {
     waiting: VecDeque<(Write, usize)>,
     /// With the write that is under way.
     bytes: usize,
+    is_writing: bool,
+    /// Whether the agent's own thread is to write the rest.
+    is_taken_over: bool,
     /// Nothing is written after one.
     failure: Option<String>,
 }
@@ -34,8 +39,9 @@ impl Queue {
     }
 }
 
-#[derive(Default)]
 struct Shared {
+    file: Arc<dyn Store + Send>,
+    writing_since_ns: &'static AtomicU64,
     queue: Mutex<Queue>,
     changed: Condvar,
 }
@@ -45,19 +51,21 @@ impl Shared {
         self.queue.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn write_to(&self, file: &dyn Store) {
-        loop {
-            let idle = self.changed.wait_while(self.lock(), |queue| queue.waiting.is_empty());
-            let next = idle.unwrap_or_else(PoisonError::into_inner).waiting.pop_front();
-            let Some((write, bytes)) = next else { continue };
-            let (failure, mut queue) = (write(file).err(), self.lock());
-            queue.bytes -= bytes;
-            queue.failure = failure.map(|error| error.0);
-            self.changed.notify_all();
-            if queue.failure.is_some() {
-                return;
-            }
-        }
+    fn lock_unless(&self, must_wait: impl FnMut(&mut Queue) -> bool) -> MutexGuard<'_, Queue> {
+        self.changed.wait_while(self.lock(), must_wait).unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// No other write may be under way.
+    fn write_next(&self, mut queue: MutexGuard<Queue>) {
+        let Some((write, bytes)) = queue.waiting.pop_front() else { return };
+        queue.is_writing = true;
+        drop(queue);
+        self.writing_since_ns.store(now().0 as u64, Relaxed);
+        let failure = write(&*self.file).err().map(|error| error.0);
+        self.writing_since_ns.store(0, Relaxed);
+        let mut queue = self.lock();
+        (queue.bytes, queue.is_writing, queue.failure) = (queue.bytes - bytes, false, failure);
+        self.changed.notify_all();
     }
 }
 
@@ -69,12 +77,20 @@ pub struct Backlog {
 impl Backlog {
     /// A write is waited for, unless `can_wait` says that the ring needs the agent.
     pub fn start(
-        file: Arc<impl Store + Send + 'static>,
+        file: Arc<dyn Store + Send>,
+        writing_since_ns: &'static AtomicU64,
         can_wait: impl Fn() -> bool + Sync + 'static,
     ) -> io::Result<Self> {
-        let shared = Arc::<Shared>::default();
+        let (queue, changed) = Default::default();
+        let shared = Arc::new(Shared { file, writing_since_ns, queue, changed });
         let writer = shared.clone();
-        std::thread::Builder::new().spawn(move || writer.write_to(&*file))?;
+        let is_idle =
+            |it: &mut Queue| it.waiting.is_empty() || it.is_taken_over || it.failure.is_some();
+        std::thread::Builder::new().spawn(move || {
+            loop {
+                writer.write_next(writer.lock_unless(is_idle));
+            }
+        })?;
         Ok(Self { shared, can_wait: Box::new(can_wait) })
     }
 
@@ -85,24 +101,26 @@ impl Backlog {
         self.shared.changed.notify_all();
     }
 
-    /// It wakes often, so that a rank can tell an agent that lacks a core from one whose spool blocks.
-    fn wait_while(&self, is_due: impl Fn(usize) -> bool) -> Result<(), SinkError> {
-        let mut queue = self.shared.lock();
-        while queue.bytes > 0 && queue.failure.is_none() && is_due(queue.bytes) {
+    fn add(&self, bytes: usize, write: Write) -> Result<(), SinkError> {
+        self.push(bytes, write);
+        let mut queue = self.shared.lock_unless(|it| it.bytes > MOST_BYTES && it.failure.is_none());
+        while queue.bytes > 0 && queue.failure.is_none() && (self.can_wait)() {
             let woken = self.shared.changed.wait_timeout(queue, LOOK_EVERY);
             queue = woken.unwrap_or_else(PoisonError::into_inner).0;
         }
         queue.outcome()
     }
 
-    fn add(&self, bytes: usize, write: Write) -> Result<(), SinkError> {
-        self.push(bytes, write);
-        self.wait_while(|bytes| bytes > MOST_BYTES || (self.can_wait)())
-    }
-
-    /// Waits until the file has everything.
-    pub fn flush(&self) -> Result<(), SinkError> {
-        self.wait_while(|_| true)
+    /// Writes the rest on this thread, by whose state a rank tells the lack of a core from a spool that blocks.
+    pub fn finish(&self) -> Result<(), SinkError> {
+        self.shared.lock().is_taken_over = true;
+        loop {
+            let queue = self.shared.lock_unless(|it| it.is_writing);
+            if queue.waiting.is_empty() || queue.failure.is_some() {
+                return queue.outcome();
+            }
+            self.shared.write_next(queue);
+        }
     }
 }
 

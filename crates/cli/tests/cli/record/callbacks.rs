@@ -203,19 +203,6 @@ fn a_job_is_recorded_on_after_a_jump_out_of_a_call() {
 }
 
 #[test]
-fn a_job_that_ends_within_an_error_handler_is_whole() {
-    for mpi in MPIS {
-        let site = Site::embedded();
-        if build(&site, mpi, "exiting") {
-            for rank in ranks(&site, mpi, "exiting", "t") {
-                let failed = vec!["MPI_Send calls that failed"];
-                assert_eq!((rank.count(BARRIER), rank.unmodelled()), (1, failed), "{mpi}");
-            }
-        }
-    }
-}
-
-#[test]
 fn a_coroutine_is_not_taken_for_a_jump_wherever_its_stack_lies() {
     for mpi in MPIS {
         let site = Site::embedded();

@@ -45,6 +45,12 @@ fn a_spool_that_blocks_for_more_calls_than_the_ring_holds_loses_none() {
     site.text(&format!("record --name t --offline --spool s -- {job}"));
     let calls = Recorded::new(&site, "s", 0).calls;
     assert_eq!(calls.iter().filter(|call| call.1 == Op::Send).count(), 2_500_000);
+    // The end does not wait anew for one that has long been blocked.
+    fs::remove_dir_all(site.path("s")).unwrap();
+    site.text(&format!(
+        "record --name u --offline --spool s -- {} stays",
+        job.replace("2500000", "100000")
+    ));
 }
 
 #[test]

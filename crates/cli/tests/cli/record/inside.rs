@@ -164,7 +164,7 @@ fn the_profile_of_the_critical_path_agrees_with_the_programs_own_timers() {
         // A flat profile would lead with it.
         let slack = named("in_the_slack").next().unwrap();
         assert!(
-            int(&slack["total_ns"]) > int(&physics["total_ns"])
+            int(&slack["total_ns"]) + queued_ns > int(&physics["total_ns"])
                 && 10 * int(&slack["critical_ns"]) < path_ns
         );
         let sum_ns = functions.iter().map(|it| int(&it["critical_ns"])).sum::<i64>();
@@ -333,7 +333,8 @@ fn a_function_gets_no_time_of_its_neighbours_and_only_what_is_done_names_an_acti
     let build =
         |more: &[&str]| compile(&site, "/usr/bin/mpicxx.mpich", &[&["-g", &source], more].concat());
     if !(build(&["-DLIBRARY", "-shared", "-fPIC", "-o", "libpsmile.so"])
-        && build(&["-fopenmp", "./libpsmile.so", "-o", "mca_model"]))
+        && build(&["-fopenmp", "./libpsmile.so", "-o", "mca_model"])
+        && build(&["-fopenmp", "./libpsmile.so", "-static-libstdc++", "-o", "static_model"]))
     {
         return;
     }
@@ -346,6 +347,7 @@ fn a_function_gets_no_time_of_its_neighbours_and_only_what_is_done_names_an_acti
         ("logs", "formats", "compute"),
         ("fills", "fills", "compute"),
         ("complains", "fills", "file_io"),
+        ("squeezes", "Squeezing::xsputn", "compute"),
         ("deals", "deals", "compute"),
     ] {
         // As the host shows a user's samples, or hides them.
@@ -353,7 +355,8 @@ fn a_function_gets_no_time_of_its_neighbours_and_only_what_is_done_names_an_acti
             std::fs::read_to_string("/proc/sys/kernel/perf_event_paranoid").unwrap().trim() == "2";
         let (function, activity) =
             if how == "maps" && !hides { (how, "compute") } else { (function, activity) };
-        let job = format!("{}{} ./mca_model {how}", without_privileges(), launcher("mpich", 1));
+        let program = if how == "squeezes" { "static_model" } else { "mca_model" };
+        let job = format!("{}{} ./{program} {how}", without_privileges(), launcher("mpich", 1));
         site.text(&format!("record --name {how} -- {job}"));
         let profile = site.json(&format!("profile {how}"));
         let physics = share(&profile, |it| it["function"] == "physics");

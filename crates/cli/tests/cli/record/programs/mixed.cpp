@@ -21,6 +21,9 @@ APART packs() { FOR_MS(100, int at = 0; MPI_Pack(field, 1, column, packed, sizeo
 APART maps() { FOR_MS(100, munmap(mmap(0, 4 << 20, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0), 4 << 20)) }
 APART formats(std::ostream &&out) { FOR_MS(100, for (int cell = 0; cell < 1000; cell++) out << cell * 1.37) }
 APART fills(FILE *out) { FOR_MS(100, for (int cell = 0; cell < 1000; cell++) fprintf(out, "%g %g %g %g", cell * 1.37, .1, .2, .3); rewind(out)) }
+struct Squeezing : std::streambuf {
+    std::streamsize xsputn(const char *, std::streamsize count) override { FOR_MS(100, SPIN) return count; }
+};
 APART deals() {
     FOR_MS(100, _Pragma("omp parallel for schedule(dynamic, 1) num_threads(1)") for (int cell = 0; cell < 100000; cell++) field[cell]++)
 }
@@ -44,6 +47,7 @@ int main(int argc, char **argv) {
         if (how == "logs") formats(std::ostringstream()), std::ofstream("log").write((char *)field, 1 << 18);
         if (how == "fills") fills(memory), std::ofstream("log").write((char *)field, 1 << 18);
         if (how == "complains") fills(unbuffered);
+        if (Squeezing buffer; how == "squeezes") std::ostream(&buffer) << "field";
         if (how == "deals") deals();
         MPI_Barrier(MPI_COMM_WORLD);
     }
