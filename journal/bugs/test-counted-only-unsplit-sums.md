@@ -6,3 +6,8 @@
 On two busy cores, one of six recordings had nine `allreduce` and one `iallreduce`, and none lacked a sum.
 
 **Fix.** The test counts both forms, still demands exactly ten, and now also checks that every request ends once.
+
+## Another, under heavy load
+
+`restores::clients_with_the_new_token_pass_by_an_old_majority_that_was_only_paused` once found a majority just after it had paused two servers of three, with a load of 170 on 32 cores.
+By reading, the answer was true: a process stops only once one of its threads has had a core and taken the signal. The tests' `signal` now waits until it has.

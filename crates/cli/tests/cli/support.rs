@@ -82,6 +82,18 @@ impl Site {
     pub fn signal(&self, server: usize, signal: Signal) {
         let pid = self.cluster.as_ref().unwrap()["servers"][server]["pid"].as_i64().unwrap();
         kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+        // All its threads run on until one of them has had a core, and taken the signal.
+        let has_stopped = || {
+            let threads =
+                std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+            let states =
+                threads.flat_map(|thread| std::fs::read_to_string(thread.path().join("stat")));
+            let states = Vec::from_iter(states);
+            states.is_empty() || states.iter().any(|it| it.contains(") T ") || it.contains(") Z "))
+        };
+        if signal == Signal::STOP {
+            eventually("it has stopped", has_stopped);
+        }
     }
 
     pub fn data(&self, server: usize) -> PathBuf {
