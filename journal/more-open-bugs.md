@@ -15,6 +15,7 @@ These are known from the journal's pages, from reviews and from testers (models)
 
 | When | What happens |
 |---|---|
+| The load drifts far from rank to rank | The ranks that drift furthest are [called slow](bugs/drift-is-read-as-a-spell.md) |
 | Most writes are slow, or most ranks lose time | `lost_ns` [leaves out](bugs/lost-ns-omits-losses.md) what only the doubt has |
 | A clock jumps within calls | The time is told as time in calls |
 | A job has only collectives | No switch is named |

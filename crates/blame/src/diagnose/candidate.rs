@@ -407,7 +407,11 @@ impl Case<'_> {
             && has_run
             && phases.iter().all(|&it| self.openings.has(it))
         {
-            finding.kind = FindingKind::Bottleneck;
+            // An uneven share of work that all ranks have there is no fault.
+            let is_share = finding.evidence.iter().all(|it| it.excess_ns <= it.reference_ns);
+            if is_share && phases.iter().all(|&it| self.openings.has_work_in(it)) {
+                finding.kind = FindingKind::Bottleneck;
+            }
             finding.text +=
                 ": a stall, or work of a longer loop of which the job finished too few rounds";
         } else if finding.kind.is_fault()

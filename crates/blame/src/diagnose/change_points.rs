@@ -68,7 +68,10 @@ pub(super) fn sums(values: impl Iterator<Item = f64>) -> Vec<f64> {
     [0.].into_iter().chain(later).collect()
 }
 
-fn beside<'a>(values: &'a [f64], steps: &Range<usize>) -> impl Iterator<Item = f64> + 'a {
+pub(super) fn beside<'a>(
+    values: &'a [f64],
+    steps: &Range<usize>,
+) -> impl Iterator<Item = f64> + 'a {
     values[..steps.start].iter().chain(&values[steps.end..]).copied()
 }
 

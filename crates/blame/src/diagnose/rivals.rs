@@ -51,9 +51,9 @@ impl Rival {
         Self { taken_ns: each.map(above).collect(), stays: Some(true), ..Self::default() }
     }
 
-    /// It stays, whatever the cells say.
-    pub fn kept(self) -> Self {
-        Self { stays: Some(true), ..self }
+    /// It stays or not, whatever the cells say.
+    pub fn settled(self, stays: bool) -> Self {
+        Self { stays: Some(stays), ..self }
     }
 
     /// The steps of a rank that it takes from a turn.

@@ -8,9 +8,9 @@ use std::ops::Range;
 use itertools::Itertools;
 use ripplecast_sim::loss::thresholds::{DEVIATIONS, LEAST_SHARE};
 
-use super::change_points::{LEAST_ERROR, Loads, Turn, mean, quantile, sums};
+use super::change_points::{LEAST_ERROR, Loads, Turn, beside, mean, quantile, sums};
 use super::rivals::RUN_SQUARES;
-use super::thresholds::{ALIKE, FEWEST, OTHER_KIND};
+use super::thresholds::{ALIKE, FEWEST, OTHER_KIND, SPELL_STEPS};
 
 /// Among more steps than this, ends are first sought on a grid.
 const MOST_ENDS: usize = 512;
@@ -147,18 +147,28 @@ impl Ratios {
         (length >= FEWEST).then(|| Turn { ranks, parts, error: error(length), heavy })
     }
 
-    /// The standard deviation of the other ranks' loads in its steps, apart from their scatter.
+    /// The standard deviation of how far the other ranks' loads have moved apart in its steps, less their scatter. Where
+    /// few other steps show that, all that they differ by counts.
     pub fn drift_beside(&self, turn: &Turn) -> f64 {
         let (others, steps) = (self.loads.others(&turn.ranks), turn.steps());
         let others = others.iter().map(|&rank| &self.loads.0[rank]).collect_vec();
         if others.len() < FEWEST {
             return 0.;
         }
-        let levels = others.iter().map(|own| mean(own[steps.clone()].iter().copied()));
         // From one step to the next, a drift hardly shows beside the scatter.
         let scatter = |own: &&Vec<f64>| mean(own.windows(2).map(|it| (it[1] - it[0]).powi(2) / 2.));
-        let by_scatter = quantile(others.iter().map(scatter), 0.5) / steps.len() as f64;
-        (sound_spread(levels.collect()).powi(2) - by_scatter).max(0.).sqrt()
+        let scatter = quantile(others.iter().map(scatter), 0.5);
+        let spread = |each: Vec<f64>, counts: &[usize]| {
+            let by_scatter = counts.iter().map(|&count| scatter / count as f64).sum::<f64>();
+            (sound_spread(each).powi(2) - by_scatter).max(0.).sqrt()
+        };
+        let level = |own: &&Vec<f64>| mean(own[steps.clone()].iter().copied());
+        let of_levels = spread(others.iter().map(level).collect(), &[steps.len()]);
+        let moves = others.iter().map(|own| level(own) - mean(beside(own, &steps)));
+        match others[0].len() - steps.len() {
+            rest if rest < SPELL_STEPS as usize => of_levels,
+            rest => of_levels.min(spread(moves.collect(), &[steps.len(), rest])),
+        }
     }
 
     /// The spell around the `suspect` steps of some ranks, with all ranks that rose alike in it. Only some ascending

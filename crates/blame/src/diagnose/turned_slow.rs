@@ -25,7 +25,7 @@ use super::lines::{Line, Span, lost_in};
 use super::rises::Rises;
 use super::rivals::{self, Rival};
 use super::segments::Ratios;
-use super::suspects::{Entries, Suspect, Suspects};
+use super::suspects::{Entries, Suspect, Suspects, are_alike};
 use super::thresholds::{ALIKE, FEWEST, OTHER_KIND, SPELL_STEPS, WIDE_SCATTER};
 use super::words;
 use crate::answer::{Evidence, FindingKind};
@@ -80,19 +80,34 @@ fn outlasts(
     *is_stretch && OTHER_KIND * (within_ns as f64) < line.lost_ns as f64
 }
 
+/// If a suspect has about the steps of a turn, it gives what the turn takes off the worst of their common ranks.
+fn turned_ns(
+    Suspect { entries, ranks, line, .. }: &Suspect,
+    cells: &Cells,
+    turn: &Turn,
+) -> Option<i64> {
+    let phases = cells.phase(turn.steps().start)..=cells.phase(turn.steps().end - 1);
+    let has_its_steps = line.has_steps_of(&Line::new(vec![Span { phases, step_ns: 1 }]));
+    (*entries == Entries::Delays(Some(Stage::Steps)) && has_its_steps).then_some(())?;
+    let theirs = turn.ranks.iter().filter(|&&at| ranks.contains(&cells.ranks[at]));
+    let spent_ns = theirs.map(|&at| cells.spent_ns[at][turn.steps()].iter().sum::<f64>());
+    Some(((1. - libm::exp(-turn.rise())) * spent_ns.reduce(f64::max)?) as i64)
+}
+
+/// Whether a suspect is the same loss as a turn, on only some of its ranks.
+fn is_part_of(suspect: &Suspect, cells: &Cells, turn: &Turn) -> bool {
+    let has = |rank: &RankId| turn.ranks.iter().any(|&at| cells.ranks[at] == *rank);
+    suspect.ranks.len() < turn.ranks.len()
+        && suspect.ranks.iter().all(has)
+        && turned_ns(suspect, cells, turn)
+            .is_some_and(|ns| are_alike(ns, suspect.line.lost_ns, OTHER_KIND))
+}
+
 /// A suspect that stays in a turn's steps is measured from the peers. What it has beyond the turn may be its ranks' load.
 fn allow_for(cells: &Cells, turn: &Turn, suspects: &mut Suspects) {
-    let phases = cells.phase(turn.steps().start)..=cells.phase(turn.steps().end - 1);
-    let (steps, share) =
-        (Line::new(vec![Span { phases, step_ns: 1 }]), 1. - libm::exp(-turn.rise()));
-    let entries = Entries::Delays(Some(Stage::Steps));
-    for suspect in
-        suspects.apart.iter_mut().filter(|it| it.entries == entries && it.line.has_steps_of(&steps))
-    {
-        let theirs = turn.ranks.iter().filter(|&&at| suspect.ranks.contains(&cells.ranks[at]));
-        let spent_ns = theirs.map(|&at| cells.spent_ns[at][turn.steps()].iter().sum::<f64>());
-        if let Some(spent_ns) = spent_ns.reduce(f64::max) {
-            suspect.beneath.less_ns = (suspect.line.lost_ns - (share * spent_ns) as i64).max(0);
+    for suspect in &mut suspects.apart {
+        if let Some(ns) = turned_ns(suspect, cells, turn) {
+            suspect.beneath.less_ns = (suspect.line.lost_ns - ns).max(0);
         }
     }
 }
@@ -176,11 +191,15 @@ impl Case<'_> {
         let rival = |&at: &usize| {
             let suspect = &suspects.apart[at];
             let rival = self.rival(suspect, cells, turn);
-            // Under an even load, what it has besides is read as a further spell.
-            if !is_even && outlasts(suspect, cells.group, in_group(turn.steps())) {
-                rival.kept()
-            } else {
-                rival
+            match is_even {
+                // What it has besides is read as a further spell.
+                true => rival,
+                false if outlasts(suspect, cells.group, in_group(turn.steps())) => {
+                    rival.settled(true)
+                }
+                // Each part would hide the other, so that neither gains what the whole does.
+                false if is_part_of(suspect, cells, turn) => rival.settled(false),
+                false => rival,
             }
         };
         let mut rivals = places.iter().map(rival).collect_vec();

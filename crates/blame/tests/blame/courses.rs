@@ -123,3 +123,35 @@ fn ranks_that_only_drift_furthest_have_no_spell() {
     });
     assert_eq!(wrong.collect_vec(), []);
 }
+
+fn is_slow(found: &Diagnosis, ranks: &[u32]) -> bool {
+    faults(found).iter().any(|own| own.0 == FindingKind::Slow && own.1 == ranks)
+}
+
+/// The loads are steady and far apart, and their scatter is skewed. So the table has the fault on only some of its ranks.
+#[test]
+fn a_slight_turn_of_a_node_is_not_divided_among_two_findings() {
+    for (seed, by) in [(0, 1.2), (37, 1.12), (44, 1.12), (55, 1.2), (93, 1.12)] {
+        let found = in_regions([16, 100, 1], |[rank, step, _]| {
+            let drawn = (scatter_ns([seed, rank, step], 500) + 501) as f64 / 1_001.;
+            let ns = 10 * MS + scatter_ns([seed, rank, 999], 2 * MS);
+            let by = if rank >= 12 && step >= 58 { by } else { 1. };
+            (by * ns as f64 * (1. - 0.04 * drawn.ln())) as i64
+        });
+        assert!(is_slow(&found, &[12, 13, 14, 15]), "{seed}: {found:?}");
+    }
+}
+
+#[test]
+fn loads_that_differ_and_do_not_move_hide_no_slight_spell() {
+    for (seed, most_us) in [(24, 400), (43, 600)] {
+        let found = in_regions([16, 60, 1], |[rank, step, _]| {
+            let own_ns = match rank {
+                15 => i64::from(step >= 28) * 800 * US,
+                _ => scatter_ns([seed, rank, 99], most_us * US),
+            };
+            10 * MS + own_ns + scatter_ns([seed, rank, step], 900 * US)
+        });
+        assert!(is_slow(&found, &[15]), "{seed}: {found:?}");
+    }
+}
