@@ -11,3 +11,7 @@ On two busy cores, one of six recordings had nine `allreduce` and one `iallreduc
 
 `restores::clients_with_the_new_token_pass_by_an_old_majority_that_was_only_paused` once found a majority just after it had paused two servers of three, with a load of 170 on 32 cores.
 By reading, the answer was true: a process stops only once one of its threads has had a core and taken the signal. The tests' `signal` now waits until it has.
+
+## A third, on two cores
+
+`the_profile_of_the_critical_path_…` demands a sample in `dot`, which had work for only five to eight, and so had none in one run of 20. It now has four times the work, and `stencil` twice. Both are still far shorter than the time between samples, and no bound has changed.

@@ -13,8 +13,8 @@
 #define TIMED(sum, call) { double began = MPI_Wtime(); call; sum += MPI_Wtime() - began; }
 
 KEPT void physics(void) { SPIN(12000000) } /* physics */
-KEPT void dot(void) { SPIN(30000) }
-KEPT void stencil(void) { SPIN(90000) }
+KEPT void dot(void) { SPIN(120000) }
+KEPT void stencil(void) { SPIN(180000) }
 KEPT void in_the_slack(void) { SPIN(9000000) }
 KEPT void late_steps(void) { SPIN(12000000) }
 KEPT void nap(void) { nanosleep(&(struct timespec){0, 15000000}, 0); }
