@@ -211,6 +211,7 @@ Each page is one design decision: the problem, the options with their numbers, a
 - [What the full hour showed](full-hour.md)
 - [One machine's figures of 0.3.0 and 0.4.0](figures-of-0.3.0.md)
 - [The hour on 300 and 999 machines, with 0.3.0](scale-of-0.3.0.md)
+- [Accuracy of 0.8.0: seeds and full counts](accuracy-of-0.8.0.md)
 - [Accuracy of 0.7.0: seeds, commands and full counts](accuracy-of-0.7.0.md)
 - [Accuracy as release 0.4.0 stated it](accuracy-of-0.4.0.md)
 - [The main job on 300 machines](main-job-on-300-machines.md)

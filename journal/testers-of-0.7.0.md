@@ -34,3 +34,23 @@ All were models that had not written the code. They used the real binary as sepa
 The regressions of the first three rows are mended, the last being [two figures of exchanges](bugs/exchange-fixes-broke-answers.md) and [the memory that questions about changed graphs ask for](bugs/changed-question-is-slow-near-its-memory.md). Of those second fixes, only `diff`'s and two of the recorder's have had a tester.
 
 Most new tests were not run without their fix. The testers' scripts, which fail on 0.7.0, stand in for that. Times were taken on a saturated machine with development builds, so the fixes' cost to the main job is not known yet.
+
+## On 6774ae92, and the second batch of fixes
+
+| Part | What was done | Finds |
+|---|---|---|
+| The core | About 79,000 calls through 120 faults, with 1,030 answers compared with a lone server's. A real deadlocked job was watched through ten faults. Nothing confirmed was lost | 4, of which one regression and one run past `--memory` |
+| Clients and connectors | 47 real jobs, 30 of them killed, through 82 faults of three TLS servers. 281 `variants` of eight files: only a Paraver `.row` with bare CRs or non-breaking spaces was silently misread | 7, all also in 0.7.0 |
+| The operator's tools | 118 backups and 80 restores under faults, and 56 kills of upgrading homes. 100 of 101 shared cases held, ten only when run again, and the other needed the pages, which that build lacked. Of 337 older scripts, 315 held, 19 are known exceptions or need other releases, and three are unsettled: `report`, `kc22` and `kc25` | 5 |
+
+| Fixes | Finds | Regressions among them | What held |
+|---|---|---|---|
+| The hold on expiry, Slurm, alerts, polling loops and the pages | 7 | 5 | 103 rounds of restart, reboot and rollback, and 64 kills of all servers under writes |
+| `layout` and `advise` | 12 | 10 | Of 145 jobs, 11 were wrong, against 42 before and 16 in 0.7.0 |
+| Switches, placements and `diagnose` | 9 | 8 | 1,083 jobs with even, uneven or drifting loads lost 7 and gained 3 |
+| The recorder and `profile` | 7 | 6 | The spool's backlog lost nothing in eight runs |
+| Exchanges, and the cluster | 3 | 2 | Three loads under faults, one of them an upgrade from 0.7.0 |
+| `diff`, the gate, GPUs and naming switches | 6 | 6 | `layout` was worse in one of 65 jobs |
+
+Every batch again broke answers that had been right, though each author first scored a generator of their own. The testers varied what the authors had held fixed. The mends of these finds have had no tester, but for `layout`'s and `advise`'s.
+`kc25` failed four times of four, against one of two on 0.7.0, but that was a development build against a release, on a saturated machine. Servers of `--memory 128MiB` peaked at 190 to 241 MiB on two million tiny chunks. Neither was traced.
