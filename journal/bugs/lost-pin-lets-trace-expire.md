@@ -1,4 +1,4 @@
-# A pin that a rollback lost let its trace expire
+# A pin that a rollback lost let its trace expire (open)
 
 **Found by** a tester (a model) that had not written the code, from a lead of [voters that are rolled back together](rolled-back-voters-forget.md).
 
@@ -38,6 +38,7 @@ Each write of the log also writes 32 bytes to memory twice, and a round of expir
 
 **What no start can see.** A virtual machine that goes back with its memory never starts. Nor can a host tell that its server went on from another host, or as another user, if it then gets the folder back exactly as it left it, with no reboot between. For most voters at once, that loses a pin as before.
 Holding each witness's start against the one that the longest log lists would show it where they moved in turn. That was not built.
+The expected failure under this name shows that case on real processes. Where all go on at once, the old hosts see exactly what a plain restart leaves, so only a hold after every restart would close it.
 
 **Tests.** `scenarios::expiry` in `crates/control` has both twins, kills in the midst of writes and the two further ways. `retention::a_trace_whose_pin_a_rollback_has_lost_…` in `crates/cli` has the real witness.
 The seeded scene of expiry and the audit now set `retention` again when they are told of a hold, and the scene fails if one machine's fault brings one.
