@@ -23,7 +23,7 @@ No rule on one rank's calls is right for all jobs: sends with work between them 
 So a merge's survey notes whether that fails, and only then tries others: without lengths, with work parting posts and waits, and with an exchange going on after its wait.
 The last two are taken only if all messages then agree, so a merge whose ranks really make unequally many exchanges is refused as before.
 
-A job that agrees at once pays nothing. Each further reading costs two round trips or more: one count of each kind of window, and one edit if the count of exchanges differs.
+A job that agrees at once is also counted without lengths, since [both readings may hold](bugs/packing-between-swaps-spoils-a-merge.md). Each further reading costs two round trips or more: one count of each kind of window, and one edit if the count of exchanges differs.
 
 | Not built | Why |
 |---|---|

@@ -30,7 +30,6 @@ These are known from the journal's pages, from reviews and from testers (models)
 | When | What happens |
 |---|---|
 | `--overlap`, `--drop` or `--place` | About 4% [miss both](bugs/new-what-if-ranges-miss.md) a tenth and their range. LAMMPS without barriers was slower than the range in all three real runs |
-| An unmarked recording has under 100 µs of work between calls with different peers, or over 10 µs of packing between two with one | `--overlap` and `--merge` [miscount its exchanges](bugs/exchanges-are-misread.md). 0.7.0 had the first right |
 | `--place` moves a job away from a slow switch | It [keeps that time](bugs/switches-use-one-fit.md), with a note |
 | A switch was slow only for a spell, and every wait has a message through it | Mending it [gains little in the figure](bugs/switches-use-one-fit.md). The range holds |
 | A node was slow for some steps of `layout`'s first recording, one rank's gather grows with the ranks, or checkpoints differ by day | The range can miss. 0.7.0 had the first right |

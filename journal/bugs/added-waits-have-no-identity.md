@@ -19,6 +19,6 @@ The plan notes, for each region that has a step's last call, what share of the t
 | **By the usual share** | A program too has its wait at one place. Kept |
 
 **Cost.** Where steps divide that time unlike each other, [no share is usual](exchange-fixes-broke-answers.md), and the rests follow the wait into its step. A rest that is divided again may lose a nanosecond.
-Beside `--merge` or `--drop`, and across a second step's end, the recording has no such mean, and the rests still follow the wait into its step.
+Beside `--merge` or `--drop`, and across a second step's end, the recording has no such mean, and the rests still follow the wait into its step. That has an expected failure.
 
 **Tests.** `exchanges::a_stall_in_an_overlapped_call_is_removed`, `a_divided_block_keeps_its_step_and_its_event` and `an_overlap_of_no_work_changes_no_step` in `crates/cli`.

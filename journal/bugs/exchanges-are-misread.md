@@ -17,7 +17,7 @@ Only lengths tell that from a halo. The build now also marks a block as work if 
 The cost is a hash lookup for each recorded post. The test is `exchanges::recorded_work_between_swaps_with_two_peers_parts_them_for_an_overlap`.
 
 **Two swaps with one peer,** as in a periodic dimension of two ranks or a halo of several fields, were two exchanges. Pairing them by their tags [broke commoner jobs](exchange-fixes-broke-answers.md).
-The build now marks the block between them as an instant if it takes under 10 µs, and all such blocks since the last work take under a 32nd of that.
+The build now marks the block between them as an instant if all such blocks since the last work take [under 10 µs](short-sweeps-become-one-exchange.md), and under a 32nd of that work.
 
 At first only `--overlap` went by lengths, since one rank's interruption would put a merge's groups out of step for good. `--merge` now does too, [unless that happens](../exchanges.md#readings), and so does `advise`.
 
@@ -25,7 +25,8 @@ At first only `--overlap` went by lengths, since one rank's interruption would p
 
 **A flush** of the recorder comes between a block and its call. That block went unmarked, so it parted one rank's exchange, and a merge of real LAMMPS "would deadlock". A flush is now passed over (`the_recorders_flush_does_not_part_an_exchange`).
 
-**Left.** Without marked regions, work of under 100 µs between two peers is taken for packing, and packing of over 10 µs before a repeated peer for work. Only a marked region tells those apart.
+**Left.** Without marked regions, work of under 100 µs between two peers is taken for packing, which 0.7.0 had right, and packing of over 10 µs in all before repeated peers for work. Only a marked region tells those apart.
+The figure for a one-way halo that unpacks outside the selected region is a consumer's. The expected failures are `exchanges-are-misread.brief-work` and `.one-way`.
 
 **Tests.** `exchanges::any_halo_in_a_table_is_one_exchange`, `any_recorded_halo_is_one_exchange`, `a_wait_that_ends_a_file_request_too_belongs_to_its_exchange`, `recorded_swaps_with_one_peer_and_no_work_between_are_one_exchange`,
 `recorded_work_between_swaps_with_two_peers_parts_them_for_a_merge` and `a_consumer_may_post_all_its_receives_first` in `crates/cli`.

@@ -14,4 +14,4 @@
 
 **Tests.** `exchanges::a_producer_may_wait_for_all_its_sends_last` and `a_halo_may_leave_out_its_empty_messages` in `crates/cli`.
 
-The prediction is 523 ms. The tester's 503 is for a program that also sends before it receives. With the recorded order, that executor gives 523 too.
+The prediction is 523 ms. The tester's 503 is for a program that also sends before it receives. With the recorded order, that executor gives 523 too. A second reader (a model) got both figures with it.

@@ -20,6 +20,8 @@ pub enum Reading {
     Parted,
     /// It goes on after its last wait, as after a receive. Ranks may leave out a halo's empty messages, and their waits.
     Whole,
+    /// It is timed, but brief work is packing. Its count only tells whether the timed or the plain one is likelier.
+    Packed,
 }
 
 /// What an entry means to a rank's exchanges.
@@ -72,7 +74,11 @@ impl Cue {
             Op::Flush | Op::OffCpu(_) | Op::Resume => Self::Pause,
             // A local call, such as `MPI_Pack`, counts as compute.
             Op::Compute | Op::Other => {
-                let is_work = action.is_work && matches!(reading, Reading::Timed | Reading::Parted);
+                let is_work = match reading {
+                    Reading::Timed | Reading::Parted => action.is_work,
+                    Reading::Packed => action.is_work && !action.is_instant,
+                    Reading::Plain | Reading::Whole => false,
+                };
                 let is_instant = action.is_instant && reading != Reading::Plain;
                 match reading {
                     _ if !is_work && (is_inside || action.is_within_exchange || is_instant) => {

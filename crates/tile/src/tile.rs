@@ -70,6 +70,7 @@ pub struct Action {
     /// Whether such a block has been long each time so far. Ranks may differ in this, and in the next.
     pub is_work: bool,
     /// Whether it lies between two calls with one peer, and is too short to part them.
+    /// With `is_work`: whether it is brief beside the work before the exchange.
     pub is_instant: bool,
     pub edit: Edit,
     pub label: Label,

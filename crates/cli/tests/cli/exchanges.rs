@@ -579,10 +579,67 @@ fn recorded_swaps_with_one_peer_and_no_work_between_are_one_exchange() {
     }
 }
 
+/// Each turn has so many swaps with one peer, and 300 ns in the region `between` before each but the first.
+fn sweeps(count: usize, between: &'static str) -> String {
+    let calls = [("compute", between), ("sendrecv", "0")].repeat(count);
+    pairs("before halo", |rank, _| with(rank ^ 1, &calls[1..]), |_| 0)
+}
+
+#[test]
+fn recorded_instants_are_work_at_the_high_end_and_if_they_add_up() {
+    let site = Site::embedded();
+    for count in [2, 50] {
+        import(&site, &format!("recorded{count}"), &sweeps(count, "before halo"));
+        import(&site, &format!("marked{count}"), &sweeps(count, "work"));
+        for flags in [OVERLAP, MERGE] {
+            let [recorded, marked] =
+                ["recorded", "marked"].map(|it| site.json(&format!("run {it}{count} {flags}")));
+            let got =
+                if count == 2 { &recorded["range"]["total_ns"][1] } else { &recorded["total_ns"] };
+            assert!(100 * int(got) > 99 * int(&marked["total_ns"]), "{recorded} {marked}");
+        }
+    }
+}
+
 #[test]
 fn recorded_work_between_swaps_with_two_peers_parts_them_for_a_merge() {
     let swap = |rank, turn| vec![("sendrecv", rank ^ (1 + turn % 2), "0".to_owned())];
     gain_alike(["before halo", "work"].map(|work| pairs(work, swap, |_| 0)), MERGE);
+}
+
+/// In 32 steps, four ranks work unevenly, swap with one peer, spend 300 us in the region `between`, and swap with another.
+fn two_swaps(work: &str, between: &str) -> String {
+    let (mut rng, mut rows, mut now_ns) = (Rng::with_seed(1), vec![String::new(); 4], [0; 4]);
+    for turn in 0..64 {
+        let (step, across) = (turn / 2, 1 + turn % 2);
+        let region = if across == 1 { work } else { between };
+        let posted_ns = now_ns.map(|ns| {
+            ns + if across == 1 { rng.choice([1, 1, 2, 6]).unwrap() * 1_000_000 } else { 300_000 }
+        });
+        for (rank, at_ns) in posted_ns.into_iter().enumerate() {
+            let (peer, place) = (rank ^ across, format!("{rank},{rank},{step}"));
+            let end_ns = at_ns.max(posted_ns[peer]) + 4_000;
+            rows[rank] += &format!("{place},compute,{region},{},{at_ns},,,,\n", now_ns[rank]);
+            rows[rank] += &format!(
+                "{place},sendrecv,halo,{at_ns},{end_ns},{peer},0,8,recv:peer={peer}:tag=0:bytes=8\n"
+            );
+            now_ns[rank] = end_ns;
+        }
+    }
+    "rank,node,step,op,region,start_ns,end_ns,peer,tag,bytes,request\n".to_owned() + &rows.concat()
+}
+
+#[test]
+fn brief_recorded_work_is_packing_for_a_merge_and_work_at_its_high_end() {
+    let site = Site::embedded();
+    let regions = [("before halo", "before halo"), ("work", "halo"), ("work", "work")];
+    let [recorded, packs, works] = [0, 1, 2].map(|at| {
+        import(&site, &format!("t{at}"), &two_swaps(regions[at].0, regions[at].1));
+        site.json(&format!("run t{at} {MERGE}"))
+    });
+    assert!(int(&packs["range"]["total_ns"][1]) < int(&works["total_ns"]), "{packs} {works}");
+    assert_eq!(recorded["total_ns"], packs["total_ns"]);
+    assert!(int(&recorded["range"]["total_ns"][1]) >= int(&works["total_ns"]), "{recorded}");
 }
 
 /// As LAMMPS does at the edge of its atoms.

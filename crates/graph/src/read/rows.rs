@@ -20,14 +20,16 @@ const OPENS_ROWS: u64 = u64::MAX;
 /// Work within a row takes at least this long, and at least this part of the work before the row. Less is packing.
 const LEAST_WORK_NS: i64 = 100_000;
 const LEAST_PART_OF_WORK: i64 = 32;
-/// An instant is shorter than this. Those in a row take less than that part of the work before them.
-const INSTANT_NS: i64 = 10_000;
+/// Instants in a row together take less than this, and less than that part of the work before them.
+const INSTANTS_NS: i64 = 10_000;
 
 /// What a block is to the calls around it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Mark {
     Within,
     Work,
+    /// Under half as long as the work before its row, so it is likelier to be packing.
+    BriefWork,
     Instant,
 }
 
@@ -88,7 +90,7 @@ impl Rows {
         let leads_up = |it: &Kind| it.op == Op::Compute && self.lead_ups.contains(&it.region);
         // By kind: none unless it is such a block, and then its marked twins once those have numbers.
         let mut twins =
-            Vec::from_iter(batch.kinds.items.iter().map(|it| leads_up(it).then_some([None; 3])));
+            Vec::from_iter(batch.kinds.items.iter().map(|it| leads_up(it).then_some([None; 4])));
         let (mut block, mut first_half) = (None::<usize>, 0);
         for index in 0..batch.kind.len() {
             let number = batch.kind[index] as usize;
@@ -130,12 +132,12 @@ impl Rows {
 
     /// Takes the length of the block before a call, and that call's first way.
     fn judge(&mut self, ns: i64, (kind, way): (&Kind, Option<Way>), turn: Turn) -> Option<Mark> {
-        if turn == Turn::Repeats && ns < INSTANT_NS.min(self.spare_ns) {
+        if turn == Turn::Repeats && ns < self.spare_ns {
             self.spare_ns -= ns;
             // Posts in a row are one exchange anyway, and each mark can give a loop's windows another shape.
             return (self.has_completed || kind.closes > 0).then_some(Mark::Instant);
         }
-        let (is_within, part_ns) = (turn == Turn::GoesOn, ns / LEAST_PART_OF_WORK);
+        let (is_within, part_ns) = (turn == Turn::GoesOn, INSTANTS_NS.min(ns / LEAST_PART_OF_WORK));
         self.spare_ns = if is_within { self.spare_ns.max(part_ns) } else { part_ns };
         let sure_ns = match way {
             Some(way) => {
@@ -152,7 +154,11 @@ impl Rows {
             return None;
         }
         let is_work = sure_ns >= LEAST_WORK_NS.max(self.lead_up_ns / LEAST_PART_OF_WORK);
-        Some(if is_work { Mark::Work } else { Mark::Within })
+        Some(match is_work {
+            true if sure_ns < self.lead_up_ns / 2 => Mark::BriefWork,
+            true => Mark::Work,
+            false => Mark::Within,
+        })
     }
 
     /// Takes any event but such a block.
@@ -195,6 +201,7 @@ impl Rows {
 fn marked(batch: &mut Batch, number: usize, mark: Mark) -> u32 {
     let mut kind = batch.kinds.items[number];
     kind.doubt.is_within_exchange = mark != Mark::Instant;
-    (kind.doubt.is_work, kind.doubt.is_instant) = (mark == Mark::Work, mark == Mark::Instant);
+    kind.doubt.is_work = matches!(mark, Mark::Work | Mark::BriefWork);
+    kind.doubt.is_instant = matches!(mark, Mark::Instant | Mark::BriefWork);
     batch.kinds.number(kind)
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
-use ripplecast_tile::{Action, Tile};
+use ripplecast_tile::{Action, End, Tile};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,8 @@ use crate::scenario::reshaping::CallChange;
 pub(super) struct Counting {
     /// For merges.
     pub reading: Reading,
+    /// Where the trace allows a second reading, that and the end of the range which has it.
+    pub other_reading: Option<(End, Reading)>,
     /// By clause, unless each rank's own steps will do.
     pub shared_steps: Vec<SharedSteps>,
 }

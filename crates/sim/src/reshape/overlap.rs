@@ -64,8 +64,13 @@ impl Started {
             _ => unreachable!("it overlaps"),
         };
         for mut entry in std::mem::replace(entries, Vec::with_capacity(entries.len() + 4)) {
-            let ((calls, share, _), action, phase) =
+            let ((calls, share, _), mut action, phase) =
                 (setting(self.clause), actions[&entry], entry.phase);
+            // At the high end, an instant is work that needs the data.
+            action.is_instant = action.is_instant
+                && !action.is_work
+                && self.progress.exchange.lasts()
+                && findings.choose(editor.end, |end| end != Some(End::High));
             let is_compute = action.op == Op::Compute;
             let mut all = overlaps()
                 .filter(|it| !is_compute && it.1.selects(place.rank, &action, place.phase(phase)));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rayon::prelude::*;
-use ripplecast_tile::{Decoder, ShardId, Structure};
+use ripplecast_tile::{Decoder, End, ShardId, Structure};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -145,12 +145,16 @@ impl Reshaper {
     pub fn survey(&self, parts: &[Range<u32>], ask: AskAll<'_>) -> Result<Survey, SimError> {
         // What the plan alone refuses costs no reading.
         self.editor(&Survey::default())?;
-        let survey = self.likeliest_of_same_tiles().cloned().unwrap_or_default();
+        let mut survey = self.likeliest_of_same_tiles().cloned().unwrap_or_default();
         if self.has_likeliest_survey() {
             return Ok(survey);
         }
         let (windows, findings) = Default::default();
-        let counting = self.likeliest.as_ref().map(|it| it.counting.clone()).unwrap_or_default();
+        let mut counting =
+            self.likeliest.as_ref().map(|it| it.counting.clone()).unwrap_or_default();
+        if let Some((_, reading)) = counting.other_reading.filter(|it| Some(it.0) == self.end) {
+            (counting.reading, survey) = (reading, Survey::default());
+        }
         let survey = Survey { windows, findings, counting, ..survey };
         let mut leader = Leader { reshaper: self, parts, ask, survey };
         self.lead(&mut leader)?;
@@ -493,13 +497,14 @@ impl Leader<'_> {
             exchanges = self.count()?;
             *stop = self.edit()?;
         }
+        if exchanges > 0 && !self.survey.findings.is_out_of_step {
+            return self.weigh_readings(exchanges, stop);
+        }
         for reading in [Reading::Plain, Reading::Parted, Reading::Whole] {
             if !self.survey.findings.is_out_of_step {
                 break;
             }
-            let mut other = Leader { survey: self.survey.clone(), ..*self };
-            other.survey.counting.reading = reading;
-            let count = other.count()?;
+            let (mut other, count) = self.counted_in(reading)?;
             if count == exchanges {
                 continue;
             }
@@ -511,6 +516,36 @@ impl Leader<'_> {
             }
         }
         Ok(())
+    }
+
+    /// All ranks agree on so many `timed` exchanges. If they agree on other plain ones too, it takes the
+    /// likelier reading, and leaves the other to an end of the range. Longer exchanges gain more.
+    fn weigh_readings(&mut self, timed: u64, stop: &mut Stop) -> Result<(), SimError> {
+        let (mut other, plain) = self.counted_in(Reading::Plain)?;
+        if plain == timed || other.edit()?.is_some() || other.survey.findings.is_out_of_step {
+            return Ok(());
+        }
+        let (packed, both_run) = (self.counted_in(Reading::Packed)?.1, stop.is_none());
+        let is_plain = packed.abs_diff(plain) < packed.abs_diff(timed);
+        if is_plain {
+            std::mem::swap(&mut self.survey, &mut other.survey);
+            *stop = None;
+        }
+        if both_run {
+            let end = if is_plain == (plain < timed) { End::High } else { End::Low };
+            let Survey { counting, findings, .. } = &mut self.survey;
+            counting.other_reading = Some((end, other.survey.counting.reading));
+            findings.choose(None, |it| it == Some(end));
+        }
+        Ok(())
+    }
+
+    /// The survey as far as its counts in another reading, and the number of exchanges there.
+    fn counted_in(&self, reading: Reading) -> Result<(Self, u64), SimError> {
+        let mut other = Leader { survey: self.survey.clone(), ..*self };
+        other.survey.counting.reading = reading;
+        let count = other.count()?;
+        Ok((other, count))
     }
 
     /// Reads one window of each kind, for the counters and the communicators. Gives the number of merged and postponed exchanges.
