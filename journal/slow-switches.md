@@ -10,4 +10,4 @@ Suspects that the job's messages cannot tell apart are all given in the text. Wi
 - A path that hides its messages behind work is neither slow nor quick, and counts for nothing.
 - A part that was always slow on most of a job's paths gives no finding, since the job has no usual time without it. It gets a note if its messages take four times as long as others, and 20 us more. `nodes` does not count notes.
 
-**Open.** Collectives are not used, so a job with no point-to-point messages names nothing. No real switch was tested.
+**Open.** Collectives are not used, so a job with no point-to-point messages names nothing. [Two faulty parts](bugs/switch-faults-not-named.md) at once name at most one. No real switch was tested.

@@ -30,8 +30,16 @@ Putting all edges at the wait's end would need no reading ahead. But a slow kern
 
 The first two are two truths with one trace, since OTF2 has neither call's arguments. The range holds both, and the figure is the guess at the commoner program. Hidden waits against the order of their launches, with no MPI between, now have the figure at the wrong end.
 
-**Left.** Where several streams have queues at once, kernels can swap launches. A stream that waits for an earlier event than the last is tied to the last, unless its kernel was seen to wait. A non-blocking read that comes after its kernel has ended, with no other wait before the next kernel, is taken for a blocking one.
+**Those fixes guessed too boldly,** as a third tester (a model) found. 0.7.0 had these right.
+
+| Case | Was, ms | True | Fix |
+|---|---|---|---|
+| One query that did not wait, then a launch and a real wait | 216, no range | 132 | A query or write that was not seen to wait is never certain. The figure has it only if MPI and another such call come next |
+| An event's calls next to launches on other streams | 144, no range | 84 | Unless the kernel was seen to wait, the low end lacks the tie. The figure has it only if the rank uses two streams |
+| A copy on its own stream, launched first and awaited last | 192, down to 144 | 144 | Copies do not count in the order of launches |
+
+**Left.** Where several streams have queues at once, kernels can swap launches. A stream that waits for an earlier event than the last is tied to the last, unless its kernel was seen to wait, and the range lacks the true tie. It lacks a guessed one too if an earlier wait was possibly for the same launch. A non-blocking read that comes after its kernel has ended, with no other wait before the next kernel, is taken for a blocking one.
 
 **Cost.** About three events for each kernel, where it was three for each wait. `casita-jacobi-hybrid` keeps its 76,898 events, and its 33.82 s for halved compute. A rank with streams has its records read twice: that import took 0.78 s of CPU with a development build, and 0.51 with 0.7.0's release. A stored trace keeps its old edges until it is imported again.
 
-**Test.** `gpus::` in `crates/cli` plays sixteen named programs and random ones with other lengths. On the seeds 100..159, with host work at a tenth and at twice its length, 0.7.0 missed 5 of 120 and this none.
+**Test.** `gpus::` in `crates/cli` plays twenty named programs and random ones with other lengths. On the seeds 100..159, with host work at a tenth and at twice its length, 0.7.0 missed 5 of 120 and this none.

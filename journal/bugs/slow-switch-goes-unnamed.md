@@ -9,6 +9,8 @@ The flights' bounds and their formats are unchanged. Keeping each wait's whole s
 
 A leaf and its uplink often fit equally then, and the finding names both.
 
-**Cost.** Up to three more searches over the paths, and only where some are slow and one part does not explain them.
+A switch above the leaves is never named this way. It lies on some path of nearly every host, so at first it was blamed for two slow leaves, as a later tester (a model) found. A slow spine behind such waits can therefore go unnamed.
 
-**Test.** `topology::suspects::tests::a_switch_is_named_behind_a_wait_for_several_messages` in `crates/trace`.
+**Cost.** One more search over the paths, and only where some are slow and one part does not explain them.
+
+**Test.** `topology::suspects::tests::a_switch_is_named_behind_a_wait_for_several_messages` and `the_top_is_not_named_for_waits_that_two_leaves_explain` in `crates/trace`.

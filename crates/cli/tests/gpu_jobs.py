@@ -32,6 +32,7 @@ def copy(us, name="cudaMemcpyAsync"):
 
 
 AFTER_EVENT = [("mark", "cudaEventRecord", 0), ("follow", "cudaStreamWaitEvent", 1)]
+LAST = [("work", "host", 6000), wait()]
 ENQUEUE = launch(8000, name="clEnqueueNDRangeKernel")
 NAMED = {
     "two-launches": [launch(100), REST, launch(8000), HOST, wait()],
@@ -49,6 +50,10 @@ NAMED = {
     "behind-an-event": [launch(5000), *AFTER_EVENT, launch(2000, 1), HOST, sync(1)],
     "behind-a-hidden-event": [launch(7000), HOST, *AFTER_EVENT, launch(2000, 1), HOST, sync(1)],
     "queried": [launch(5000), launch(2000), HOST, wait("cudaStreamQuery", 0)],
+    "copy-aside": [launch(6000, 1, "cudaMemcpyAsync"), launch(2000), HOST, sync(0), REST, sync(1)],
+    "asked-once": [launch(8000), HOST, ("call", "cudaStreamQuery"), launch(100), REST, sync(0)],
+    "event-of-another": [launch(100), launch(7000, 2), HOST, *AFTER_EVENT, launch(5000, 1), *LAST],
+    "event-for-another": [launch(7000), HOST, *AFTER_EVENT, launch(5000, 2), launch(100, 1), *LAST],
     "many-launches": [*[launch(1)] * 9000, REST, launch(8000), HOST, wait()],
 }
 

@@ -1,6 +1,5 @@
 //! Finds the switch or link that slow messages have in common, and quick ones avoid.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::SwitchId;
@@ -17,8 +16,6 @@ const FEW: f64 = 0.1;
 const NAMED: usize = 4;
 /// A part is sought above the hosts of so many of the paths that one host waited for.
 const SEARCHED_PATHS: usize = 8;
-/// Fewer paths than this would have some part in common by chance.
-const SECOND_PATHS: usize = 3;
 
 /// Like messages from one host to another.
 #[derive(Clone, Copy, Debug)]
@@ -45,8 +42,6 @@ struct Part {
 pub struct SlowPart {
     /// The likeliest first. The messages do not tell them apart.
     parts: Vec<Part>,
-    /// The same for a second fault, which the other slow messages have in common.
-    second: Vec<Part>,
     /// What the median slow path took longer, at least.
     pub added_ns: i64,
     /// What it would take at most otherwise.
@@ -69,22 +64,16 @@ impl SlowPart {
             Some(other) => format!("the link between {other} and the switch {switch}"),
             None => format!("the switch {switch}"),
         };
-        let place = |parts: &[Part]| {
-            let others = Vec::from_iter(parts[1..].iter().map(name)).join(" or ");
-            let doubt = if others.is_empty() {
-                others
-            } else {
-                format!(" (the same ones go through {others})")
-            };
-            (name(&parts[0]), doubt)
+        let others = Vec::from_iter(self.parts[1..].iter().map(name)).join(" or ");
+        let doubt = if others.is_empty() {
+            others
+        } else {
+            format!(" (the same ones go through {others})")
         };
-        let ((first, doubt), added) = (place(&self.parts), words::time(Nanos(self.added_ns)));
-        let second = (!self.second.is_empty()).then(|| place(&self.second));
-        let second =
-            second.map(|(name, doubt)| format!(", and those through {name} were slow too{doubt}"));
         format!(
-            "messages through {first} took at least {added} longer{doubt}{}",
-            second.unwrap_or_default()
+            "messages through {} took at least {} longer{doubt}",
+            name(&self.parts[0]),
+            words::time(Nanos(self.added_ns))
         )
     }
 }
@@ -111,7 +100,7 @@ impl TimedPath {
 }
 
 impl Fabric<'_> {
-    /// `None` unless one part or two explain the slow paths, and quick ones show that the rest of the network is sound.
+    /// `None` unless one part explains the slow paths, and quick ones show that the rest of the network is sound.
     pub fn slow_part(&self, paths: &[TimedPath]) -> Option<SlowPart> {
         let worst = paths.iter().max_by_key(|it| it.added_ns()).filter(|it| it.added_ns() > 0)?;
         let mut slow =
@@ -151,40 +140,25 @@ impl Fabric<'_> {
         let mut together = Vec::from_iter(by_host.into_values());
         together.sort_by_key(|it| it.timed.added_ns());
 
-        [(&alone, &quick), (&together, &ever_quick)].into_iter().find_map(|(all, quick)| {
-            let all = Vec::from_iter(all);
-            if let Some((only, _)) = self.explaining(&all, quick, MOST) {
-                return Some(only);
-            }
-            let (mut both, rest) =
-                self.explaining(&all, quick, FEW).filter(|it| it.1.len() >= SECOND_PATHS)?;
-            both.second = self.explaining(&rest, quick, MOST)?.0.parts;
-            both.parts.retain(|part| !both.second.contains(part));
-            (!both.parts.is_empty()).then_some(both)
+        // A switch above the leaves is on some path of nearly every host, whichever leaves are slow.
+        let is_above_leaves = |part: &Part| {
+            let mut switches = self.topology.switches.iter().zip(&self.hosts_on);
+            part.link_to.is_none()
+                && !switches.any(|(own, hosts)| own.name == part.switch && !hosts.is_empty())
+        };
+        self.explaining(&alone, &quick).or_else(|| {
+            self.explaining(&together, &ever_quick).filter(|it| !is_above_leaves(&it.parts[0]))
         })
     }
 
-    /// The parts that fit best of those that lie on a `share` of the slow paths, which ascend by their times. Also gives the paths that they leave.
-    fn explaining<'a>(
-        &self,
-        slow: &[&'a Suspects<'a>],
-        quick: &BTreeSet<Pair>,
-        share: f64,
-    ) -> Option<(SlowPart, Vec<&'a Suspects<'a>>)> {
-        let best_rest = RefCell::new((usize::MAX, Vec::new()));
+    /// The parts that fit best of those that lie on most of the slow paths, which ascend by their times.
+    fn explaining(&self, slow: &[Suspects<'_>], quick: &BTreeSet<Pair>) -> Option<SlowPart> {
         // The slow paths that a part is not on and the quick ones that it is on, unless they rule it out.
         let misfits = |is_on: &dyn Fn(Pair) -> bool| {
-            let rest = slow.iter().copied().filter(|it| !it.pairs.iter().any(|&ends| is_on(ends)));
-            let rest = Vec::from_iter(rest);
-            let on = Some(slow.len() - rest.len())
-                .filter(|&on| on as f64 >= share * slow.len() as f64)?;
+            let on = slow.iter().filter(|it| it.pairs.iter().any(|&ends| is_on(ends))).count();
+            let on = Some(on).filter(|&on| on as f64 >= MOST * slow.len() as f64)?;
             let quick = quick.iter().filter(|&&ends| is_on(ends)).count();
-            let misfits =
-                (quick as f64 <= FEW * (on + quick) as f64).then_some(rest.len() + quick)?;
-            if misfits < best_rest.borrow().0 {
-                best_rest.replace((misfits, rest));
-            }
-            Some(misfits)
+            (quick as f64 <= FEW * (on + quick) as f64).then_some(slow.len() - on + quick)
         };
         let later = slow.iter().skip(slow.len() / 2);
         let Suspects { pairs, timed: median } =
@@ -199,10 +173,7 @@ impl Fabric<'_> {
             switch: switch.into(),
         });
         let (added_ns, usual_ns) = (median.added_ns(), median.usual_ns);
-        Some((
-            SlowPart { parts: parts.collect(), second: Vec::new(), added_ns, usual_ns },
-            best_rest.into_inner().1,
-        ))
+        Some(SlowPart { parts: parts.collect(), added_ns, usual_ns })
     }
 
     /// Of the switches above two hosts and the links down to those, the few with the least `misfits`: each with that
@@ -265,10 +236,6 @@ mod tests {
 
     /// Every host talks to every other.
     fn named(is_slow: impl Fn(u32, u32) -> bool) -> Option<(String, Option<String>)> {
-        found(is_slow).map(|part| (part.switch().into(), part.link_to().map(Into::into)))
-    }
-
-    fn found(is_slow: impl Fn(u32, u32) -> bool) -> Option<SlowPart> {
         let pairs = (0..9).flat_map(|one| (0..one).map(move |other| [one, other]));
         let paths = pairs.map(|ends| {
             let ns =
@@ -278,7 +245,8 @@ mod tests {
         let hosts = Vec::from_iter((0..9).map(|at| format!("n{at}.example.org")));
         let hosts = Vec::from_iter(hosts.iter().map(String::as_str));
         let topology = Topology::read(TREE).unwrap();
-        topology.fabric(&hosts).unwrap().slow_part(&Vec::from_iter(paths))
+        let part = topology.fabric(&hosts).unwrap().slow_part(&Vec::from_iter(paths))?;
+        Some((part.switch().into(), part.link_to().map(Into::into)))
     }
 
     #[test]
@@ -299,11 +267,9 @@ mod tests {
     }
 
     #[test]
-    fn faults_in_two_places_are_both_named() {
-        let SlowPart { parts, second, .. } = found(|one, _| one == 0 || one == 8).unwrap();
-        let mut hosts = Vec::from_iter(parts.into_iter().chain(second).map(|it| it.link_to));
-        hosts.sort();
-        assert_eq!(hosts, ["n0", "n8"].map(|it| Some(it.into())));
+    fn no_sound_part_is_named_for_faults_in_two_places() {
+        let part = named(|one, _| one == 0 || one == 8);
+        assert!(part.is_none_or(|(_, host)| matches!(host.as_deref(), Some("n0" | "n8"))));
     }
 
     /// Each host of a ring waits at once for its two neighbours, so both seem slow if either is.
@@ -324,6 +290,25 @@ mod tests {
             (Vec::from_iter((0..9).map(|at| format!("n{at}"))), Topology::read(TREE).unwrap());
         let hosts = Vec::from_iter(hosts.iter().map(String::as_str));
         let part = topology.fabric(&hosts).unwrap().slow_part(&Vec::from_iter(paths)).unwrap();
-        assert_eq!((part.switch(), part.link_to(), part.second.len()), ("s1", None, 0));
+        assert_eq!((part.switch(), part.link_to()), ("s1", None));
+    }
+
+    /// Slow hosts wait for one on their own leaf and one on the next. No message through the top is seen to be quick.
+    #[test]
+    fn the_top_is_not_named_for_waits_that_two_leaves_explain() {
+        let path = |ends, ns| TimedPath {
+            ends,
+            bytes: 8,
+            at_least_ns: ns,
+            at_most_ns: ns,
+            usual_ns: 2_000,
+        };
+        let slow = [0, 1, 3, 4, 6]
+            .into_iter()
+            .flat_map(|own| [own + 1, (own + 3) % 9].map(|peer| path([own, peer], 50_000)));
+        let paths = Vec::from_iter(slow.chain([path([7, 8], 2_000)]));
+        let hosts = ["n0", "n1", "n2", "n3", "n4", "n5", "n6", "n7", "n8"];
+        let topology = Topology::read(TREE).unwrap();
+        assert!(topology.fabric(&hosts).unwrap().slow_part(&paths).is_none());
     }
 }

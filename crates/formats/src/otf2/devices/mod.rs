@@ -42,6 +42,8 @@ struct Launch {
     after: Option<u64>,
     /// For each stream that it has a kernel on, how long that had been busy before. Any work that the kernel came after is taken off.
     kernels: Vec<(usize, i64)>,
+    /// The same for streams that it leads to only if an event was for the kernels next to its calls.
+    guessed: Vec<(usize, i64)>,
     /// For its last kernel: the stream, its end, and how long that had been busy then.
     last: Option<(usize, Nanos, i64)>,
     /// Its requests for the first wait that is possibly for it, and the first that is likely to be.
@@ -193,13 +195,14 @@ impl<'a> Devices<'a> {
         let [possible, likely, certain] = stream.launch(at)?;
         self.last_number += 1;
         let (number, possible, likely) = (self.last_number, Some(possible), Some(likely));
-        let (is_copy, after, kernels, last) = Default::default();
+        let (is_copy, after, kernels, guessed, last) = Default::default();
         self.launches.push(Launch {
             number,
             call: [at; 2],
             is_copy,
             after,
             kernels,
+            guessed,
             last,
             possible,
             likely,
@@ -285,16 +288,20 @@ impl<'a> Devices<'a> {
             is_cause.then_some((place, other, done_ns))
         });
         let Some((place, other, done_ns)) = cause else { return false };
-        for Launch { kernels, .. } in &mut self.launches[..=place] {
-            let Some(from_ns) = kernels.iter().filter(|it| it.0 == other).map(|it| it.1).min()
-            else {
-                continue;
-            };
+        let least =
+            |all: &[(usize, i64)]| all.iter().filter(|it| it.0 == other).map(|it| it.1).min();
+        let lead = |all: &mut Vec<(usize, i64)>, from_ns: Option<i64>| {
+            let Some(from_ns) = from_ns else { return };
             let before_ns = before_ns - (done_ns - from_ns);
-            match kernels.iter_mut().find(|it| it.0 == at) {
+            match all.iter_mut().find(|it| it.0 == at) {
                 Some(known) => known.1 = known.1.min(before_ns),
-                None => kernels.push((at, before_ns)),
+                None => all.push((at, before_ns)),
             }
+        };
+        for Launch { kernels, guessed, .. } in &mut self.launches[..=place] {
+            let (known_ns, guessed_ns) = (least(kernels), least(guessed));
+            lead(guessed, guessed_ns);
+            lead(if is_late { kernels } else { guessed }, known_ns);
         }
         true
     }
@@ -324,13 +331,21 @@ impl<'a> Devices<'a> {
         let likeliest = seen.or_else(|| candidates.min_by_key(|&at| done[at].0));
         // Waits that follow one another are mostly in the order of the launches, unless one's results are sent before the next.
         let is_in_a_row = |next: Wait| next.what == what && !next.follows_mpi;
-        let launched = self.launches.iter().flat_map(|launch| &launch.kernels).map(|it| it.0);
+        // A copy on a stream of its own is meant to overlap, so it has no turn.
+        let launched = self
+            .launches
+            .iter()
+            .filter(|it| !it.is_copy)
+            .flat_map(|launch| &launch.kernels)
+            .map(|it| it.0);
         let in_turn = launched
             .into_iter()
             .find(|&at| may_be[at])
             .filter(|_| seen.is_none() && next_wait.is_some_and(is_in_a_row));
         let may_be_for_none = matches!(what, WaitFor::StreamOrNothing | WaitFor::SeldomStream)
             || (0..done.len()).any(|at| !may_be[at] && !runs_on(at));
+        // A query probably ended a polling loop if the rank then communicates, and its next wait is a query too.
+        let is_polled = next_wait.is_none_or(|next| next.what == what && next.follows_mpi);
         let of_stream = |at: usize| {
             // A program is taken to wait for a stream's results before it gives it more to do.
             let next_kernel = self.streams[at].0.next.map(|[start, _]| start);
@@ -339,7 +354,10 @@ impl<'a> Devices<'a> {
             let tie = match likeliest == Some(at) {
                 _ if what == WaitFor::Device => DeviceTie::Begins,
                 true if seen.is_some() => DeviceTie::Begins,
-                _ if what == WaitFor::SeldomStream && !is_last_wait => DeviceTie::Possible,
+                _ if what == WaitFor::SeldomStream => match is_last_wait && is_polled {
+                    true => DeviceTie::Likely,
+                    false => DeviceTie::Possible,
+                },
                 true if is_last_wait || !may_be_for_none => DeviceTie::Begins,
                 false if !is_last_wait && in_turn != Some(at) => DeviceTie::Possible,
                 _ => DeviceTie::Likely,
@@ -357,16 +375,27 @@ impl<'a> Devices<'a> {
         stream: &mut Stream<'_>,
     ) -> Result<(), ImportError> {
         // The firmest tie of a launch's kernels, and the most of their work before the wait's start and its end.
-        let tie_of = |launch: &Launch| {
-            let each = launch.kernels.iter().filter_map(|&(at, before_ns)| {
+        let tie_of = |kernels: &[(usize, i64)]| {
+            let each = kernels.iter().filter_map(|&(at, before_ns)| {
                 let own = awaited[at].filter(|own| before_ns < own.done_ns)?;
                 Some((own.tie, own.hidden_ns - before_ns, own.done_ns - before_ns))
             });
             each.reduce(|all, own| (all.0.max(own.0), all.1.max(own.1), all.2.max(own.2)))
         };
+        // An event names no stream, so the figure has its tie only where there are no others to join.
+        let used = self.streams.iter().filter(|own| own.0.busy_ns > 0 || own.0.next.is_some());
+        let of_guesses = if used.count() > 2 { DeviceTie::Possible } else { DeviceTie::Likely };
         let mut begins = Vec::new();
         for mut launch in std::mem::take(&mut self.launches) {
-            let (request, tie, hidden_ns) = match tie_of(&launch) {
+            let known = tie_of(&launch.kernels);
+            if let Some((tie, hidden_ns, _)) = tie_of(&launch.guessed) {
+                let tie = tie.min(of_guesses);
+                let is_more = known.is_none_or(|known| known.0 < tie || known.1 < hidden_ns);
+                if let Some(request) = launch.possible.take_if(|_| is_more) {
+                    stream.end_device_work([request], work(tie, hidden_ns), now)?;
+                }
+            }
+            let (request, tie, hidden_ns) = match known {
                 Some((DeviceTie::Begins, hidden_ns, done_ns)) => {
                     begins.push((launch.likely.take(), hidden_ns));
                     self.closing.push((launch, done_ns));
