@@ -6,8 +6,10 @@
 
 **Cause.** A call in a fifth of the steps could take only a fifth of the other regions' compute, as if all steps were alike.
 
-**Fix.** It can take what those regions have in their longest fifth of steps. Where steps are alike, that is the same.
+**Fix.** It can also take what those regions have lost in the very steps that have it, paired by their places in the runs.
 
-**Cost.** A sort of those regions' steps, for each region that may have taken work.
+**Failed attempt.** Their longest fifth of steps joined a new output in short steps with what all steps had saved.
 
-**Test.** `divided::a_call_that_is_added_only_in_long_steps_makes_no_work_new` in `crates/diff`.
+**Cost.** A pass over those regions' steps, for each region that may have taken work.
+
+**Tests.** `divided::a_call_that_is_added_only_in_long_steps_makes_no_work_new` and `new_work_is_not_joined_with_what_other_steps_save` in `crates/diff`.

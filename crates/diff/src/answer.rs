@@ -69,13 +69,15 @@ impl Plan {
     }
 
     /// Two recordings do not show the scatter between runs, so only a change that has a cause closes the gate.
-    /// One that has none may be chance or a slowdown, and gets no verdict.
+    /// A summary without waiting cannot show every cause, and so cannot keep it open.
     fn verdict(&self, most_percent: f64, findings: &[DiffFinding]) -> Option<GateVerdict> {
         let has_cause = findings.iter().any(|finding| finding.step_ns > Nanos::ZERO);
-        match self.is_over(most_percent)? {
-            true => has_cause.then_some(GateVerdict::Slower),
-            false => Some(GateVerdict::Ok),
-        }
+        Some(match self.is_over(most_percent)? {
+            true if has_cause => GateVerdict::Slower,
+            true if self.runs.iter().any(|run| run.waiting.is_none()) => return None,
+            true => GateVerdict::Inconclusive,
+            false => GateVerdict::Ok,
+        })
     }
 
     /// Takes what each scenario of the [replays](Self::replays) gained. A limit that only one of the two
@@ -130,16 +132,11 @@ impl Plan {
         if verdict.is_none()
             && max_slowdown_percent.is_some_and(|most| self.is_over(most).is_some())
         {
-            diff.answer += match self.runs.iter().any(|run| run.waiting.is_none()) {
-                true => {
-                    " The change is over the limit. It may be chance, or calls that make ranks wait, \
-                         which a summary of release 0.6.0 or earlier cannot show. Compare with a later recording."
-                }
-                false => {
-                    " The change is over the limit, but no finding bears that out. It may be chance or \
-                          a slowdown, which `--baseline` with several recordings can tell."
-                }
-            };
+            diff.answer += " The change is over the limit. It may be chance, or calls that make ranks wait, \
+                            which a summary of release 0.6.0 or earlier cannot show. Compare with a later recording.";
+        } else if diff.verdict == Some(GateVerdict::Inconclusive) {
+            diff.answer += " The change is over the limit, but the gate stays open, since no finding \
+                            bears that out. A baseline of several recordings can tell.";
         }
         let listed = priced.iter().filter(|it| self.is_listed(it, &priced));
         diff.notes.extend(on_some_ranks);

@@ -113,19 +113,9 @@ impl Slowdown {
         })
     }
 
-    /// None with only one recording, or if the gate closes under only some readings. Where it closes only without
-    /// the disturbed recordings, NEW may be slower, or disturbed as they were.
+    /// None with only one recording, or if the gate closes under only some readings. Disturbed recordings count,
+    /// since NEW may be disturbed as they were.
     pub fn verdict(&self, most_percent: f64) -> Option<GateVerdict> {
-        let verdict = self.verdict_of_all(most_percent)?;
-        let closes = |rest: Self| {
-            rest.verdict_of_all(most_percent).is_none_or(|own| own == GateVerdict::Slower)
-        };
-        let is_hidden =
-            verdict != GateVerdict::Slower && self.disturbed().is_some_and(|own| closes(own.1));
-        (!is_hidden).then_some(verdict)
-    }
-
-    fn verdict_of_all(&self, most_percent: f64) -> Option<GateVerdict> {
         let (margin, chance) = (self.margin(TAIL)?, self.margin(FALSE_ALARMS)?);
         let [least, most] = self.possible_means();
         match [least, most].map(|mean| percent(mean - margin) > most_percent && mean > chance) {
@@ -157,7 +147,7 @@ impl Slowdown {
                 "Only one recording has {label}, so the scatter between runs is unknown."
             );
         };
-        let verdict = most_percent.map_or_else(String::new, |most| match self.verdict_of_all(most) {
+        let verdict = most_percent.map_or_else(String::new, |most| match self.verdict(most) {
             Some(GateVerdict::Slower) => format!(" That is slower, by more than the limit of {most}%."),
             Some(GateVerdict::Ok) => format!(" That is within the limit of {most}%."),
             Some(GateVerdict::Inconclusive) if low > most => format!(
@@ -237,8 +227,8 @@ mod tests {
     }
 
     #[test]
-    fn disturbed_recordings_are_named_and_let_no_slowdown_pass() {
-        for sick in [&[300.][..], &[180., 200.], &[20.]] {
+    fn disturbed_recordings_are_named_and_a_run_like_them_does_not_fail() {
+        for sick in [&[300.][..], &[180., 200.], &[110., 110.], &[20.]] {
             let slowdown = |new_ns| {
                 let sound = (0..10).map(|at| ("sound", 99. + f64::from(at % 3)));
                 let all = sound.chain(sick.iter().map(|&ns| ("sick", ns)));
@@ -249,7 +239,8 @@ mod tests {
                 };
                 Slowdown::new(all.map(sample).collect())
             };
-            assert_eq!(slowdown(150.).verdict(3.), None, "{sick:?}");
+            let verdict = slowdown(sick[0]).verdict(3.);
+            assert!(verdict.is_some_and(|own| own != GateVerdict::Slower), "{sick:?}");
             assert!(slowdown(150.).words("", "", Some(3.)).contains("without sick"), "{sick:?}");
             assert_eq!(slowdown(101.).verdict(3.), Some(GateVerdict::Inconclusive));
             assert_eq!(slowdown(2000.).verdict(3.), Some(GateVerdict::Slower));

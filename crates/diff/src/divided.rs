@@ -41,13 +41,28 @@ fn share_of_steps(run: &TraceSummary, path: &str) -> f64 {
     times.map(share).fold(0., f64::max).min(1.)
 }
 
-/// The most of some regions' compute that can lie in a share of the steps, since those may be the longest.
-fn share_of_time(run: &TraceSummary, paths: &[&str], share_of_steps: f64) -> f64 {
-    let series = paths.iter().filter_map(|&path| run.series(&(path.to_owned(), Kind::Compute)));
-    let steps = series.flat_map(|series| &series.steps).map(|step| (step.step, step.ns));
-    let times_ns = steps.into_grouping_map().sum().into_values().sorted().rev().collect_vec();
-    let longest = times_ns.iter().take((share_of_steps * run.step_count()).round() as usize);
-    (longest.sum::<i64>() as f64 / times_ns.iter().sum::<i64>().max(1) as f64).max(share_of_steps)
+/// The median rank's compute in some regions, by the place of the step, since the runs may number theirs otherwise.
+fn by_step(run: &TraceSummary, paths: &[&str]) -> Vec<i64> {
+    let mut times_ns = Vec::new();
+    for series in paths.iter().filter_map(|&path| run.series(&(path.to_owned(), Kind::Compute))) {
+        let numbers = run.step_numbers_of_series(series);
+        times_ns.resize(times_ns.len().max(numbers.len()), 0);
+        for step in &series.steps {
+            if let Ok(at) = numbers.binary_search(&step.step) {
+                times_ns[at] += step.ns;
+            }
+        }
+    }
+    times_ns
+}
+
+/// The share of the givers' compute that a region can have taken: that of its steps, or more if the givers have
+/// lost more in those very steps. Their times by step are those of the region's run, and then of the other.
+fn share_of_time(run: &TraceSummary, path: &str, [left_ns, had_ns]: &[Vec<i64>; 2]) -> f64 {
+    let visited = zip(by_step(run, &[path]), had_ns).enumerate().filter(|(_, (ns, _))| *ns > 0);
+    let lost_ns = visited.map(|(at, (_, ns))| ns - left_ns.get(at).unwrap_or(&0)).collect_vec();
+    let mean = |all: &[i64]| all.iter().sum::<i64>() as f64 / all.len().max(1) as f64;
+    share_of_steps(run, path) * (mean(&lost_ns) / mean(had_ns).max(1.)).max(1.)
 }
 
 /// The regions that calls which only one run makes have given work to, and those that have less there.
@@ -81,14 +96,14 @@ fn moved(runs: &[TraceSummary; 2], side: usize) -> BTreeSet<String> {
     let mean = |times_ns: &[f64]| times_ns.iter().sum::<f64>() / times_ns.len().max(1) as f64;
     let (given_ns, had_ns) = (growth(1 - side, &givers), total(1 - side, &givers));
     // Work moves only within a rank and a step. What is mostly not such work is new.
-    let is_mostly_old = |paths: &[&str], share_of_steps: f64| {
+    let is_mostly_old = |paths: &[&str], share: f64| {
         let taken_ns = growth(side, paths);
-        let share = share_of_time(&runs[1 - side], &givers, share_of_steps);
         let moved_ns = izip!(&taken_ns, &given_ns, &had_ns)
             .map(|(taken_ns, given_ns, had_ns)| taken_ns.min(*given_ns).min(share * had_ns));
         2. * mean(&Vec::from_iter(moved_ns)) >= mean(&taken_ns)
     };
-    takers.retain(|path| is_mostly_old(&[path], share_of_steps(&runs[side], path)));
+    let steps_ns = [side, 1 - side].map(|at| by_step(&runs[at], &givers));
+    takers.retain(|path| is_mostly_old(&[path], share_of_time(&runs[side], path, &steps_ns)));
     let matter = [&growth(side, &takers), &given_ns].map(|it| mean(it) >= LISTED_SHARE * step_ns);
     let is_joined = matter == [true; 2] && is_mostly_old(&takers, 1.);
     takers.into_iter().chain(givers).filter(|_| is_joined).map(str::to_owned).collect()

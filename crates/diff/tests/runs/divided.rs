@@ -115,3 +115,24 @@ fn a_call_that_is_added_only_in_long_steps_makes_no_work_new() {
         assert!(diff.findings.is_empty(), "{diff:#?}");
     }
 }
+
+#[test]
+fn new_work_is_not_joined_with_what_other_steps_save() {
+    let load = |step| if step % 5 == 0 { 42. } else { 2. };
+    let old = job(40, 1, |step| vec![Op::Compute("before sum", all(load(step)))]);
+    for output_step in [7, 5] {
+        let new = job(40, 2, |step| {
+            let mut ops = vec![
+                Op::Compute("before output", all(30.)),
+                Op::Collective("allreduce", "output", 0.005),
+                Op::Compute("before sum", all(0.8 * load(step))),
+            ];
+            ops.drain(..if step % 10 == output_step { 0 } else { 2 });
+            ops
+        });
+        for runs in [[&old, &new], [&new, &old]] {
+            let diff = diff(runs, [true; 2]);
+            assert!(!diff.notes.iter().any(|note| note.contains("one region")), "{diff:#?}");
+        }
+    }
+}

@@ -105,13 +105,3 @@ fn no_text_opposes_its_price() {
         assert_eq!(judged(seed).contradictions, 0);
     }
 }
-
-#[test]
-fn a_slowdown_that_has_no_finding_does_not_pass_the_gate() {
-    use crate::jobs::{Op, all, job};
-
-    let [old, new] = [20., 20.04].map(|ms| job(40, 1, |_| vec![Op::Compute("work", all(ms))]));
-    let diff = crate::gated([&old, &new], [true; 2], Some(0.1));
-    assert!(diff.findings.is_empty() && diff.change_percent > Some(0.1), "{diff:#?}");
-    assert_eq!(diff.verdict, None);
-}

@@ -151,8 +151,8 @@ async fn answer(
     if max_slowdown_percent.is_some() && diff.verdict.is_none() {
         let said =
             format!("only one reading is over the limit. {}", diff.answer.trim_end_matches('.'));
-        let cure = "compare with a baseline of several undisturbed runs that have as many steps and \
-                    still have their events, or leave the limit out";
+        let cure =
+            "compare runs with as many steps that still have their events, or leave the limit out";
         return Err(ApiError::invalid(said).cure(cure));
     }
     Ok(diff)
