@@ -6,7 +6,7 @@
 
 **Cause.** A call in a fifth of the steps could take only a fifth of the other regions' compute, as if all steps were alike.
 
-**Fix.** It can also take what those regions have lost in the very steps that have it, paired by their places in the runs.
+**Fix.** It can also take what those regions have lost in the very steps that have it, beyond what they save in the others. Steps are paired by their places in the runs.
 
 **Failed attempt.** Their longest fifth of steps joined a new output in short steps with what all steps had saved.
 

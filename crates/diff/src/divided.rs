@@ -4,7 +4,7 @@
 //! has under later calls' names, and no trace says from which. All that it may have taken from is compared as one.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::iter::zip;
+use std::iter::{repeat, zip};
 
 use itertools::{Itertools, izip};
 
@@ -59,8 +59,14 @@ fn by_step(run: &TraceSummary, paths: &[&str]) -> Vec<i64> {
 /// The share of the givers' compute that a region can have taken: that of its steps, or more if the givers have
 /// lost more in those very steps. Their times by step are those of the region's run, and then of the other.
 fn share_of_time(run: &TraceSummary, path: &str, [left_ns, had_ns]: &[Vec<i64>; 2]) -> f64 {
-    let visited = zip(by_step(run, &[path]), had_ns).enumerate().filter(|(_, (ns, _))| *ns > 0);
-    let lost_ns = visited.map(|(at, (_, ns))| ns - left_ns.get(at).unwrap_or(&0)).collect_vec();
+    let (visited, others): (Vec<_>, Vec<_>) =
+        izip!(by_step(run, &[path]), left_ns.iter().chain(repeat(&0)), had_ns)
+            .partition(|step| step.0 > 0);
+    // What they save in the other steps too has not moved.
+    let (left, had) = others.iter().fold((1, 1), |sums, step| (sums.0 + step.1, sums.1 + step.2));
+    let pace = (left as f64 / had as f64).min(1.);
+    let lost_ns =
+        visited.iter().map(|&(_, left, &had)| (pace * had as f64) as i64 - left).collect_vec();
     let mean = |all: &[i64]| all.iter().sum::<i64>() as f64 / all.len().max(1) as f64;
     share_of_steps(run, path) * (mean(&lost_ns) / mean(had_ns).max(1.)).max(1.)
 }

@@ -120,12 +120,12 @@ fn a_call_that_is_added_only_in_long_steps_makes_no_work_new() {
 fn new_work_is_not_joined_with_what_other_steps_save() {
     let load = |step| if step % 5 == 0 { 42. } else { 2. };
     let old = job(40, 1, |step| vec![Op::Compute("before sum", all(load(step)))]);
-    for output_step in [7, 5] {
+    for (output_step, pace) in [(7, 0.8), (5, 0.8), (5, 0.6)] {
         let new = job(40, 2, |step| {
             let mut ops = vec![
                 Op::Compute("before output", all(30.)),
                 Op::Collective("allreduce", "output", 0.005),
-                Op::Compute("before sum", all(0.8 * load(step))),
+                Op::Compute("before sum", all(pace * load(step))),
             ];
             ops.drain(..if step % 10 == output_step { 0 } else { 2 });
             ops
