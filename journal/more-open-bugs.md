@@ -33,6 +33,7 @@ These are known from the journal's pages, from reviews and from testers (models)
 | `--place` moves a job away from a slow switch | It [keeps that time](bugs/switches-use-one-fit.md), with a note |
 | A switch was slow only for a spell, and every wait has a message through it | Mending it [gains little in the figure](bugs/switches-use-one-fit.md). The range holds |
 | A node was slow for some steps of `layout`'s first recording, one rank's gather grows with the ranks, or checkpoints differ by day | The range can miss. 0.7.0 had the first right |
+| A recording has sweeps of under 10 µs between a ring's calls | `--overlap` [gains 2% too much](bugs/short-sweeps-become-one-exchange.md), also in its range. 0.7.0 was 1% off |
 | A GPU's waits were all hidden in the recording | The trace does not say which stream each was for, so the figure can be at the wrong end of its range |
 | Kernels are launched by other threads or APIs | They are left out, with a note |
 | Quicker work would uncover a write, in OTF2 or Paraver | The range does not allow for it |

@@ -52,5 +52,5 @@ Most new tests were not run without their fix. The testers' scripts, which fail 
 | Exchanges, and the cluster | 3 | 2 | Three loads under faults, one of them an upgrade from 0.7.0 |
 | `diff`, the gate, GPUs and naming switches | 6 | 6 | `layout` was worse in one of 65 jobs |
 
-Every batch again broke answers that had been right, though each author first scored a generator of their own. The testers varied what the authors had held fixed. The mends of these finds have had no tester, but for `layout`'s and `advise`'s.
+Every batch again broke answers that had been right, though each author first scored a generator of their own. The testers varied what the authors had held fixed. Three fixes were undone: the gate's new refusals, naming two slow switches, and `MPI_Finalize` in an error handler. The mends of the other finds have had no tester, but for `layout`'s and `advise`'s.
 `kc25` failed four times of four, against one of two on 0.7.0, but that was a development build against a release, on a saturated machine. Servers of `--memory 128MiB` peaked at 190 to 241 MiB on two million tiny chunks. Neither was traced.

@@ -14,4 +14,4 @@ By reading, the answer was true: a process stops only once one of its threads ha
 
 ## A third, on two cores
 
-`the_profile_of_the_critical_path_…` demands a sample in `dot`, which had work for only five to eight, and so had none in one run of 20. It now has four times the work, and `stencil` twice. Both are still far shorter than the time between samples, and no bound has changed.
+`the_profile_of_the_critical_path_…` demands a sample in `dot`, which had work for only five to eight, and so had none in one run of 20. It now has four times the work, and `stencil` twice. Both are still far shorter than the time between samples, and no assertion has changed. A second reader (a model) accepted that, and noted that the longer path widens the 8% allowed to the other functions.
