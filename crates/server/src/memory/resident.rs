@@ -17,11 +17,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(25);
 /// This part of `--memory` is left for what work takes between two looks.
 const MARGIN_PART: u64 = 8;
 
-/// What is in use cannot be shed, and trying takes a core or more. So the next try waits for a growth by this
-/// part of `--memory`, or for so many looks.
-const GROWTH_PART: u64 = 32;
-const PATIENT_LOOKS: u32 = 40;
-
 /// A server that has had no work for one such period gives its spare pages back.
 const IDLE_PERIOD: Duration = Duration::from_secs(15);
 /// After so many, what questions have cached goes too.
@@ -33,32 +28,6 @@ struct Idle(AtomicU32);
 
 #[derive(Default)]
 struct IsWatched(Mutex<bool>);
-
-/// Since the last try at shedding: the least that was resident, and the looks.
-#[derive(Default)]
-struct Tried(Option<(u64, u32)>);
-
-impl Tried {
-    /// Takes a look, and says whether to try again.
-    fn is_due(&mut self, memory_bytes: u64, resident_bytes: u64) -> bool {
-        let (least_bytes, looks) = self
-            .0
-            .map_or((0, PATIENT_LOOKS), |(bytes, looks)| (bytes.min(resident_bytes), looks + 1));
-        let is_due = resident_bytes > limit_bytes(memory_bytes)
-            && (resident_bytes >= least_bytes + memory_bytes / GROWTH_PART
-                || looks >= PATIENT_LOOKS);
-        self.0 = Some(if is_due {
-            (resident_bytes, 0)
-        } else {
-            (least_bytes, looks.min(PATIENT_LOOKS))
-        });
-        is_due
-    }
-}
-
-fn limit_bytes(memory_bytes: u64) -> u64 {
-    memory_bytes - memory_bytes / MARGIN_PART
-}
 
 /// Takes the steps in turn, until what is resident is within the limit.
 fn shed(limit_bytes: u64, resident_bytes: impl Fn() -> u64, steps: &[&dyn Fn()]) {
@@ -75,7 +44,7 @@ fn trim(server: &Server) {
 
 fn make_room_for(server: &Server, bytes: u64) {
     let (memory_bytes, trim) = (server.config.memory_bytes, || trim(server));
-    let limit_bytes = limit_bytes(memory_bytes).saturating_sub(bytes);
+    let limit_bytes = (memory_bytes - memory_bytes / MARGIN_PART).saturating_sub(bytes);
     let (windows, programs) =
         (|| crate::query::drop_cache(server), || crate::run::drop_kept(server));
     shed(limit_bytes, resident_bytes, &[&trim, &windows, &trim, &programs, &trim]);
@@ -93,12 +62,9 @@ pub(crate) fn make_room(server: &Arc<Server>, bytes: u64) {
         return;
     }
     server.spawn(async move {
-        let mut tried = Tried::default();
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
-            if tried.is_due(own.config.memory_bytes, resident_bytes()) {
-                make_room_for(&own, 0);
-            }
+            make_room_for(&own, 0);
             let mut is_watched = is_watched.0.lock();
             *is_watched = held_bytes(&own) > 0;
             if !*is_watched {
@@ -130,14 +96,6 @@ mod tests {
     use std::cell::Cell;
 
     use super::*;
-
-    #[test]
-    fn shedding_that_did_not_help_is_tried_again_only_after_growth_or_a_while() {
-        let mut tried = Tried::default();
-        let due = [2800, 2900, 2900, 2950, 3000, 2700, 2801].map(|bytes| tried.is_due(3200, bytes));
-        assert_eq!(due, [false, true, false, false, true, false, true]);
-        assert_eq!((0..2 * PATIENT_LOOKS).filter(|_| tried.is_due(3200, 2801)).count(), 2);
-    }
 
     #[test]
     fn only_as_much_goes_as_must() {
